@@ -189,6 +189,7 @@ impl Setup {
             memory_budget_bytes: self.memory_budget_bytes,
             memory_limit_bytes: self.memory_limit_bytes,
             chunk_bytes: self.chunk_bytes,
+            pages_per_step: (self.chunk_bytes / 256).max(1),
             checkpoint_bytes_per_s: self.stream_bytes_per_s,
             copy_bytes_per_s: self.stream_bytes_per_s,
             move_bytes_per_s: self.stream_bytes_per_s,

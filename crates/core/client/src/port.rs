@@ -11,7 +11,7 @@ use holdfast_wire::message::{
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::prefetch::warm;
-use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo, Place};
 use holdfast_wire::time::{Now, Time};
 use smallvec::SmallVec;
 
@@ -272,7 +272,7 @@ pub(super) enum Query {
     Confirm { read_at: Time, at: Time, lines: Vec<Lines> },
     Watch { read_at: Time, at: Time, lines: Vec<Lines> },
     Outcome(TryId),
-    List(Period),
+    List(Period, Place),
     Scan { period: Period, pages: Vec<PageNo>, max_bytes: u32 },
 }
 
@@ -286,7 +286,7 @@ impl Query {
             Query::Read(read) => HomeRequest::Read(request, read),
             Query::Confirm { read_at, at, lines } => HomeRequest::Confirm { request, read_at, at, lines },
             Query::Watch { read_at, at, lines } => HomeRequest::Watch { request, read_at, at, lines },
-            Query::List(period) => HomeRequest::List(request, period),
+            Query::List(period, from) => HomeRequest::List(request, period, from),
             Query::Scan { period, pages, max_bytes } => {
                 HomeRequest::Scan { request, period, pages, max_bytes }
             }

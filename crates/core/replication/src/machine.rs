@@ -5,7 +5,7 @@ use holdfast_wire::View;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::message::{Digest, Malformed, encode};
 use holdfast_wire::room::Quota;
-use holdfast_wire::space::PageNo;
+use holdfast_wire::space::{PageNo, Place};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::Now;
 use serde::Serialize;
@@ -77,8 +77,8 @@ pub trait StateMachine: Sized {
     /// How many pages it holds.
     fn pages(&self) -> u64;
 
-    /// Of some pages from `from` on, and of the state that is not in pages.
-    fn digest(&self, from: PageNo) -> Digest;
+    /// Of some pages from this place on, and of the state that is not in pages.
+    fn digest(&self, from: Place) -> Digest;
 
     /// Replaces these pages by those of a machine that has applied exactly the same entries.
     fn take_pages(&mut self, other: &mut Self, pages: &[PageNo]);

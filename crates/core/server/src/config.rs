@@ -33,6 +33,8 @@ pub struct Config {
     pub max_uncommitted_bytes: usize,
     /// The size of one piece of a checkpoint or copy.
     pub chunk_bytes: usize,
+    /// How many pages the node visits in one go, when something concerns many: a large free, a dropped replica, a backup's listing.
+    pub pages_per_step: usize,
     /// Throttles, so that checkpoints, copies and moving slots do not crowd out commits.
     pub checkpoint_bytes_per_s: u64,
     /// Likewise, for copying a replica to another node.
@@ -70,6 +72,7 @@ impl Config {
             memory_limit_bytes: u64::MAX,
             memory_budget_bytes: 256 << 20,
             chunk_bytes: 256 << 10,
+            pages_per_step: 8192,
             checkpoint_bytes_per_s: 400 << 20,
             copy_bytes_per_s,
             move_bytes_per_s: 64 << 20,

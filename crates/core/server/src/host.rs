@@ -7,6 +7,7 @@ use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::time::{Now, Reading, Time};
 
 use crate::config::Config;
+use crate::graveyard::Graveyard;
 
 /// Constant fences skip half as many.
 const MAX_STAMPS_PER_S: u64 = 1 << 20;
@@ -18,6 +19,7 @@ pub(crate) struct Shared {
     pub lease: HeldLease,
     /// Each leader's share of the memory budget for old versions.
     pub version_budget_bytes: usize,
+    pub graveyard: Graveyard,
 }
 
 pub(crate) fn new_host(config: Config) -> Host {
@@ -34,7 +36,12 @@ pub(crate) fn new_host(config: Config) -> Host {
     let timers = config.layout.timing.timers();
     let note = config.note.clone();
     let budget_bytes = config.memory_budget_bytes;
-    let shared = Shared { config, lease: HeldLease::default(), version_budget_bytes: budget_bytes / 4 };
+    let shared = Shared {
+        config,
+        lease: HeldLease::default(),
+        graveyard: Graveyard::default(),
+        version_budget_bytes: budget_bytes / 4,
+    };
     Host::new(settings, timers, budget_bytes / 16, note, view, shared)
 }
 

@@ -13,6 +13,7 @@
 #![deny(missing_docs)]
 
 mod config;
+mod graveyard;
 mod home;
 mod host;
 mod machine;

@@ -6,7 +6,7 @@ use holdfast_wire::View;
 use holdfast_wire::chunk::{vital_bytes, vital_chunk};
 use holdfast_wire::ids::{GroupId, NodeId, Term};
 use holdfast_wire::message::{Digest, Malformed};
-use holdfast_wire::space::PageNo;
+use holdfast_wire::space::{PageNo, Place};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::{Now, Time};
 use xxhash_rust::xxh3::xxh3_64;
@@ -67,7 +67,7 @@ impl StateMachine for Machine {
     fn empty(group: GroupId, cx: &Host) -> Machine {
         match group {
             GroupId::Root => Machine::Root(Box::new(Root::new(&cx.shared.config.layout))),
-            GroupId::Home(home) => Machine::Home(Box::new(Home::new(home, cx.shared.config.layout.homes))),
+            GroupId::Home(home) => Machine::Home(Box::new(Home::new(home, cx))),
         }
     }
 
@@ -149,7 +149,7 @@ impl StateMachine for Machine {
         }
     }
 
-    fn digest(&self, from: PageNo) -> Digest {
+    fn digest(&self, from: Place) -> Digest {
         match self {
             Machine::Root(root) => Digest { sum: xxh3_64(&root.save()), next: 0 },
             Machine::Home(home) => home.state.inspect(|state| state.digest(from)),

@@ -39,6 +39,36 @@ pub fn slot_of(page: PageNo, slot_count: usize) -> SlotId {
     (page / PAGES_PER_RUN % slot_count as u64) as SlotId
 }
 
+/// Where a page comes in a walk through a home: slot by slot, and within a slot by number. So a slot's pages are together, and a
+/// walk that is taken in steps has only this to remember.
+pub type Place = u64;
+
+const PLACES_PER_SLOT: u64 = OFFSET_LIMIT / PAGE_BYTES as u64;
+
+/// Where this page comes.
+#[inline]
+pub fn place_of(page: PageNo, slot_count: usize) -> Place {
+    places_of_slot(slot_of(page, slot_count)).start + page
+}
+
+/// Each of the slot's pages comes so many places after the first as its number says.
+#[inline]
+pub fn places_of_slot(slot: SlotId) -> std::ops::Range<Place> {
+    u64::from(slot) * PLACES_PER_SLOT..(u64::from(slot) + 1) * PLACES_PER_SLOT
+}
+
+/// Undoes [`place_of`].
+#[inline]
+pub fn page_at(place: Place) -> PageNo {
+    place % PLACES_PER_SLOT
+}
+
+/// The slot of that page.
+#[inline]
+pub fn slot_at(place: Place) -> SlotId {
+    (place / PLACES_PER_SLOT) as SlotId
+}
+
 /// Some bytes of one page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {

@@ -14,6 +14,7 @@ mod golden;
 mod grey;
 mod hung;
 mod identity;
+mod large;
 mod leaders;
 mod lines;
 mod members;

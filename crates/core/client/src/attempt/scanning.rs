@@ -129,19 +129,27 @@ impl Copier {
         let (homes, slot_count) =
             (attempt.this.slot_map.serials.len() as HomeId, attempt.this.slot_map.slots.len());
         let (mut is_vague, mut changed) = (vec![None; slot_count], Runs::new());
-        for question in
-            attempt.ask((0..homes).map(|home| Question::new(home, Query::List(period))).collect()).await?
-        {
-            let Some(HomeReply::Listing { at, slots, vague, runs, .. }) = question.answer else {
-                return Err(GARBLED);
-            };
-            if at.time() != period.stamp {
-                return Err(GARBLED);
+        let mut slots_of = vec![None; homes as usize];
+        let mut questions =
+            Vec::from_iter((0..homes).map(|home| Question::new(home, Query::List(period, 0))));
+        while !questions.is_empty() {
+            attempt.begin_call()?;
+            for Question { home, answer, .. } in attempt.ask(std::mem::take(&mut questions)).await? {
+                let Some(HomeReply::Listing { at, slots, vague, runs, next, .. }) = answer else {
+                    return Err(GARBLED);
+                };
+                // A slot that has arrived meanwhile may have been missing from an earlier part.
+                if at.time() != period.stamp || *slots_of[home as usize].get_or_insert(slots.clone()) != slots
+                {
+                    return Err(GARBLED);
+                }
+                for slot in slots {
+                    *is_vague.get_mut(slot as usize).ok_or(GARBLED)?.get_or_insert(false) |=
+                        vague.contains(&slot);
+                }
+                runs.into_iter().for_each(|(run, pages)| *changed.entry(run).or_default() |= pages);
+                questions.extend(next.map(|from| Question::new(home, Query::List(period, from))));
             }
-            for slot in slots {
-                *is_vague.get_mut(slot as usize).ok_or(GARBLED)? = Some(vague.contains(&slot));
-            }
-            changed.extend(runs);
         }
         // A slot that is in mid-move is in nobody's list.
         if is_vague.contains(&None) {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use holdfast_wire::disk::Record;
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::message::{CompareMessage, Digest, Sample};
-use holdfast_wire::space::PageNo;
+use holdfast_wire::space::Place;
 use holdfast_wire::status::Comparisons;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
@@ -30,13 +30,13 @@ pub const DIFFERENCE: &str = "the replicas' contents differ";
 #[derive(Default)]
 pub(super) struct Comparison {
     /// Where the leader's walk stands. Followers keep it too, so that a new leader goes on from there.
-    from: PageNo,
+    from: Place,
     /// The digest that is to be made, and for whom.
     owed: Option<(Sample, NodeId)>,
     answered: Option<(Sample, Digest)>,
     is_borrowed: bool,
     /// Since it was borrowed, all voters have agreed on the pages below this one.
-    agreed_below: PageNo,
+    agreed_below: Place,
     /// In a leader: the sample under way, and the digests so far.
     round: Option<(Sample, BTreeMap<NodeId, Answer>)>,
     next_at: Option<Now>,

@@ -20,8 +20,8 @@ use holdfast_wire::timers::Timers;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::locks::Mode;
-use super::pages::keys_in;
+use super::locks::{Access, Mode};
+use super::ranges::PageRanges;
 
 /// With each unused turn in a row, this many times as many readers are let through together.
 const READERS_GROWTH: usize = 4;
@@ -196,11 +196,11 @@ impl Claims {
         starving && mode != Mode::Read && !has_waited()
     }
 
-    /// A page in the range that an older section has claimed.
-    pub fn refuses_zero(&self, range: std::ops::Range<PageNo>, age: Age) -> Option<PageNo> {
+    /// A page in the ranges that an older section has claimed.
+    pub fn refuses_zero(&self, ranges: &PageRanges, age: Age) -> Option<PageNo> {
         let is_claimed =
             |page: &PageNo| self.places(*page).iter().any(|place| place.age < age && !place.is_turn());
-        keys_in(&self.queues, range).into_iter().find(is_claimed)
+        ranges.keys_of(&self.queues).into_iter().find(is_claimed)
     }
 
     /// Takes a place, or updates the one that the section has. With no waiter, the read is being answered.
@@ -303,10 +303,14 @@ impl Claims {
         front
     }
 
-    /// Locks on these pages were freed.
-    pub fn stir(&mut self, pages: std::ops::Range<PageNo>) {
-        if pages.end - pages.start > 1 || self.queues.contains_key(&pages.start) {
-            self.stirred.extend(keys_in(&self.queues, pages));
+    /// This has been unlocked.
+    pub fn stir(&mut self, access: &Access) {
+        match access {
+            Access::Lines { lines, .. } if self.queues.contains_key(&lines.page) => {
+                self.stirred.push(lines.page)
+            }
+            Access::Lines { .. } => {}
+            Access::Zero(ranges) => self.stirred.extend(ranges.keys_of(&self.queues)),
         }
     }
 

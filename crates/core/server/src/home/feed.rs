@@ -6,7 +6,6 @@
 //! and over costs nothing until somebody fetches it again.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
@@ -16,7 +15,7 @@ use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
-use super::pages::keys_in;
+use super::ranges::PageRanges;
 
 const MAX_SUBSCRIBED_PAGES: usize = 1 << 20;
 
@@ -93,8 +92,8 @@ impl Feed {
         }
     }
 
-    pub fn note_zero(&mut self, range: Range<PageNo>, proposal: Time) {
-        for page in keys_in(&self.subscribed, range) {
+    pub fn note_zero(&mut self, ranges: &PageRanges, proposal: Time) {
+        for page in ranges.keys_of(&self.subscribed) {
             self.end_subscriptions(Lines { page, mask: LineMask::MAX }, proposal, false);
         }
     }

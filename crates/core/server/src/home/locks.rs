@@ -1,7 +1,6 @@
 //! The locks of a home's prepared tries, by line. Reads share with reads, and adds with adds.
 
 use std::collections::hash_map::Entry;
-use std::ops::Range;
 
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
@@ -9,7 +8,7 @@ use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::pages::keys_in;
+use super::ranges::PageRanges;
 use super::warming::warm;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +18,7 @@ pub enum Mode {
     Add,
 }
 
-/// What one op touches.
+/// What one op touches, or all of a try's zeroes.
 pub enum Access {
     /// `validate`: the try read these lines.
     Lines {
@@ -27,21 +26,33 @@ pub enum Access {
         mode: Mode,
         validate: bool,
     },
-    Zero(Range<PageNo>),
+    Zero(PageRanges),
 }
 
+/// The zeroes come last.
 pub fn accesses(ops: &Ops) -> impl Iterator<Item = Access> {
-    ops.iter().map(|op| match op {
-        Op::Read(lines) => Access::Lines { lines, mode: Mode::Read, validate: true },
-        Op::Write { page, start, read, bytes } => {
-            let lines = Extent { page, start, len: bytes.len() as u16 }.into();
-            Access::Lines { lines, mode: Mode::Write, validate: read }
+    let mut ops = ops.iter();
+    let mut zeroed = Vec::new();
+    std::iter::from_fn(move || {
+        loop {
+            let Some(op) = ops.next() else {
+                return (!zeroed.is_empty())
+                    .then(|| Access::Zero(PageRanges::new(std::mem::take(&mut zeroed))));
+            };
+            let (lines, mode, validate) = match op {
+                Op::Read(lines) => (lines, Mode::Read, true),
+                Op::Write { page, start, read, bytes } => {
+                    (Extent { page, start, len: bytes.len() as u16 }.into(), Mode::Write, read)
+                }
+                Op::Scatter { lines, read, .. } => (lines, Mode::Write, read),
+                Op::Add { page, start, .. } => (Extent { page, start, len: 8 }.into(), Mode::Add, false),
+                Op::Zero { first, count } => {
+                    zeroed.push(first..first + count);
+                    continue;
+                }
+            };
+            return Some(Access::Lines { lines, mode, validate });
         }
-        Op::Scatter { lines, read, .. } => Access::Lines { lines, mode: Mode::Write, validate: read },
-        Op::Add { page, start, .. } => {
-            Access::Lines { lines: Extent { page, start, len: 8 }.into(), mode: Mode::Add, validate: false }
-        }
-        Op::Zero { first, count } => Access::Zero(first..first + count),
     })
 }
 
@@ -57,7 +68,8 @@ struct SharedLock {
 #[derive(Debug, Default)]
 pub struct Locks {
     holds: FxHashMap<PageNo, SmallVec<[SharedLock; 1]>>,
-    zeroes: Vec<(Range<PageNo>, Time)>,
+    /// One for each try that has any.
+    zeroes: Vec<(PageRanges, Time)>,
 }
 
 impl Locks {
@@ -69,20 +81,18 @@ impl Locks {
         self.overlapping(lines).any(|(held, _)| held != mode || mode == Mode::Write)
     }
 
-    /// A locked page in the range, if there is one.
-    pub fn first_in(&self, range: Range<PageNo>) -> Option<PageNo> {
-        let zeroed = self.zeroes.iter().find(|(other, _)| other.start < range.end && range.start < other.end);
-        zeroed
-            .map(|(other, _)| other.start.max(range.start))
-            .or_else(|| keys_in(&self.holds, range).first().copied())
+    /// A locked page in the ranges, if there is one.
+    pub fn first_in(&self, ranges: &PageRanges) -> Option<PageNo> {
+        let zeroed = self.zeroes.iter().find_map(|(others, _)| others.first_shared(ranges));
+        zeroed.or_else(|| ranges.keys_of(&self.holds).first().copied())
     }
 
     pub fn pages(&self) -> impl Iterator<Item = PageNo> + '_ {
         self.holds.keys().copied()
     }
 
-    pub fn zeroes(&self) -> impl Iterator<Item = Range<PageNo>> + '_ {
-        self.zeroes.iter().map(|(range, _)| range.clone())
+    pub fn is_zeroing(&self, page: PageNo) -> bool {
+        self.zeroes.iter().any(|(ranges, _)| ranges.contains(page))
     }
 
     pub fn has_zeroes(&self) -> bool {
@@ -96,7 +106,7 @@ impl Locks {
 
     /// The page's lines that a prepared try may change.
     pub fn written_lines(&self, page: PageNo) -> LineMask {
-        if self.zeroes.iter().any(|(range, _)| range.contains(&page)) {
+        if self.is_zeroing(page) {
             return LineMask::MAX;
         }
         let holds = self.holds.get(&page).into_iter().flatten();
@@ -107,13 +117,13 @@ impl Locks {
         let holds = self.holds.get(&lines.page).into_iter().flatten();
         let holds =
             holds.filter(move |hold| hold.mask & lines.mask != 0).map(|hold| (hold.mode, hold.proposals[0]));
-        let zeroes = self.zeroes.iter().filter(move |(range, _)| range.contains(&lines.page));
+        let zeroes = self.zeroes.iter().filter(move |(ranges, _)| ranges.contains(lines.page));
         holds.chain(zeroes.map(|(_, proposal)| (Mode::Write, *proposal)))
     }
 
     pub fn lock(&mut self, access: Access, proposal: Time) {
         let (Lines { page, mask }, mode) = match access {
-            Access::Zero(range) => return self.zeroes.push((range, proposal)),
+            Access::Zero(ranges) => return self.zeroes.push((ranges, proposal)),
             Access::Lines { lines, mode, .. } => (lines, mode),
         };
         let sole = || SharedLock { mode, mask, proposals: SmallVec::from_buf_and_len([proposal; 2], 1) };
@@ -135,9 +145,9 @@ impl Locks {
     pub fn unlock(&mut self, access: &Access, proposal: Time) {
         const HELD: &str = "a try unlocks only what it locked";
         match access {
-            Access::Zero(range) => {
+            Access::Zero(ranges) => {
                 let at =
-                    self.zeroes.iter().position(|held| (&held.0, held.1) == (range, proposal)).expect(HELD);
+                    self.zeroes.iter().position(|held| (held.1, &held.0) == (proposal, ranges)).expect(HELD);
                 self.zeroes.swap_remove(at);
             }
             Access::Lines { lines, mode, .. } => {
@@ -158,6 +168,8 @@ impl Locks {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
@@ -191,7 +203,7 @@ mod tests {
         fn access(&self) -> Access {
             match self.mode {
                 Some(mode) => Access::Lines { lines: self.lines(), mode, validate: false },
-                None => Access::Zero(self.pages.clone()),
+                None => Access::Zero(PageRanges::new(vec![self.pages.clone()])),
             }
         }
 
@@ -223,7 +235,7 @@ mod tests {
             let writes = in_the_way().filter(|held| held.mode != Some(Mode::Read));
             assert_eq!(locks.earliest_write(lines), writes.map(|held| held.proposal).min());
             let is_locked = |page: &PageNo| list.iter().any(|held| held.pages.contains(page));
-            match locks.first_in(asked.pages.clone()) {
+            match locks.first_in(&PageRanges::new(vec![asked.pages.clone()])) {
                 Some(page) => assert!(asked.pages.contains(&page) && is_locked(&page)),
                 None => assert!(!asked.pages.clone().any(|page| is_locked(&page))),
             }

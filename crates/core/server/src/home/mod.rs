@@ -18,6 +18,7 @@ mod outcomes;
 mod ownership;
 mod pages;
 mod pointers;
+mod ranges;
 mod salvage;
 mod shared_state;
 mod state;
@@ -37,7 +38,6 @@ use self::ownership::Ownership;
 pub use self::shared_state::BackgroundTask;
 use self::shared_state::SharedState;
 use self::state::{Command, State};
-use self::versions::History;
 use crate::host::{Host, task_bytes};
 use crate::stamps::StampAsk;
 
@@ -55,8 +55,19 @@ enum Role {
 }
 
 impl Home {
-    pub fn new(id: HomeId, homes: u32) -> Home {
-        Home { id, state: SharedState::new(State::new(id, homes)), role: Role::Follower }
+    pub fn new(id: HomeId, cx: &Host) -> Home {
+        let mut state = State::new(id, cx.shared.config.layout.homes);
+        state.pages.graveyard = cx.shared.graveyard.clone();
+        Home { id, state: SharedState::new(state), role: Role::Follower }
+    }
+
+    /// See [`pages`].
+    pub fn do_chores(&mut self, budget: &mut usize) {
+        let pages = &mut self.state.get().pages;
+        match &mut self.role {
+            Role::Leader(leader) => leader.do_chores(pages, budget),
+            _ => pages.tidy(budget),
+        }
     }
 
     pub fn apply(&mut self, data: &Bytes, cx: &mut Host) {
@@ -83,7 +94,7 @@ impl Home {
     pub fn follow(&mut self) {
         let pages = &mut self.state.get().pages;
         pages.close_stream(leader::SLOT_STREAM);
-        pages.histories().for_each(|history| *history = History::default());
+        pages.disown_histories();
         self.role = Role::Follower;
     }
 

@@ -73,10 +73,6 @@ impl OwnershipTable {
         }
     }
 
-    pub fn holds(&self, page: PageNo) -> bool {
-        matches!(self.of_slot(self.slot_of(page)), Ownership::Held { .. })
-    }
-
     pub fn changed(&self) -> impl Iterator<Item = (SlotId, Ownership)> + '_ {
         self.changed.iter().map(|(&slot, &ownership)| (slot, ownership))
     }

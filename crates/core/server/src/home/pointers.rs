@@ -63,7 +63,7 @@ mod tests {
 
     /// Each object is a line, numbered from the start of the space, and has two pointers. 0 is null.
     fn found(pointers_of: impl Fn(u64) -> [u64; 2], within_reach: impl Fn(Lines) -> bool) -> Vec<u64> {
-        let mut pages = Pages::default();
+        let mut pages = Pages::new(1);
         for line in 1..200 {
             let words = pointers_of(line).map(|to| if to == 0 { 0 } else { SPACE_BASE + to * 64 });
             let at = object_at(line * 64 + 16, 16);

@@ -3,14 +3,13 @@
 //! No command lets one page's bytes decide anything about another page, or about the books. So a state with some wrong pages
 //! can go on applying the log, and all the rest of it stays right.
 
-use std::ops::Range;
-
 use holdfast_wire::message::{Decision, Digest, encode};
 use holdfast_wire::ops::Op;
-use holdfast_wire::space::{Extent, PageNo};
+use holdfast_wire::space::{Extent, PageNo, Place, page_at};
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::ranges::PageRanges;
 use super::state::State;
 
 /// How many pages one digest covers. It is made on the node's own thread.
@@ -24,7 +23,7 @@ impl State {
         other.enact_like(self);
         for &number in pages {
             let page = other.pages.get(number);
-            let bytes = if other.pages.holds(number) { page.read(Extent::whole(number)) } else { &[] };
+            let bytes = if page.is_held() { page.read(Extent::whole(number)) } else { &[] };
             self.pages.write(number, 0, bytes, page.written_at);
         }
     }
@@ -44,15 +43,16 @@ impl State {
 
     /// A hash of the next few pages from `from` on, and of the small books. Replicas that have applied the same entries agree on
     /// it. It leaves out the pages that prepared tries write, since a leader may have enacted those already.
-    pub fn digest(&self, from: PageNo) -> Digest {
+    pub fn digest(&self, from: Place) -> Digest {
         let (written, zeroed) = self.pages_in_doubt();
         let mut sum = self.digest_of_books();
         let mut next = from;
         let mut count = 0;
-        while let Some(number) = self.pages.next_held(next) {
-            next = number + 1;
-            if let Some(range) = zeroed.iter().find(|range| range.contains(&number)) {
-                next = range.end;
+        while let Some(place) = self.pages.next_held(next) {
+            let number = page_at(place);
+            next = place + 1;
+            if let Some(range) = zeroed.first_in(number..number + 1) {
+                next = place + (range.end - number);
             } else if !written.contains(&number) {
                 sum = xxh3_64_with_seed(self.pages.read(Extent::whole(number)), sum ^ number);
                 count += 1;
@@ -64,7 +64,7 @@ impl State {
         Digest { sum, next: 0 }
     }
 
-    fn pages_in_doubt(&self) -> (FxHashSet<PageNo>, Vec<Range<PageNo>>) {
+    fn pages_in_doubt(&self) -> (FxHashSet<PageNo>, PageRanges) {
         let mut written = FxHashSet::default();
         let mut zeroed = Vec::new();
         for op in self.prepared.values().flat_map(|prepared| prepared.yes.ops.iter()) {
@@ -75,7 +75,7 @@ impl State {
                 Op::Zero { first, count } => zeroed.push(first..first + count),
             }
         }
-        (written, zeroed)
+        (written, PageRanges::new(zeroed))
     }
 
     /// A sum, since the maps have no order.

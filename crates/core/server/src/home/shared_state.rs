@@ -23,6 +23,8 @@ const MAX_TASKS_BEHIND: usize = 8;
 /// With this many of a stream's chunks asked for, a task is offered. With the most, the node's own thread makes them.
 const CHUNKS_PER_TASK: usize = 4;
 const MAX_CHUNKS_BEHIND: usize = 16;
+/// Enough for the usual frees, so that the node's own thread seldom needs the state for its chores.
+const PAGES_TIDIED_PER_TASK: usize = 1024;
 
 pub struct SharedState {
     /// None while the state is with the backlog.
@@ -41,6 +43,7 @@ struct Backlog {
     entry_bytes: AtomicUsize,
     bulk: Mutex<Bulk>,
     is_contradicted: AtomicBool,
+    has_chores: AtomicBool,
     requests: Mutex<BTreeMap<StreamId, ChunkRequest>>,
 }
 
@@ -63,6 +66,8 @@ impl BackgroundTask {
     pub fn run(self) {
         let mut guard = self.0.catch_up();
         let Some(state) = guard.as_mut() else { return };
+        state.pages.tidy(&mut { PAGES_TIDIED_PER_TASK });
+        self.0.has_chores.store(state.pages.has_chores(), Relaxed);
         while let Some((stream, chunk_bytes)) = self.0.next_request() {
             let (chunks, is_over) = state.pages.stream(stream, chunk_bytes).unwrap_or((Vec::new(), true));
             let mut requests = lock(&self.0.requests);
@@ -94,6 +99,7 @@ impl Backlog {
             self.entry_bytes.fetch_sub(entries.iter().map(Bytes::len).sum(), Relaxed);
             *lock(&self.bulk) = state.bulk();
             self.is_contradicted.store(state.is_contradicted, Relaxed);
+            self.has_chores.store(state.pages.has_chores(), Relaxed);
         }
         guard
     }
@@ -143,9 +149,15 @@ impl SharedState {
         self.own.as_ref().map_or_else(|| self.backlog.is_contradicted.load(Relaxed), |it| it.is_contradicted)
     }
 
+    /// Whether its pages have some. This may lag too.
+    pub fn has_chores(&self) -> bool {
+        self.own.as_ref().map_or_else(|| self.backlog.has_chores.load(Relaxed), |it| it.pages.has_chores())
+    }
+
     pub fn apply_later(&mut self, entry: Bytes, task_bytes: usize) {
         if let Some(state) = self.own.take() {
             *lock(&self.backlog.bulk) = state.bulk();
+            self.backlog.has_chores.store(state.pages.has_chores(), Relaxed);
             *lock(&self.backlog.state) = Some(state);
         }
         self.unoffered_bytes += entry.len();

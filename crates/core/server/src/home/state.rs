@@ -12,7 +12,7 @@ use holdfast_wire::message::{
 };
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::serials::Serials;
-use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Extent, PAGE_BYTES};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -187,7 +187,7 @@ impl State {
             sealed_in: 0,
         };
         State {
-            pages: Pages::default(),
+            pages: Pages::new(books.ownership_table.slot_count()),
             prepared: FxHashMap::default(),
             books,
             is_contradicted: false,
@@ -232,7 +232,7 @@ impl State {
             Command::Load(SlotPart { slot, shipment, part, bytes }) => {
                 if self.books.ownership_table.admit(slot, shipment, part) {
                     if part == 0 {
-                        self.clear(slot);
+                        self.pages.clear(slot);
                     }
                     self.load(&bytes).expect("another home's stream is well formed");
                 }
@@ -247,7 +247,7 @@ impl State {
                     self.books
                         .ownership_table
                         .set(slot, Ownership::Given { by_move, to, from, since, kept: false });
-                    self.clear(slot);
+                    self.pages.clear(slot);
                 }
             }
         }
@@ -268,14 +268,6 @@ impl State {
 
     pub fn enact(&mut self, ops: Ops<&[u8]>, time: Time) {
         enact(&mut self.pages, &self.books.ownership_table, ops, time, None);
-    }
-
-    fn clear(&mut self, slot: SlotId) {
-        for page in self.pages.held_in(0..PageNo::MAX) {
-            if self.books.ownership_table.slot_of(page) == slot {
-                self.pages.write(page, 0, &[], Time::ZERO);
-            }
-        }
     }
 
     /// Enacts a decision ahead of the log. Returns false if the try's yes is not applied yet.
@@ -306,7 +298,7 @@ impl State {
         };
         self.pages.close_stream(stream);
         let mut rest = Vec::new();
-        encode(&(self.pages.absent_since(), &self.books, &self.prepared), &mut rest);
+        encode(&(self.pages.notes(), &self.books, &self.prepared), &mut rest);
         // An empty part marks the end.
         for part in rest.chunks(chunk_bytes).chain([&[][..]]) {
             chunks.push(Bytes::from(vital_chunk(part)));
@@ -315,6 +307,8 @@ impl State {
     }
 
     pub fn load(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
+        // This may replace a state that is still being freed, and the node may have no room for both.
+        self.pages.graveyard.release(&mut (2 * chunk.len().div_ceil(PAGE_BYTES)));
         while !chunk.is_empty() {
             let piece;
             (piece, chunk) = decode(chunk)?;
@@ -328,9 +322,9 @@ impl State {
                 }
                 Piece::Rest([]) => {
                     let rest = std::mem::take(&mut self.loading);
-                    let absent_since;
-                    (absent_since, self.books, self.prepared) = decode(&rest)?.0;
-                    self.pages.set_absent_since(absent_since);
+                    let notes;
+                    (notes, self.books, self.prepared) = decode(&rest)?.0;
+                    self.pages.take_notes(notes);
                 }
                 Piece::Rest(part) => self.loading.extend_from_slice(part),
             }
@@ -373,13 +367,8 @@ fn enact(
                 write(pages, extent, &sum, Some(delta));
             }
             Op::Zero { first, count } => {
-                for page in pages
-                    .held_in(first..first + count)
-                    .into_iter()
-                    .filter(|&page| ownership_table.holds(page))
-                {
-                    write(pages, Extent::whole(page), &[], None);
-                }
+                let is_held = |slot| matches!(ownership_table.of_slot(slot), Ownership::Held { .. });
+                pages.zero(first..first + count, time, is_held);
             }
         }
     }
@@ -395,7 +384,7 @@ pub fn add_to(bytes: &mut [u8], delta: i64) {
 mod tests {
     use holdfast_wire::message::Shipment;
     use holdfast_wire::ops::OpsBuilder;
-    use holdfast_wire::space::PAGES_PER_RUN;
+    use holdfast_wire::space::{PAGES_PER_RUN, PageNo, page_at};
 
     use super::*;
 
@@ -429,7 +418,12 @@ mod tests {
         let mut state = State::new(0, 1);
         state.pages.write(0, 0, &[], Time(5));
         state.apply(Command::<Ops>::Age { live: Vec::new(), next_epoch: 1, sweep_below: Time(6) });
-        assert_eq!((state.pages.known().count(), state.pages.absent_since()), (0, Time(5)));
+        state.pages.tidy(&mut 10);
+        assert_eq!((state.pages.known(0).count(), state.pages.absent_since()), (0, Time(5)));
+    }
+
+    fn held(state: &State) -> Vec<PageNo> {
+        state.pages.known(0).map(page_at).filter(|&page| state.pages.get(page).is_held()).collect()
     }
 
     /// It holds a page of slot 1, and keeps one of slot 0, which it gave away in move 5.
@@ -449,7 +443,7 @@ mod tests {
         state.apply(Command::<Ops>::Purge { slot: 0, by_move: 4 });
         assert_eq!(state.pages.count(), 2);
         state.apply(Command::<Ops>::Purge { slot: 0, by_move: 5 });
-        assert_eq!(state.pages.held_in(0..PageNo::MAX), [PAGES_PER_RUN]);
+        assert_eq!(held(&state), [PAGES_PER_RUN]);
     }
 
     /// A page that was emptied meanwhile may not be shipped at all.
@@ -458,7 +452,7 @@ mod tests {
         let mut state = after_giving_a_slot();
         let shipment = Shipment { by_move: 6, from: 1, term: 1, attempt: 1 };
         state.apply(Command::<Ops>::Load(SlotPart { slot: 0, shipment, part: 0, bytes: Bytes::new() }));
-        assert_eq!(state.pages.held_in(0..PageNo::MAX), [PAGES_PER_RUN]);
+        assert_eq!(held(&state), [PAGES_PER_RUN]);
     }
 
     #[test]
@@ -467,6 +461,6 @@ mod tests {
         let mut ops = OpsBuilder::default();
         ops.push(Op::Zero { first: 0, count: 2 * PAGES_PER_RUN });
         state.enact(ops.finish().borrowed(), Time(3));
-        assert_eq!(state.pages.held_in(0..PageNo::MAX), [0]);
+        assert_eq!(held(&state), [0]);
     }
 }

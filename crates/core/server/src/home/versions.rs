@@ -15,6 +15,9 @@ use rustc_hash::FxHashMap;
 use super::pages::{Page, Pages};
 use super::state::add_to;
 
+/// Keeping a page's bytes takes as long as emptying this many.
+const COST_OF_KEEPING: usize = 16;
+
 /// A page's part of the versions. It lies in the page's record.
 #[derive(Debug, Default)]
 pub struct History {
@@ -25,8 +28,8 @@ pub struct History {
 }
 
 impl History {
-    pub fn has_undos(&self) -> bool {
-        self.last_undo != 0
+    pub fn has_undos_from(&self, first: u64) -> bool {
+        self.last_undo >= first
     }
 
     /// The time of the extent's first line, if it has one of its own.
@@ -167,11 +170,11 @@ fn line_extent(page: PageNo, line: usize) -> Extent {
 }
 
 impl Versions {
-    /// Nothing that was enacted so far has a time after `start`, and the pages have no histories.
-    pub fn new(start: Time, budget_bytes: usize) -> Versions {
+    /// Nothing that was enacted so far has a time after `start`.
+    pub fn new(start: Time, budget_bytes: usize, pages: &Pages) -> Versions {
         Versions {
             undos: VecDeque::new(),
-            first_undo: 1,
+            first_undo: pages.last_undo + 1,
             overwritten: Overwritten::default(),
             undo_bytes: 0,
             complete_from: start,
@@ -194,10 +197,36 @@ impl Versions {
 
     /// Makes a change and records it. With no bytes, the page is zeroed. An add gives its amount, and the sum as bytes.
     pub fn write(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
+        if let Some(zeroed_at) = pages.take_zero(extent.page) {
+            self.empty(pages, extent.page, zeroed_at);
+        }
         self.trim(pages);
         pages.write_after(extent.page, extent.start, bytes, time, |page| {
             self.record(page, extent, added, time)
         });
+        pages.last_undo += 1;
+    }
+
+    /// Really empties a page that has counted as zeroed since `time`. Returns whether its bytes had to be kept for readers.
+    fn empty(&mut self, pages: &mut Pages, page: PageNo, time: Time) -> bool {
+        let is_needed = self.oldest_reader().unwrap_or(Time::MAX).min(self.horizon) < time;
+        if is_needed {
+            self.write(pages, Extent::whole(page), &[], None, time);
+        } else {
+            self.complete_from = self.complete_from.max(time);
+            pages.write(page, 0, &[], time);
+        }
+        is_needed
+    }
+
+    /// [`Pages::tidy`], for a leader.
+    pub fn tidy(&mut self, pages: &mut Pages, budget: &mut usize) {
+        while let Some((page, time)) = pages.take_next_zero(budget) {
+            if self.empty(pages, page, time) {
+                *budget = budget.saturating_sub(COST_OF_KEEPING);
+            }
+        }
+        pages.tidy_records(self.first_undo, budget);
     }
 
     #[inline]
@@ -252,8 +281,8 @@ impl Versions {
 
     /// These whole lines, with every recorded change after `stamp` undone.
     fn rewind(&self, lines: Extent, stamp: Time, pages: &Pages) -> Vec<u8> {
-        let mut bytes = pages.read(lines).to_vec();
-        let mut number = pages.get(lines.page).history.last_undo;
+        let mut bytes = pages.stored(lines.page).read(lines).to_vec();
+        let mut number = pages.stored(lines.page).history.last_undo;
         while let Some(undo) = number.checked_sub(self.first_undo).and_then(|at| self.undos.get(at as usize))
         {
             if undo.time > stamp {
@@ -337,12 +366,6 @@ impl Versions {
         self.image_count = self.images.values().map(Vec::len).sum();
         self.image_count_at_purge = self.image_count;
     }
-
-    /// Lets a sweep take the zeroed pages whose undo records are all gone.
-    pub fn prepare_sweep(&self, pages: &mut Pages) {
-        let expired = pages.histories().filter(|history| history.last_undo < self.first_undo);
-        expired.for_each(|history| history.last_undo = 0);
-    }
 }
 
 #[cfg(test)]
@@ -359,8 +382,8 @@ mod tests {
         let whole = Extent { page: 1, start: 0, len: 128 };
         for seed in 0..200 {
             let mut rng = SmallRng::seed_from_u64(seed);
-            let mut pages = Pages::default();
-            let mut versions = Versions::new(Time::ZERO, usize::MAX);
+            let mut pages = Pages::new(1);
+            let mut versions = Versions::new(Time::ZERO, usize::MAX, &pages);
             let mut changes = Vec::<(Time, Extent, Option<i64>)>::new();
             let mut open = Vec::new();
             for step in 0..60 {

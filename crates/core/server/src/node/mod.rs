@@ -50,6 +50,8 @@ pub struct Node {
     cx: Host,
     replicas: BTreeMap<GroupId, Replica>,
     tick_at: Now,
+    /// Says which home goes first in the next chores.
+    chore_turns: usize,
     /// The version of the view, and the registration, when the replicas were last matched to them.
     hosted_for: Option<(u64, Option<u64>)>,
     /// The newest view whose note the driver has on the disk.
@@ -75,6 +77,7 @@ impl Node {
             post: Post::new(&cx),
             cx,
             replicas,
+            chore_turns: 0,
             tick_at: Now::ZERO,
             hosted_for: None,
             noted_version: 0,
@@ -306,6 +309,7 @@ impl Node {
             self.measure_replicas();
             self.check_health();
             self.call_the_silent();
+            self.do_chores();
             self.post.iter_mut().for_each(|post| post.router.tick(self.cx.clock.now));
         }
         loop {
@@ -355,6 +359,23 @@ impl Node {
         });
         self.cx.room.measure(homes, self.cx.clock.now);
         self.demand = Some(self.cx.demand());
+    }
+
+    /// Visits a few of the pages that have been freed or dropped. All homes share one budget, however many they are.
+    fn do_chores(&mut self) {
+        let mut budget = self.cx.shared.config.pages_per_step;
+        self.cx.shared.graveyard.release(&mut budget);
+        let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
+        let mut homes = Vec::from_iter(homes.filter(|home| home.state.has_chores()));
+        // A move waits for its slot's chores, so no home may be last for ever.
+        self.chore_turns += 1;
+        let first = self.chore_turns.checked_rem(homes.len()).unwrap_or(0);
+        homes.rotate_left(first);
+        for home in homes {
+            if budget > 0 {
+                home.do_chores(&mut budget);
+            }
+        }
     }
 
     fn check_health(&mut self) {

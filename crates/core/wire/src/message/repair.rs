@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Entry, Members, Outline};
 use crate::ids::{Position, Term};
-use crate::space::PageNo;
+use crate::space::{PageNo, Place};
 
 /// What these say is true of the group's history whoever hears it, so they may be late, repeated, or meant for an earlier incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +116,7 @@ pub struct Sample {
     /// The digest is made when exactly this entry has been applied, so that all replicas see the same state.
     pub at: Position,
     /// The first page that counts. The digest says where the sample ended.
-    pub from: PageNo,
+    pub from: Place,
 }
 
 /// A replica's summary of a [`Sample`]. Sound replicas make equal ones.
@@ -126,5 +126,5 @@ pub struct Digest {
     #[serde(with = "postcard::fixint::le")]
     pub sum: u64,
     /// Where the next sample begins: 0 after the last page.
-    pub next: PageNo,
+    pub next: Place,
 }

@@ -12,7 +12,7 @@ use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
 use crate::outcome::Outcome;
 use crate::serials::Serials;
-use crate::space::{Extent, LineMask, Lines, PageNo};
+use crate::space::{Extent, LineMask, Lines, PageNo, Place};
 use crate::time::{Reading, Span, Time};
 
 /// Chosen by the asker, never reused in its incarnation, and echoed in the reply.
@@ -113,8 +113,8 @@ pub enum HomeRequest {
         /// This many of its parts are committed.
         parts: u64,
     },
-    /// Which pages may have changed in this period? Answered by `Listing` or `Failed`.
-    List(RequestId, Period),
+    /// Which pages from this place on may have changed in this period? Answered by `Listing` or `Failed`.
+    List(RequestId, Period, Place),
     /// The lines of these pages that may have changed in this period, as of its end. Answered by `Failed`, or by
     /// `Changes` for as many of the first pages as make about `max_bytes`.
     Scan {
@@ -254,6 +254,8 @@ pub enum HomeReply {
         vague: Vec<SlotId>,
         /// Each run's number, and a bit for each of its pages that may have changed.
         runs: Vec<(u64, u16)>,
+        /// Set if it says nothing of the pages from this place on.
+        next: Option<Place>,
     },
     /// A mask for each page, and the lines that those name, one after another, as they are `at` the stamp.
     Changes {

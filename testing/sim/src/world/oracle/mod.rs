@@ -27,7 +27,7 @@ use holdfast_wire::message::{
     Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, IdleLines, LinesAhead, Period, RequestId,
     RootReply, Subscriber, ToExecutor, When,
 };
-use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
+use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, Place, place_of, slot_of};
 use holdfast_wire::time::{Span, Time};
 use holdfast_wire::view::SLOTS_PER_HOME;
 use holdfast_wire::{GroupId, HomeId, Message, Peer, View};
@@ -62,7 +62,7 @@ pub struct Oracle {
     fences: Fences,
     sessions: Sessions,
     batches: Batches,
-    listings: Vec<(Period, HomeReply)>,
+    listings: Vec<(Period, Place, HomeReply)>,
 }
 
 fn claims_of(kind: &'static str, idle: &IdleLines, by: Peer, at: Micros) -> Vec<Claim> {
@@ -162,7 +162,7 @@ impl Oracle {
             &HomeRequest::Decide(key, Decision::Commit(time)) => _ = self.times.insert(key, time),
             HomeRequest::FetchAhead(wanted) => _ = self.subscribers.insert(from, wanted.subscriber),
             HomeRequest::Read(id, _)
-            | HomeRequest::List(id, _)
+            | HomeRequest::List(id, ..)
             | HomeRequest::AskChanges { request: id, .. }
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Scan { request: id, .. } => {
@@ -224,7 +224,7 @@ impl Oracle {
                     }
                 }
             }
-            (HomeRequest::List(_, period), _) => self.listings.push((*period, reply.clone())),
+            (HomeRequest::List(_, period, from), _) => self.listings.push((*period, *from, reply.clone())),
             _ => {}
         }
     }
@@ -278,9 +278,13 @@ impl Oracle {
     }
 
     fn judge_listings(&self, history: &History, slot_count: usize) {
-        for (Period { since, stamp }, listing) in &self.listings {
-            let HomeReply::Listing { slots, vague, runs, .. } = listing else { continue };
-            for page in history.pages().filter(|&page| slots.contains(&slot_of(page, slot_count))) {
+        for (Period { since, stamp }, from, listing) in &self.listings {
+            let HomeReply::Listing { slots, vague, runs, next, .. } = listing else { continue };
+            let is_covered = |&page: &u64| {
+                slots.contains(&slot_of(page, slot_count))
+                    && (*from..next.unwrap_or(Place::MAX)).contains(&place_of(page, slot_count))
+            };
+            for page in history.pages().filter(is_covered) {
                 let now = history.page_at(page, *stamp);
                 let is_listed = |&(run, mask): &(u64, u16)| {
                     run == page / PAGES_PER_RUN && mask >> (page % PAGES_PER_RUN) & 1 == 1

@@ -1,6 +1,5 @@
 //! The lines that one executor has of a home.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_wire::ids::Age;
@@ -8,7 +7,7 @@ use holdfast_wire::space::{LineMask, Lines, PageNo, each_line};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
-use crate::home::pages::keys_in;
+use crate::home::ranges::PageRanges;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Holding {
@@ -41,8 +40,8 @@ impl Holdings {
         self.pages.keys().copied()
     }
 
-    pub fn pages_in(&self, range: Range<PageNo>) -> Vec<PageNo> {
-        keys_in(&self.pages, range)
+    pub fn pages_in(&self, ranges: &PageRanges) -> Vec<PageNo> {
+        ranges.keys_of(&self.pages)
     }
 
     pub fn hold(&mut self, lines: Lines) {

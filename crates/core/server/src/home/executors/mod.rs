@@ -13,7 +13,6 @@
 mod holdings;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
@@ -28,6 +27,7 @@ use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
 use self::holdings::Holdings;
+use super::ranges::PageRanges;
 
 /// One executor for each build of a program is usual. More appear for a moment when one is chosen.
 const MAX_SESSIONS: usize = 256;
@@ -246,9 +246,9 @@ impl Executors {
     }
 
     /// A prepare that zeroes these pages has been accepted.
-    pub fn note_zero(&mut self, range: Range<PageNo>) {
+    pub fn note_zero(&mut self, ranges: &PageRanges) {
         for session in self.sessions.values_mut() {
-            for page in session.lines.pages_in(range.clone()) {
+            for page in session.lines.pages_in(ranges) {
                 session.revoke(Lines { page, mask: LineMask::MAX }, &mut self.notices);
             }
         }

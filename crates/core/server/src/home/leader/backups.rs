@@ -5,7 +5,7 @@
 
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::{HomeReply, Period, Read, Refusal, RequestId, When};
-use holdfast_wire::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo};
+use holdfast_wire::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo, Place, page_at};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
@@ -24,11 +24,13 @@ impl Source<'_> {
             .ok_or(Blocked::Refused(Refusal::WrongHome))
     }
 
-    /// Prepared writes may yet fall before the stamp, so their pages are listed too. Later ones cannot.
+    /// Prepared writes may yet fall before the stamp, so their pages are listed too. Later ones cannot, so the parts of one
+    /// listing need not be made at the same moment.
     pub(super) fn list(
         &mut self,
         request: RequestId,
         Period { since, stamp }: Period,
+        from: Place,
         state: &State,
         cx: &Host,
     ) -> Result<HomeReply, Blocked> {
@@ -46,14 +48,22 @@ impl Source<'_> {
         let vague = held.iter().filter(|(_, from)| since <= pages.absent_since().max(*from));
         let vague = vague.map(|&(slot, _)| slot).collect();
 
-        let written = pages.known().filter(|&(_, time)| time > since).map(|(page, _)| page);
-        let to_be_zeroed = self.locks.zeroes().flat_map(|range| pages.held_in(range));
+        let mut known = pages.known(from);
+        let part: Vec<PageNo> = known.by_ref().take(cx.shared.config.pages_per_step).map(page_at).collect();
+        let next = known.next();
+        let written = part
+            .into_iter()
+            .filter(|&page| pages.get(page).written_at > since || self.locks.is_zeroing(page));
+        let locked = self
+            .locks
+            .pages()
+            .filter(|&page| (from..next.unwrap_or(Place::MAX)).contains(&pages.place_of(page)));
         let mut runs = FxHashMap::<u64, u16>::default();
-        for page in written.chain(self.locks.pages()).chain(to_be_zeroed) {
+        for page in written.chain(locked) {
             *runs.entry(page / PAGES_PER_RUN).or_default() |= 1 << (page % PAGES_PER_RUN);
         }
         runs.retain(|run, _| slots.binary_search(&ownership_table.slot_of(run * PAGES_PER_RUN)).is_ok());
-        Ok(HomeReply::Listing { request, at, slots, vague, runs: runs.into_iter().collect() })
+        Ok(HomeReply::Listing { request, at, slots, vague, runs: runs.into_iter().collect(), next })
     }
 
     pub(super) fn scan(

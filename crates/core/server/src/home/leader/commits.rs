@@ -150,15 +150,15 @@ impl Leader {
                 Access::Lines { lines, mode, validate } => {
                     self.check_lines(lines, mode, validate, prepare, state, cx)?
                 }
-                Access::Zero(range) if !self.moves.may_zero(&range, prepare.map_version, state, cx) => {
+                Access::Zero(ranges) if !self.moves.may_zero(&ranges, prepare.map_version, state, cx) => {
                     return Err(Refusal::WrongHome);
                 }
-                Access::Zero(range) => {
+                Access::Zero(ranges) => {
                     let taken = self
                         .tries
                         .locks()
-                        .first_in(range.clone())
-                        .or(self.interests.refuses_zero(range, prepare.age));
+                        .first_in(&ranges)
+                        .or(self.interests.refuses_zero(&ranges, prepare.age));
                     taken.map_or(Ok(()), |page| Err(Refusal::Conflict(page * PAGE_BYTES as u64)))?;
                 }
             }

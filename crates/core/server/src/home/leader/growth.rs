@@ -90,7 +90,10 @@ impl Growth {
         let taken = match appetite.stores {
             true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
             _ if tries.bytes() > 0 && (tries.bytes() + bytes) as u64 > most_bytes => Err(Shortage::Passing),
-            true => self.take(appetite.new_pages, bytes, self.claim(tries, pages), leadership, cx),
+            // A program that has just freed memory counts on having it.
+            true => self
+                .take(appetite.new_pages, bytes, self.claim(tries, pages), leadership, cx)
+                .map_err(|shortage| if pages.is_shrinking() { Shortage::Passing } else { shortage }),
             false => cx.take_room(self.group, self.claim(tries, pages), bytes as u64, Taker::Essential),
         };
         match taken {

@@ -4,8 +4,6 @@
 //! ones for ever, which is that of the [`Claims`]. The [`Executors`] have both at once. All follow the same few events in the life of a try or a slot, and the methods here
 //! are all of those events. None is replicated: after a failover, caches start afresh and sections claim again.
 
-use std::ops::Range;
-
 use holdfast_wire::ids::{Age, Peer, SlotId, Term, TryKey};
 use holdfast_wire::message::{Prepare, SessionId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
@@ -17,6 +15,7 @@ use crate::home::claims::Claims;
 use crate::home::executors::Executors;
 use crate::home::feed::Feed;
 use crate::home::locks::{Access, Mode};
+use crate::home::ranges::PageRanges;
 use crate::home::state::State;
 use crate::host::Host;
 
@@ -56,9 +55,9 @@ impl Interests {
         self.claims.contended_lines(page, except) | self.executors.held_lines(page) | self.busy.of_page(page)
     }
 
-    /// A page in the range on which it must.
-    pub fn refuses_zero(&self, range: Range<PageNo>, age: Age) -> Option<PageNo> {
-        self.claims.refuses_zero(range, age)
+    /// A page in the ranges on which it must.
+    pub fn refuses_zero(&self, ranges: &PageRanges, age: Age) -> Option<PageNo> {
+        self.claims.refuses_zero(ranges, age)
     }
 
     /// A try has got a yes at `proposal`, and locks this. If it is a batch, `session` is its executor's.
@@ -69,9 +68,9 @@ impl Interests {
                 self.feed.note_write(*lines, proposal);
                 self.executors.note_write(*lines, *mode == Mode::Add, session);
             }
-            Access::Zero(range) => {
-                self.feed.note_zero(range.clone(), proposal);
-                self.executors.note_zero(range.clone());
+            Access::Zero(ranges) => {
+                self.feed.note_zero(ranges, proposal);
+                self.executors.note_zero(ranges);
             }
         }
     }
@@ -84,9 +83,9 @@ impl Interests {
         }
     }
 
-    /// A try has freed lines of these pages, and some read is waiting.
-    pub fn note_unlock(&mut self, pages: Range<PageNo>) {
-        self.claims.stir(pages);
+    /// A try has unlocked this, and some read is waiting.
+    pub fn note_unlock(&mut self, access: &Access) {
+        self.claims.stir(access);
     }
 
     /// The section's try has ended without a vote here.

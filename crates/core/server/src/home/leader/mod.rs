@@ -67,6 +67,7 @@ use super::calls::{Calls, Facts};
 use super::claims::Waiter;
 use super::executors::Notice;
 use super::locks::{Access, Mode};
+use super::pages::Pages;
 use super::state::{Command, State};
 use crate::host::Host;
 
@@ -130,7 +131,7 @@ impl Leader {
             calls: Calls::new(home, cx.clock.now),
             reads: Reads::default(),
             interests: Interests::new(term, cx),
-            retention: Retention::new(stamp, cx),
+            retention: Retention::new(stamp, state, cx),
             log: Unapplied::default(),
             gathering: Gathering::default(),
             moves: Moves::new(home, term, cx),
@@ -184,7 +185,7 @@ impl Leader {
             // A claim is taken at once, since its release may be right behind it.
             HomeRequest::Read(id, read) if !read.when.claims() => self.reads.defer((from, id), read),
             HomeRequest::Read(id, _)
-            | HomeRequest::List(id, _)
+            | HomeRequest::List(id, ..)
             | HomeRequest::Scan { request: id, .. }
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
@@ -339,10 +340,6 @@ impl Leader {
                 state.apply(command);
                 self.moves.acknowledge_load(slot, state, cx);
             }
-            Command::Age { .. } => {
-                self.retention.versions.prepare_sweep(&mut state.pages);
-                state.apply(command);
-            }
             _ => state.apply(command),
         }
     }
@@ -377,6 +374,10 @@ impl Leader {
         self.clock.extend_ceiling(&mut self.log, state, cx);
         self.growth.announce(&self.tries, &state.pages, cx);
         self.gathering.take_entries(&mut self.log, self.tries.count(), &self.leadership, cx)
+    }
+
+    pub fn do_chores(&mut self, pages: &mut Pages, budget: &mut usize) {
+        self.retention.versions.tidy(pages, budget);
     }
 
     fn tick(&mut self, state: &mut State, cx: &mut Host) {

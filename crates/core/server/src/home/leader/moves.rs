@@ -11,7 +11,6 @@
 //! shipment, and the new home drops what it had of the last.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
@@ -19,7 +18,6 @@ use holdfast_replication::{Pace, StreamId};
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, Peer, SlotId, Term};
 use holdfast_wire::message::{HomeRequest, Led, Message, Readers, RootReply, Shipment, SlotPart};
-use holdfast_wire::space::PageNo;
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::view::census::Holdings;
 use holdfast_wire::view::{Move, Moved};
@@ -29,6 +27,7 @@ use super::interests::Interests;
 use super::unapplied::Unapplied;
 use crate::home::locks::Locks;
 use crate::home::ownership::Ownership;
+use crate::home::ranges::PageRanges;
 use crate::home::state::{Books, Command, State};
 use crate::host::Host;
 
@@ -133,10 +132,11 @@ impl Moves {
 
     /// A zero names a range, not pages, so a coordinator with another map may count on this home for a slot that it does
     /// not hold. That can only be one that has left or is arriving, so other ranges need not wait for the maps to agree.
-    pub fn may_zero(&self, pages: &Range<PageNo>, map_version: u64, state: &State, cx: &Host) -> bool {
+    pub fn may_zero(&self, pages: &PageRanges, map_version: u64, state: &State, cx: &Host) -> bool {
         let ownership_table = &state.books.ownership_table;
         let is_in_doubt = |(slot, ownership)| {
-            !matches!(ownership, Ownership::Held { .. }) && ownership_table.has_page_in(slot, pages)
+            !matches!(ownership, Ownership::Held { .. })
+                && pages.iter().any(|pages| ownership_table.has_page_in(slot, &pages))
         };
         let is_settled = |(slot, ownership): (SlotId, Ownership)| {
             matches!(ownership, Ownership::Held { .. }) == (cx.view.slots[slot as usize] == self.home)
@@ -206,8 +206,7 @@ impl Moves {
         };
         tracing::info!(slot, from = self.home, to = to.home, "moving a slot");
         self.shipments += 1;
-        let ownership_table = &state.books.ownership_table;
-        state.pages.open_stream(SLOT_STREAM, Some((slot, ownership_table.slot_count())));
+        state.pages.open_stream(SLOT_STREAM, Some(slot));
         self.departure = Some(Departure {
             slot,
             to: to.home,
@@ -260,6 +259,8 @@ impl Moves {
             caught_up = ended;
         }
         if caught_up {
+            // The new home would not know that those pages count as zeroed. Their patches follow as they are emptied.
+            caught_up = !state.pages.is_zeroing(it.slot);
             it.pace.next_at = it.pace.next_at.max(cx.clock.now + cx.timers.tick / 12);
         }
         match it.phase {

@@ -210,7 +210,7 @@ impl Reads {
                     HomeReply::Notice(id, source.interests.feed.notice(*subscriber, *cursor, until))
                 })
             }
-            HomeRequest::List(_, period) => source.list(id, *period, state, cx),
+            HomeRequest::List(_, period, from) => source.list(id, *period, *from, state, cx),
             HomeRequest::Scan { period, pages, max_bytes, .. } => {
                 source.scan(waiter, *period, pages, *max_bytes, state, cx)
             }
@@ -240,12 +240,11 @@ impl Reads {
         if self.requests.is_empty() {
             return;
         }
-        let pages = match access {
-            Access::Lines { lines, .. } => lines.page..lines.page + 1,
-            Access::Zero(range) => range,
-        };
-        interests.note_unlock(pages.clone());
-        self.stir_pages(pages);
+        interests.note_unlock(&access);
+        match access {
+            Access::Lines { lines, .. } => self.stir_pages(lines.page..lines.page + 1),
+            Access::Zero(ranges) => ranges.iter().for_each(|pages| self.stir_pages(pages)),
+        }
     }
 
     pub fn serve_waiting(&mut self, source: &mut Source, state: &State, cx: &mut Host) {

@@ -32,9 +32,9 @@ pub(super) struct Retention {
 }
 
 impl Retention {
-    pub fn new(stamp: Time, cx: &Host) -> Retention {
+    pub fn new(stamp: Time, state: &State, cx: &Host) -> Retention {
         Retention {
-            versions: Versions::new(stamp, cx.shared.version_budget_bytes),
+            versions: Versions::new(stamp, cx.shared.version_budget_bytes, &state.pages),
             oldest_reader: None,
             aged_at: cx.clock.now,
             steps: VecDeque::new(),

@@ -22,7 +22,7 @@ pub(super) fn is_locked_out(prepare: &Prepare, locks: &Locks) -> bool {
     prepare.ops.is_valid()
         && accesses(&prepare.ops).any(|access| match access {
             Access::Lines { lines, mode, .. } => locks.blocks(lines, mode),
-            Access::Zero(range) => locks.first_in(range).is_some(),
+            Access::Zero(ranges) => locks.first_in(&ranges).is_some(),
         })
 }
 

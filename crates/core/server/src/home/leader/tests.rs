@@ -48,6 +48,7 @@ impl Bench {
         for entry in self.advance(by) {
             self.leader.apply_entry(&entry, &mut self.state, &mut self.cx);
         }
+        self.leader.do_chores(&mut self.state.pages, &mut { usize::MAX });
     }
 
     fn round(&mut self) {
@@ -139,7 +140,7 @@ fn a_census_hands_no_slot_to_a_home_that_has_a_zero_in_doubt() {
     assert_eq!(bench.state.books.ownership_table.of_slot(1), Ownership::Never);
     bench.leader.decide(key, Decision::Commit(START), &mut bench.state);
     bench.round();
-    assert!(bench.state.books.ownership_table.holds(PAGES_PER_RUN));
+    assert!(matches!(bench.state.books.ownership_table.of_slot(1), Ownership::Held { .. }));
 }
 
 #[test]
@@ -175,7 +176,7 @@ fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     bench.leader.clock.raise(NO_READERS.horizon);
     bench.leader.retention.versions.set_readers(&NO_READERS, usize::MAX, &bench.state.pages);
     (0..2).for_each(|_| bench.advance_and_apply(bench.cx.shared.config.age_step));
-    assert_eq!((bench.leader.orders.epoch_count(), bench.state.pages.known().count()), (0, 0));
+    assert_eq!((bench.leader.orders.epoch_count(), bench.state.pages.known(0).count()), (0, 0));
 }
 
 /// By a former root's map it might drop pages that the census has counted on.
@@ -184,7 +185,7 @@ fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
     let Bench { mut cx, .. } = Bench::new(1);
     cx.view.history = cx.view.history.branch(1);
     cx.view.homes[0].leader = Some((0, 1));
-    let mut home = Home::new(0, 2);
+    let mut home = Home::new(0, &cx);
     home.state.get().apply(<Command>::Seal(1));
     home.lead(1, &mut cx);
     home.advance(&Leadership::default(), true, &mut cx);

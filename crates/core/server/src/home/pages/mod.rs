@@ -1,0 +1,331 @@
+//! A home's pages.
+//!
+//! A node has one thread for all its homes, and a home may hold millions of pages. So nothing here visits them all in one go. What
+//! concerns many pages takes effect at once as a note, and the visits are *chores*, which the node does a few thousand at a time:
+//!
+//! | what | the note | the chore |
+//! |---|---|---|
+//! | a free, or a slot that is dropped | its range, in [`zeroing`] | emptying the pages |
+//! | forgetting which pages were zeroed long ago | the time | dropping their records |
+//! | a leader that steps down | none: its histories stay true until a write drops them | dropping the rest |
+//! | a replica that is dropped | its table, in the [`Graveyard`] | freeing it |
+//!
+//! Walks, like those of the [`streams`], keep only a [`Place`] in the [`table`].
+
+mod streams;
+mod table;
+#[cfg(test)]
+mod tests;
+mod zeroing;
+
+use std::ops::Range;
+
+use holdfast_wire::chunk::Piece;
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::space::{
+    Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo, Place, page_at, places_of_slot, slot_at, slot_of,
+};
+use holdfast_wire::time::Time;
+
+use self::streams::Stream;
+use self::table::Table;
+pub use self::zeroing::Stretch;
+use self::zeroing::Zeroing;
+use super::versions::History;
+use crate::graveyard::Graveyard;
+
+/// For a range of more runs, it is quicker to ask which slots have pages here than which slots it has.
+const FEW_RUNS: u64 = 32;
+
+static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
+/// All that is kept for each page lies in this one record, since each record is a cache miss.
+#[derive(Debug)]
+pub struct Page {
+    /// None once the page is zeroed: it then only remembers when.
+    bytes: Option<Box<[u8; PAGE_BYTES]>>,
+    /// No byte of the page has changed since.
+    pub written_at: Time,
+    /// Empty unless a leader made the page's last write, and no part of the replicated state.
+    pub history: History,
+}
+
+impl Page {
+    fn untouched_since(written_at: Time) -> Page {
+        Page { bytes: None, written_at, history: History::default() }
+    }
+
+    #[inline]
+    pub fn is_held(&self) -> bool {
+        self.bytes.is_some()
+    }
+
+    pub fn read(&self, extent: Extent) -> &[u8] {
+        &self.bytes.as_deref().unwrap_or(&ZEROES)[extent.bytes()]
+    }
+}
+
+#[derive(Debug)]
+pub struct Pages {
+    table: Table,
+    zeroing: Zeroing,
+    /// Stands for every page that is missing from the table.
+    absent: Page,
+    streams: Vec<Stream>,
+    /// How far a sweep has come, and the time before which it forgets.
+    sweep: Option<(Place, Time)>,
+    /// How far the dropping of a former leader's histories has come.
+    dropping_histories: Option<Place>,
+    /// No history has an undo record with a higher number. Each leader numbers on from here, so none takes a former one's for its own.
+    pub last_undo: u64,
+    pub graveyard: Graveyard,
+}
+
+impl Drop for Pages {
+    fn drop(&mut self) {
+        if self.table.next(0).is_some() {
+            self.graveyard.bury(std::mem::take(&mut self.table).dismantle());
+        }
+    }
+}
+
+/// Looking.
+impl Pages {
+    pub fn new(slot_count: usize) -> Pages {
+        Pages {
+            table: Table::new(slot_count),
+            zeroing: Zeroing::default(),
+            absent: Page::untouched_since(Time::ZERO),
+            streams: Vec::new(),
+            sweep: None,
+            dropping_histories: None,
+            last_undo: 0,
+            graveyard: Graveyard::default(),
+        }
+    }
+
+    /// How many take up memory. After a large free, that falls for a while.
+    pub fn count(&self) -> u64 {
+        self.table.held.len()
+    }
+
+    /// Those that were zeroed, and are not swept yet.
+    pub fn emptied_count(&self) -> usize {
+        self.table.emptied.len() as usize
+    }
+
+    #[inline]
+    pub fn place_of(&self, page: PageNo) -> Place {
+        self.table.place_of(page)
+    }
+
+    #[inline]
+    pub fn get(&self, number: PageNo) -> &Page {
+        let page = self.stored(number);
+        if self.zeroing.is_empty() || !page.is_held() {
+            return page;
+        }
+        self.zeroing.find(self.place_of(number)).map_or(page, |(_, blank)| blank)
+    }
+
+    /// As it was before any zero that has not visited it yet. That is what its history is about.
+    #[inline]
+    pub fn stored(&self, page: PageNo) -> &Page {
+        self.table.get(page).unwrap_or(&self.absent)
+    }
+
+    pub fn read(&self, extent: Extent) -> &[u8] {
+        self.get(extent.page).read(extent)
+    }
+
+    /// The first page from this place on that holds bytes.
+    pub fn next_held(&self, mut from: Place) -> Option<Place> {
+        loop {
+            let place = self.table.held.next(from)?;
+            let Some((zeroed, _)) = self.zeroing.find(place) else { return Some(place) };
+            from = zeroed.end;
+        }
+    }
+
+    /// The places, from this one on, of the pages that hold bytes or were zeroed since [`Pages::absent_since`].
+    pub fn known(&self, from: Place) -> impl Iterator<Item = Place> {
+        std::iter::successors(self.table.next(from), |place| self.table.next(place + 1))
+    }
+
+    /// No page that is not [known](Pages::known) has changed since.
+    pub fn absent_since(&self) -> Time {
+        self.absent.written_at
+    }
+
+    /// Whether [`Pages::count`] is about to fall.
+    pub fn is_shrinking(&self) -> bool {
+        !self.zeroing.is_empty()
+    }
+
+    /// Whether some of the slot's pages count as zeroed, and a stream would still show their bytes.
+    pub fn is_zeroing(&self, slot: SlotId) -> bool {
+        self.zeroing.has_any_in_slot(places_of_slot(slot))
+    }
+
+    /// What a copy needs beside the records.
+    pub fn notes(&self) -> (Time, Vec<Stretch>) {
+        (self.absent_since(), self.zeroing.stretches().collect())
+    }
+
+    /// A hash of all the pages, for tests.
+    pub fn digest(&self) -> u64 {
+        use std::hash::BuildHasher;
+        let held = std::iter::successors(self.next_held(0), |place| self.next_held(place + 1)).map(page_at);
+        let hash = |page| rustc_hash::FxBuildHasher.hash_one((page, self.read(Extent::whole(page))));
+        held.map(hash).fold(0, u64::wrapping_add)
+    }
+}
+
+/// Changing.
+impl Pages {
+    /// With no bytes, zeroes the whole page and frees its memory.
+    pub fn write(&mut self, page: PageNo, start: u16, bytes: &[u8], time: Time) {
+        let drop_history = |page: &mut Page| page.history = History::default();
+        if let Some(zeroed_at) = self.take_zero(page) {
+            self.write_after(page, 0, &[], zeroed_at, drop_history);
+        }
+        self.write_after(page, start, bytes, time, drop_history);
+    }
+
+    /// Call before a write. If the page counts as zeroed and still has its bytes, the caller must now empty it, as of this time.
+    #[inline]
+    pub fn take_zero(&mut self, page: PageNo) -> Option<Time> {
+        if self.zeroing.is_empty() {
+            return None;
+        }
+        let place = self.place_of(page);
+        let time = self.zeroing.find(place)?.1.written_at;
+        self.zeroing.remove(place..place + 1);
+        self.stored(page).is_held().then_some(time)
+    }
+
+    /// Shows the page to `look` first.
+    #[inline]
+    pub fn write_after(
+        &mut self,
+        number: PageNo,
+        start: u16,
+        bytes: &[u8],
+        time: Time,
+        look: impl FnOnce(&mut Page),
+    ) {
+        self.table.change(number, self.absent.written_at, |page| {
+            look(page);
+            // Adds are decided out of order.
+            page.written_at = page.written_at.max(time);
+            if bytes.is_empty() {
+                page.bytes = None;
+            } else {
+                let content = page.bytes.get_or_insert_with(|| Box::new([0; PAGE_BYTES]));
+                content[usize::from(start)..][..bytes.len()].copy_from_slice(bytes);
+            }
+        });
+        for stream in &mut self.streams {
+            stream.note(self.table.place_of(number), &Piece::Bytes { page: number, start, time, bytes });
+        }
+    }
+
+    /// Zeroes those of the pages that are in the chosen slots, at a cost that does not depend on their number.
+    pub fn zero(&mut self, pages: Range<PageNo>, time: Time, is_chosen: impl Fn(SlotId) -> bool) {
+        let runs = pages.start / PAGES_PER_RUN..pages.end.div_ceil(PAGES_PER_RUN);
+        let slots: Vec<SlotId> = if runs.end - runs.start <= FEW_RUNS {
+            runs.map(|run| slot_of(run * PAGES_PER_RUN, self.table.slot_count())).collect()
+        } else {
+            let first_from = |place| self.table.held.next(place).map(slot_at);
+            std::iter::successors(first_from(0), |&slot| first_from(places_of_slot(slot).end)).collect()
+        };
+        for slot in slots.into_iter().filter(|&slot| is_chosen(slot)) {
+            let first = places_of_slot(slot).start;
+            self.zero_places(first + pages.start..first + pages.end, time);
+        }
+    }
+
+    /// Empties a slot that nobody reads here any more.
+    pub fn clear(&mut self, slot: SlotId) {
+        self.zero_places(places_of_slot(slot), Time::ZERO);
+    }
+
+    fn zero_places(&mut self, places: Range<Place>, time: Time) {
+        if let Some(first_held) = self.table.held.next(places.start) {
+            self.zeroing.add(first_held..places.end, time);
+        }
+    }
+
+    /// Undoes [`Pages::notes`], once the records are loaded.
+    pub fn take_notes(&mut self, (absent_since, zeroing): (Time, Vec<Stretch>)) {
+        self.absent.written_at = absent_since;
+        zeroing.into_iter().for_each(|(places, time)| self.zeroing.add(places, time));
+    }
+
+    /// Begins to forget which pages were zeroed before `time`.
+    pub fn sweep(&mut self, time: Time) {
+        self.sweep = Some((self.sweep.map_or(0, |(place, _)| place), time));
+    }
+
+    /// Its leader has stepped down.
+    pub fn disown_histories(&mut self) {
+        self.dropping_histories = Some(0);
+    }
+}
+
+/// Chores. Each page that is visited costs one of the `budget`.
+impl Pages {
+    pub fn has_chores(&self) -> bool {
+        !self.zeroing.is_empty() || self.sweep.is_some() || self.dropping_histories.is_some()
+    }
+
+    /// As [`Pages::take_zero`], for whichever page is next.
+    pub fn take_next_zero(&mut self, budget: &mut usize) -> Option<(PageNo, Time)> {
+        while *budget > 0 {
+            let (places, time) = self.zeroing.stretches().next()?;
+            *budget -= 1;
+            let place = self.table.held.next(places.start).filter(|place| places.contains(place));
+            self.zeroing.remove(places.start..place.map_or(places.end, |place| place + 1));
+            if let Some(place) = place {
+                return Some((page_at(place), time));
+            }
+        }
+        None
+    }
+
+    /// All chores, for a replica that keeps no old versions.
+    pub fn tidy(&mut self, budget: &mut usize) {
+        while let Some((page, time)) = self.take_next_zero(budget) {
+            self.write(page, 0, &[], time);
+        }
+        self.tidy_records(u64::MAX, budget);
+    }
+
+    /// Histories with undo records from `first_undo` on are in use.
+    pub fn tidy_records(&mut self, first_undo: u64, budget: &mut usize) {
+        while *budget > 0
+            && let Some((from, time)) = self.sweep
+        {
+            *budget -= 1;
+            self.sweep = self.table.emptied.next(from).map(|place| {
+                let Page { written_at, history, .. } = self.stored(page_at(place));
+                if *written_at < time && !history.has_undos_from(first_undo) {
+                    self.absent.written_at = self.absent.written_at.max(*written_at);
+                    self.table.forget(page_at(place));
+                }
+                (place + 1, time)
+            });
+        }
+        // If it leads again, they are of use again.
+        self.dropping_histories.take_if(|_| first_undo < u64::MAX);
+        while *budget > 0
+            && let Some(from) = self.dropping_histories
+        {
+            *budget -= 1;
+            self.dropping_histories = self.table.next(from).map(|place| {
+                self.table.change(page_at(place), Time::ZERO, |page| page.history = History::default());
+                place + 1
+            });
+        }
+    }
+}

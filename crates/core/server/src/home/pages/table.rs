@@ -1,0 +1,129 @@
+//! The records of a home's pages: quick to find, in order, and never reorganised all at once.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as OrderedEntry;
+use std::collections::hash_map::Entry;
+
+use holdfast_wire::space::{PAGES_PER_RUN, PageNo, Place, place_of};
+use holdfast_wire::time::Time;
+use rustc_hash::FxHashMap;
+
+use super::Page;
+
+/// A hash table grows by moving all that it holds, so each is for one region of the space. This size makes that a few milliseconds.
+const PAGES_PER_REGION: u64 = 1 << 16;
+
+/// Pages by their places, with a bit for each page of a run.
+#[derive(Debug, Default)]
+pub struct PlaceSet {
+    runs: BTreeMap<u64, u16>,
+    len: u64,
+}
+
+impl PlaceSet {
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// The first from this place on.
+    pub fn next(&self, from: Place) -> Option<Place> {
+        self.runs.range(from / PAGES_PER_RUN..).find_map(|(&run, &pages)| {
+            let first = run * PAGES_PER_RUN;
+            let pages = pages & u16::MAX << from.saturating_sub(first);
+            (pages != 0).then(|| first + u64::from(pages.trailing_zeros()))
+        })
+    }
+
+    fn insert(&mut self, place: Place) {
+        *self.runs.entry(place / PAGES_PER_RUN).or_default() |= 1 << (place % PAGES_PER_RUN);
+        self.len += 1;
+    }
+
+    fn remove(&mut self, place: Place) {
+        let OrderedEntry::Occupied(mut run) = self.runs.entry(place / PAGES_PER_RUN) else {
+            panic!("every record is in one of the sets")
+        };
+        *run.get_mut() &= !(1 << (place % PAGES_PER_RUN));
+        if *run.get() == 0 {
+            run.remove();
+        }
+        self.len -= 1;
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Table {
+    regions: FxHashMap<u64, FxHashMap<PageNo, Page>>,
+    /// The records that hold bytes. Only a page's first write and its zeroing touch this.
+    pub held: PlaceSet,
+    /// All the other records.
+    pub emptied: PlaceSet,
+    slot_count: usize,
+}
+
+impl Table {
+    pub fn new(slot_count: usize) -> Table {
+        Table { slot_count, ..Table::default() }
+    }
+
+    pub fn slot_count(&self) -> usize {
+        self.slot_count
+    }
+
+    #[inline]
+    pub fn place_of(&self, page: PageNo) -> Place {
+        place_of(page, self.slot_count)
+    }
+
+    #[inline]
+    pub fn get(&self, page: PageNo) -> Option<&Page> {
+        self.regions.get(&(page / PAGES_PER_REGION))?.get(&page)
+    }
+
+    /// The first record from this place on.
+    pub fn next(&self, from: Place) -> Option<Place> {
+        self.held.next(from).into_iter().chain(self.emptied.next(from)).min()
+    }
+
+    /// A record that is missing is made first, as of a page that was `untouched_since` then.
+    #[inline]
+    pub fn change(&mut self, number: PageNo, untouched_since: Time, change: impl FnOnce(&mut Page)) {
+        let entry = self.regions.entry(number / PAGES_PER_REGION).or_default().entry(number);
+        let is_new = matches!(entry, Entry::Vacant(_));
+        let page = entry.or_insert_with(|| Page::untouched_since(untouched_since));
+        let was_held = page.is_held();
+        change(page);
+        let is_held = page.is_held();
+        if is_new || is_held != was_held {
+            self.file(number, is_new, is_held);
+        }
+    }
+
+    fn file(&mut self, page: PageNo, is_new: bool, is_held: bool) {
+        let place = self.place_of(page);
+        let (from, to) =
+            if is_held { (&mut self.emptied, &mut self.held) } else { (&mut self.held, &mut self.emptied) };
+        if !is_new {
+            from.remove(place);
+        }
+        to.insert(place);
+    }
+
+    /// Drops the record of a page that holds no bytes.
+    pub fn forget(&mut self, page: PageNo) {
+        let Entry::Occupied(mut region) = self.regions.entry(page / PAGES_PER_REGION) else {
+            panic!("only a record can be forgotten")
+        };
+        region.get_mut().remove(&page);
+        if region.get().is_empty() {
+            region.remove();
+        }
+        self.emptied.remove(self.place_of(page));
+    }
+
+    /// Frees a page, or a run's entry in a set, with each step.
+    pub fn dismantle(self) -> impl Iterator<Item = ()> + Send {
+        let pages = self.regions.into_values().flat_map(FxHashMap::into_values).map(drop);
+        pages.chain(self.held.runs.into_iter().chain(self.emptied.runs).map(drop))
+    }
+}
