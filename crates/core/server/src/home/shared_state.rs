@@ -23,8 +23,6 @@ const MAX_TASKS_BEHIND: usize = 8;
 /// With this many of a stream's chunks asked for, a task is offered. With the most, the node's own thread makes them.
 const CHUNKS_PER_TASK: usize = 4;
 const MAX_CHUNKS_BEHIND: usize = 16;
-/// Enough for the usual frees, so that the node's own thread seldom needs the state for its chores.
-const PAGES_TIDIED_PER_TASK: usize = 1024;
 
 pub struct SharedState {
     /// None while the state is with the backlog.
@@ -66,8 +64,6 @@ impl BackgroundTask {
     pub fn run(self) {
         let mut guard = self.0.catch_up();
         let Some(state) = guard.as_mut() else { return };
-        state.pages.tidy(&mut { PAGES_TIDIED_PER_TASK });
-        self.0.has_chores.store(state.pages.has_chores(), Relaxed);
         while let Some((stream, chunk_bytes)) = self.0.next_request() {
             let (chunks, is_over) = state.pages.stream(stream, chunk_bytes).unwrap_or((Vec::new(), true));
             let mut requests = lock(&self.0.requests);

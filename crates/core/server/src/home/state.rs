@@ -26,6 +26,8 @@ use super::versions::Versions;
 
 /// About what a prepared try takes when encoded, beyond its ops and results.
 const PREPARED_BYTES: usize = 64;
+/// Enough for the usual frees, so that the node's own thread seldom has to take a follower's state from a helper for its chores.
+const PAGES_EMPTIED_AT_ONCE: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command<O = Ops> {
@@ -344,6 +346,7 @@ fn enact(
         Some(versions) => versions.write(pages, extent, bytes, added, time),
         None => pages.write(extent.page, extent.start, bytes, time),
     };
+    let mut has_zeroed = false;
     for op in ops.iter() {
         match op {
             Op::Read(_) => {}
@@ -369,8 +372,12 @@ fn enact(
             Op::Zero { first, count } => {
                 let is_held = |slot| matches!(ownership_table.of_slot(slot), Ownership::Held { .. });
                 pages.zero(first..first + count, time, is_held);
+                has_zeroed = true;
             }
         }
+    }
+    if has_zeroed && versions.is_none() {
+        pages.empty_some(&mut { PAGES_EMPTIED_AT_ONCE });
     }
 }
 

@@ -197,9 +197,14 @@ impl Versions {
 
     /// Makes a change and records it. With no bytes, the page is zeroed. An add gives its amount, and the sum as bytes.
     pub fn write(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
-        if let Some(zeroed_at) = pages.take_zero(extent.page) {
-            self.empty(pages, extent.page, zeroed_at);
+        if let Some((zeroed, zeroed_at)) = pages.make_way(extent.page) {
+            self.empty(pages, zeroed, zeroed_at);
         }
+        self.change(pages, extent, bytes, added, time);
+    }
+
+    #[inline]
+    fn change(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
         self.trim(pages);
         pages.write_after(extent.page, extent.start, bytes, time, |page| {
             self.record(page, extent, added, time)
@@ -211,10 +216,10 @@ impl Versions {
     fn empty(&mut self, pages: &mut Pages, page: PageNo, time: Time) -> bool {
         let is_needed = self.oldest_reader().unwrap_or(Time::MAX).min(self.horizon) < time;
         if is_needed {
-            self.write(pages, Extent::whole(page), &[], None, time);
+            self.change(pages, Extent::whole(page), &[], None, time);
         } else {
             self.complete_from = self.complete_from.max(time);
-            pages.write(page, 0, &[], time);
+            pages.empty(page, time);
         }
         is_needed
     }

@@ -185,23 +185,36 @@ impl Pages {
 impl Pages {
     /// With no bytes, zeroes the whole page and frees its memory.
     pub fn write(&mut self, page: PageNo, start: u16, bytes: &[u8], time: Time) {
-        let drop_history = |page: &mut Page| page.history = History::default();
-        if let Some(zeroed_at) = self.take_zero(page) {
-            self.write_after(page, 0, &[], zeroed_at, drop_history);
+        if let Some((zeroed, zeroed_at)) = self.make_way(page) {
+            self.empty(zeroed, zeroed_at);
         }
-        self.write_after(page, start, bytes, time, drop_history);
+        self.write_after(page, start, bytes, time, |page| page.history = History::default());
     }
 
-    /// Call before a write. If the page counts as zeroed and still has its bytes, the caller must now empty it, as of this time.
+    /// For a page that has counted as zeroed since `time`, and whose bytes nobody needs.
+    pub fn empty(&mut self, page: PageNo, time: Time) {
+        self.write_after(page, 0, &[], time, |page| page.history = History::default());
+    }
+
+    /// Call before a write. The caller must first empty the page that this returns, which has counted as zeroed since that time.
+    ///
+    /// That is the page itself, if it still has its old bytes. If it has none, it is any other. So the pages never take more
+    /// memory than they would at their most without chores, however quickly a log is applied.
     #[inline]
-    pub fn take_zero(&mut self, page: PageNo) -> Option<Time> {
+    pub fn make_way(&mut self, page: PageNo) -> Option<(PageNo, Time)> {
         if self.zeroing.is_empty() {
             return None;
         }
         let place = self.place_of(page);
-        let time = self.zeroing.find(place)?.1.written_at;
-        self.zeroing.remove(place..place + 1);
-        self.stored(page).is_held().then_some(time)
+        let zeroed_at = self.zeroing.find(place).map(|(_, blank)| blank.written_at);
+        if zeroed_at.is_some() {
+            self.zeroing.remove(place..place + 1);
+        }
+        match self.stored(page).is_held() {
+            true => zeroed_at.map(|time| (page, time)),
+            // The stretches that this passes over go, and each was made by a write or a zero.
+            false => self.take_next_zero(&mut { usize::MAX }),
+        }
     }
 
     /// Shows the page to `look` first.
@@ -279,7 +292,7 @@ impl Pages {
         !self.zeroing.is_empty() || self.sweep.is_some() || self.dropping_histories.is_some()
     }
 
-    /// As [`Pages::take_zero`], for whichever page is next.
+    /// The next page that counts as zeroed and has its bytes, and since when. The caller must empty it.
     pub fn take_next_zero(&mut self, budget: &mut usize) -> Option<(PageNo, Time)> {
         while *budget > 0 {
             let (places, time) = self.zeroing.stretches().next()?;
@@ -293,11 +306,16 @@ impl Pages {
         None
     }
 
-    /// All chores, for a replica that keeps no old versions.
-    pub fn tidy(&mut self, budget: &mut usize) {
+    /// For a replica that keeps no old versions.
+    pub fn empty_some(&mut self, budget: &mut usize) {
         while let Some((page, time)) = self.take_next_zero(budget) {
-            self.write(page, 0, &[], time);
+            self.empty(page, time);
         }
+    }
+
+    /// All chores, for such a replica.
+    pub fn tidy(&mut self, budget: &mut usize) {
+        self.empty_some(budget);
         self.tidy_records(u64::MAX, budget);
     }
 
