@@ -344,7 +344,12 @@ fn enact(
 ) {
     let mut write = |pages: &mut Pages, extent: Extent, bytes: &[u8], added| match &mut versions {
         Some(versions) => versions.write(pages, extent, bytes, added, time),
-        None => pages.write(extent.page, extent.start, bytes, time),
+        None => {
+            if let Some((zeroed, zeroed_at)) = pages.make_way(extent.page) {
+                pages.empty(zeroed, zeroed_at);
+            }
+            pages.write(extent.page, extent.start, bytes, time);
+        }
     };
     let mut has_zeroed = false;
     for op in ops.iter() {
@@ -460,6 +465,21 @@ mod tests {
         let shipment = Shipment { by_move: 6, from: 1, term: 1, attempt: 1 };
         state.apply(Command::<Ops>::Load(SlotPart { slot: 0, shipment, part: 0, bytes: Bytes::new() }));
         assert_eq!(held(&state), [PAGES_PER_RUN]);
+    }
+
+    #[test]
+    fn freed_pages_do_not_pile_up_while_a_log_is_applied() {
+        const BLOCK: u64 = 4 * PAGES_EMPTIED_AT_ONCE as u64;
+        let mut state = State::new(0, 1);
+        for first in (0..5).map(|nth| nth * BLOCK) {
+            let mut writes = OpsBuilder::default();
+            (first..first + BLOCK).for_each(|page| writes.push(Op::Add { page, start: 0, delta: 1 }));
+            state.enact(writes.finish().borrowed(), Time(1));
+            assert_eq!(state.pages.count(), BLOCK);
+            let mut free = OpsBuilder::default();
+            free.push(Op::Zero { first, count: BLOCK });
+            state.enact(free.finish().borrowed(), Time(1));
+        }
     }
 
     #[test]

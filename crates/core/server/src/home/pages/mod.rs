@@ -183,10 +183,10 @@ impl Pages {
 
 /// Changing.
 impl Pages {
-    /// With no bytes, zeroes the whole page and frees its memory.
+    /// With no bytes, zeroes the whole page and frees its memory. It touches no other page, whose old bytes a leader's readers may need.
     pub fn write(&mut self, page: PageNo, start: u16, bytes: &[u8], time: Time) {
-        if let Some((zeroed, zeroed_at)) = self.make_way(page) {
-            self.empty(zeroed, zeroed_at);
+        if let Some(zeroed_at) = self.take_zero(page) {
+            self.empty(page, zeroed_at);
         }
         self.write_after(page, start, bytes, time, |page| page.history = History::default());
     }
@@ -196,24 +196,29 @@ impl Pages {
         self.write_after(page, 0, &[], time, |page| page.history = History::default());
     }
 
-    /// Call before a write. The caller must first empty the page that this returns, which has counted as zeroed since that time.
+    /// If the page counts as zeroed and still has its bytes, the caller must now empty it, as of this time.
+    #[inline]
+    fn take_zero(&mut self, page: PageNo) -> Option<Time> {
+        if self.zeroing.is_empty() {
+            return None;
+        }
+        let place = self.place_of(page);
+        let time = self.zeroing.find(place)?.1.written_at;
+        self.zeroing.remove(place..place + 1);
+        self.stored(page).is_held().then_some(time)
+    }
+
+    /// Call before a try's write. The caller must first empty the page that this returns, which has counted as zeroed since that time.
     ///
     /// That is the page itself, if it still has its old bytes. If it has none, it is any other. So the pages never take more
     /// memory than they would at their most without chores, however quickly a log is applied.
     #[inline]
     pub fn make_way(&mut self, page: PageNo) -> Option<(PageNo, Time)> {
-        if self.zeroing.is_empty() {
-            return None;
-        }
-        let place = self.place_of(page);
-        let zeroed_at = self.zeroing.find(place).map(|(_, blank)| blank.written_at);
-        if zeroed_at.is_some() {
-            self.zeroing.remove(place..place + 1);
-        }
-        match self.stored(page).is_held() {
-            true => zeroed_at.map(|time| (page, time)),
+        match self.take_zero(page) {
+            Some(time) => Some((page, time)),
+            None if self.zeroing.is_empty() || self.stored(page).is_held() => None,
             // The stretches that this passes over go, and each was made by a write or a zero.
-            false => self.take_next_zero(&mut { usize::MAX }),
+            None => self.take_next_zero(&mut { usize::MAX }),
         }
     }
 

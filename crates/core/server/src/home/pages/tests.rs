@@ -106,17 +106,6 @@ fn a_zero_visits_no_page_and_a_chore_no_more_than_its_budget() {
     assert_eq!((pages.known(0).count(), pages.absent_since()), (1, Time(2)));
 }
 
-/// As when a log is applied in one go.
-#[test]
-fn pages_that_wait_to_be_emptied_do_not_pile_up() {
-    let mut pages = Pages::new(SLOTS);
-    for block in (0..10).map(|nth| nth * 100..(nth + 1) * 100) {
-        block.clone().for_each(|page| pages.write(page, 0, &[1], Time(1)));
-        assert_eq!(pages.count(), 100);
-        pages.zero(block, Time(1), |_| true);
-    }
-}
-
 #[test]
 fn pages_that_are_dropped_are_freed_later() {
     let graveyard = Graveyard::default();
