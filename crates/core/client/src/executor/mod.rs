@@ -33,7 +33,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
-use holdfast_wire::space::{Lines, OFFSET_LIMIT, PAGE_BYTES};
+use holdfast_wire::space::Lines;
 use holdfast_wire::time::{Now, Time};
 
 use self::batch::{Open, Sealed};
@@ -207,7 +207,11 @@ impl Executor {
             Event::Lines { lines, bytes, since } => {
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
-            Event::Leads(leads) => self.prefetch(&leads),
+            Event::Leads(_) if self.progress == Progress::AwaitingDecision => {}
+            Event::Leads(leads) => {
+                let (supply, mut parts) = self.supply();
+                supply.take_hints(&leads, &mut parts);
+            }
             Event::Withheld(lines) => {
                 let lost = numbers(lines).filter_map(|line| self.supply.lose(line, &mut self.workspace));
                 // A line that a call needs is withheld only if its slot has left the home.
@@ -226,21 +230,22 @@ impl Executor {
 
     fn accept(&mut self, call: Call) {
         self.idle_life = IDLE_LIFE;
-        if self.progress != Progress::AwaitingDecision && call.about < OFFSET_LIMIT {
-            let is_crowded = self.queue.is_crowded(call.about);
-            let (supply, mut parts) = self.supply();
-            supply.anticipate(&call, is_crowded, &mut parts);
-        }
-        self.prefetch(&call.reads);
         let age = self.new_caller().age;
         self.queue.add(call, age);
     }
 
-    fn prefetch(&mut self, hints: &[Lines]) {
-        if self.progress != Progress::AwaitingDecision {
-            let (supply, mut parts) = self.supply();
-            let hints = hints.iter().filter(|lines| lines.page < OFFSET_LIMIT / PAGE_BYTES as u64).copied();
-            hints.flat_map(numbers).for_each(|line| _ = supply.prefetch(line, &mut parts));
+    /// A new call is taken up only when no older one can run. If calls come faster than they can be run, the lines of those
+    /// that wait would otherwise be fetched, recalled and fetched again, and the executor would get ever slower.
+    fn next_call(&mut self) -> Option<Ticket> {
+        loop {
+            if let Some(ticket) = self.queue.next() {
+                return Some(ticket);
+            }
+            let first_undecided = self.first_undecided();
+            let (call, is_crowded) = self.queue.admit()?;
+            let mut parts =
+                Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
+            self.supply.anticipate(call, is_crowded, &mut parts);
         }
     }
 
@@ -385,7 +390,7 @@ impl Executor {
         self.wake_for_changed_lines();
         for _ in 0..MAX_RUNS_PER_ROUND {
             let is_over = !self.may_run() || clock() > self.now + MAX_ROUND;
-            let Some(ticket) = (!is_over).then(|| self.queue.next()).flatten() else { break };
+            let Some(ticket) = (!is_over).then(|| self.next_call()).flatten() else { break };
             self.run(ticket, procedures);
         }
         self.seal();
@@ -420,7 +425,7 @@ impl Executor {
                 self.workspace.map = Some(map);
             }
             self.queue.wake(Awaited::Moment);
-            self.supply.retry_crawl(self.now);
+            self.supply.retry(self.now);
             while let Some(home) = self.sessions.find_stuck(self.now) {
                 self.lose_home(home);
             }

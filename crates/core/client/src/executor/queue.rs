@@ -1,8 +1,8 @@
 //! The calls that an executor has been handed: which runs next, and what the others wait for.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
+use std::collections::{BinaryHeap, VecDeque};
 
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
@@ -61,12 +61,12 @@ struct Miss {
     is_common: bool,
 }
 
-/// A ticket in `ready` or `parked` may belong to a call that has been removed since.
+/// A ticket in `arrivals`, `ready` or `parked` may belong to a call that has been removed since.
 #[derive(Default)]
 pub struct Queue {
     calls: FxHashMap<Ticket, Queued>,
     tickets: FxHashMap<CallId, Ticket>,
-    /// How many calls are about each address. None is zero.
+    /// How many admitted calls are about each address. None is zero.
     backlogs: FxHashMap<u64, u32>,
     /// By witness: how many of the calls are its.
     counts: FxHashMap<HomeId, usize>,
@@ -74,6 +74,9 @@ pub struct Queue {
     /// batch. Such an event comes before its answer to the next batch's sync, so no older ones need be kept.
     saved: FxHashMap<HomeId, FxHashSet<CallId>>,
     last_ticket: Ticket,
+    /// The calls that have not been admitted.
+    arrivals: VecDeque<Ticket>,
+    last_admitted: Ticket,
     ready: BinaryHeap<Reverse<Ticket>>,
     parked: FxHashMap<Awaited, Vec<Ticket>>,
     /// By address. Each is of a line on which calls are parked.
@@ -95,7 +98,7 @@ impl Queue {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.arrivals.is_empty()
     }
 
     pub fn has_calls_of(&self, witness: HomeId) -> bool {
@@ -110,7 +113,6 @@ impl Queue {
             return false;
         }
         *self.counts.entry(witness).or_default() += 1;
-        *self.backlogs.entry(call.about).or_default() += 1;
         self.last_ticket += 1;
         let new_trace =
             |_| Box::new(Trace { timeline: Timeline::new(self.now), step: (Step::Turn, self.now) });
@@ -120,8 +122,20 @@ impl Queue {
             self.last_ticket,
             Queued { call, age, stops: 0, farthest: 0, losses: 0, is_in_batch: false, trace },
         );
-        self.ready.push(Reverse(self.last_ticket));
+        self.arrivals.push_back(self.last_ticket);
         true
+    }
+
+    /// Makes the next of the arrivals ready. Returns it, and whether its address is crowded.
+    pub fn admit(&mut self) -> Option<(&Call, bool)> {
+        let ticket =
+            std::iter::from_fn(|| self.arrivals.pop_front()).find(|it| self.calls.contains_key(it))?;
+        self.last_admitted = ticket;
+        self.ready.push(Reverse(ticket));
+        let call = &self.calls[&ticket].call;
+        let backlog = self.backlogs.entry(call.about).or_default();
+        *backlog += 1;
+        Some((call, *backlog > CROWD))
     }
 
     pub fn contains(&self, ticket: Ticket) -> bool {
@@ -150,7 +164,9 @@ impl Queue {
         }
         self.tickets.remove(&queued.call.id);
         self.counts.entry(queued.call.id.id.witness).and_modify(|count| *count -= 1);
-        if let Entry::Occupied(mut backlog) = self.backlogs.entry(queued.call.about) {
+        if ticket <= self.last_admitted
+            && let Entry::Occupied(mut backlog) = self.backlogs.entry(queued.call.about)
+        {
             *backlog.get_mut() -= 1;
             if *backlog.get() == 0 {
                 backlog.remove();

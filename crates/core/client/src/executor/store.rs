@@ -87,6 +87,8 @@ pub struct Line {
     pub is_crawled_deeply: bool,
     /// It is part of an object of several lines.
     pub is_in_large_object: bool,
+    /// It was fetched for being next to a miss, and no call has used it yet.
+    pub is_unused_neighbour: bool,
     /// How often the crawler has asked for it in vain.
     pub refusals: u8,
 }
@@ -198,6 +200,7 @@ impl Store {
             distance: UNREACHED,
             is_crawled_deeply: false,
             is_in_large_object: false,
+            is_unused_neighbour: false,
             refusals: 0,
         });
         &mut self.lines[place]

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, Order};
-use holdfast_wire::space::{LINE_BYTES, Lines, MAX_SPACE_BYTES, PAGES_PER_RUN};
+use holdfast_wire::space::{LINE_BYTES, Lines, MAX_SPACE_BYTES, OFFSET_LIMIT, PAGES_PER_RUN};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
@@ -33,6 +33,9 @@ const MAX_REMEMBERED: usize = 1 << 16;
 const MAX_QUIET_FOLLOWERS: usize = 32;
 const MAX_COOLED_FOLLOWERS: usize = 4096;
 const TROUBLED_PAGES_FOR_RUN: u32 = 5;
+/// Neighbours may as well belong to others, who then have to recall them. So each that a call uses pays for so many more.
+const NEIGHBOURS_PER_USE: u64 = 16;
+const MAX_ROOM_TO_WIDEN: u64 = 1 << 15;
 const LINES_PER_RUN: u64 = LINES_PER_PAGE * PAGES_PER_RUN;
 
 pub struct Supply {
@@ -42,10 +45,14 @@ pub struct Supply {
     prefetching: usize,
     /// The lines that are [`State::Wanted`]. Some may have gone since.
     wanted: Vec<(LineNo, Age)>,
-    /// Exactly the lines that are [`State::Early`], each with the time from which it holds.
-    early: Vec<(LineNo, Time)>,
-    /// Those that are not yet answered.
+    /// Exactly the lines that are [`State::Early`], each with its home and the time from which it holds.
+    early: Vec<(LineNo, HomeId, Time)>,
+    /// Those that are not yet answered. The deferred ones could not be when `deferred_at` was the first undecided run.
     recalls: Vec<Recall>,
+    deferred_recalls: Vec<Recall>,
+    deferred_at: RunNo,
+    /// How many more lines may be fetched for being next to a miss.
+    room_to_widen: u64,
     /// The lines that were given back after a recall, each with its usage and a time at which it still held.
     recalled: FxHashMap<LineNo, (Usage, Time)>,
     /// By run: the pages on which a miss has held up all calls about some address.
@@ -89,6 +96,9 @@ impl Supply {
             wanted: Vec::new(),
             early: Vec::new(),
             recalls: Vec::new(),
+            deferred_recalls: Vec::new(),
+            deferred_at: 0,
+            room_to_widen: MAX_ROOM_TO_WIDEN,
             recalled: FxHashMap::default(),
             troubled_pages: FxHashMap::default(),
             lost: FxHashMap::default(),
@@ -138,14 +148,22 @@ impl Supply {
         is_possible
     }
 
-    /// For a call that has just arrived: fetches its busy line and what that leads to, and whatever its input points to and
-    /// earlier calls have missed.
+    /// For a call that is about to run: fetches its busy line and what that leads to, what it has read in its caller, and whatever
+    /// its input points to and earlier calls have missed.
     pub fn anticipate(&mut self, call: &Call, is_crowded: bool, parts: &mut Parts) {
-        self.crawler.start_at(line_at(call.about), is_crowded, &mut parts.workspace.store);
+        if call.about < OFFSET_LIMIT {
+            self.crawler.start_at(line_at(call.about), is_crowded, &mut parts.workspace.store);
+        }
         self.grant_wishes(parts);
+        self.take_hints(&call.reads, parts);
         for line in self.crawler.named_by(call) {
             self.prefetch(line, parts);
         }
+    }
+
+    pub fn take_hints(&mut self, hints: &[Lines], parts: &mut Parts) {
+        let valid = hints.iter().filter(|lines| lines.page < line_at(OFFSET_LIMIT) / LINES_PER_PAGE);
+        valid.copied().flat_map(numbers).for_each(|line| _ = self.prefetch(line, parts));
     }
 
     pub fn note_misses(&mut self, call: &Call, missing: &[LineNo]) {
@@ -155,7 +173,9 @@ impl Supply {
     /// A miss on this line holds up all calls about some address, so no pointer has led to it in time. Its neighbours
     /// probably belong to the same structure: fetches its page or, if several pages there have been missed so, its run.
     pub fn widen(&mut self, line: LineNo, parts: &mut Parts) {
-        if self.recalled.contains_key(&line) {
+        let earned = std::mem::take(&mut parts.workspace.neighbours_used) * NEIGHBOURS_PER_USE;
+        self.room_to_widen = (self.room_to_widen + earned + 1).min(MAX_ROOM_TO_WIDEN);
+        if self.room_to_widen < LINES_PER_PAGE || self.recalled.contains_key(&line) {
             return;
         }
         if self.troubled_pages.len() >= MAX_REMEMBERED {
@@ -168,8 +188,14 @@ impl Supply {
         let width = if is_narrow { LINES_PER_PAGE } else { LINES_PER_RUN };
         let first = line / width * width;
         for neighbour in first..first + width {
-            if !self.recalled.contains_key(&neighbour) {
-                self.prefetch(neighbour, parts);
+            if !self.recalled.contains_key(&neighbour) && self.prefetch(neighbour, parts) {
+                parts
+                    .workspace
+                    .store
+                    .get_mut(neighbour)
+                    .expect("it has just been asked for")
+                    .is_unused_neighbour = true;
+                self.room_to_widen = self.room_to_widen.saturating_sub(1);
             }
         }
     }
@@ -205,19 +231,19 @@ impl Supply {
             }
             line.bytes = *bytes;
             line.state = State::Early;
-            self.early.push((number, since));
+            self.early.push((number, home, since));
         }
     }
 
     /// Makes visible the lines that hold at the executor's time, and has that time go on to the others.
     pub fn admit(&mut self, parts: &mut Parts) {
         let mut latest = None;
-        self.early.retain(|&(number, since)| {
-            let line = parts.workspace.store.get_mut(number).expect("a line that goes is struck from here");
-            if !parts.sessions.covers(line.home, since) {
+        self.early.retain(|&(number, home, since)| {
+            if !parts.sessions.covers(home, since) {
                 latest = latest.max(Some(since));
                 return true;
             }
+            let line = parts.workspace.store.get_mut(number).expect("a line that goes is struck from here");
             line.state = State::Ready;
             self.crawler.note_arrival(line);
             self.changed.push(number);
@@ -232,7 +258,7 @@ impl Supply {
     pub fn lose(&mut self, number: LineNo, workspace: &mut Workspace) -> Option<Line> {
         let line = self.forget(number, workspace)?;
         if line.state == State::Early {
-            self.early.retain(|&(early, _)| early != number);
+            self.early.retain(|&(early, ..)| early != number);
         }
         if is_worth_having(&line) {
             self.crawler.note_refusal(Wish::of(&line));
@@ -240,7 +266,9 @@ impl Supply {
         Some(line)
     }
 
-    pub fn retry_crawl(&mut self, now: Now) {
+    /// Call every few milliseconds.
+    pub fn retry(&mut self, now: Now) {
+        self.recalls.append(&mut self.deferred_recalls);
         self.crawler.retry(now);
     }
 
@@ -265,12 +293,13 @@ impl Supply {
 
     /// The home's session has ended.
     pub fn forget_home(&mut self, home: HomeId, workspace: &mut Workspace) {
-        self.early.retain(|&(line, _)| workspace.store.get(line).is_some_and(|line| line.home != home));
+        self.early.retain(|&(_, its_home, _)| its_home != home);
         let lines: Vec<LineNo> =
             workspace.store.iter().filter(|it| it.home == home).map(|it| it.number).collect();
         let lost = lines.into_iter().filter_map(|line| self.forget(line, workspace));
         let wishes: Vec<Wish> = lost.filter(is_worth_having).map(|line| Wish::of(&line)).collect();
         self.lost.entry(home).or_default().extend(wishes);
+        self.recalls.append(&mut self.deferred_recalls);
         self.recalls.retain(|recall| recall.home != home);
     }
 
@@ -289,6 +318,9 @@ impl Supply {
     /// them from younger sections, as a claim would. If it is stuck, the home ends the hold. A limit here would have the two take
     /// the lines from each other for ever, whenever gathering takes longer than that.
     pub fn answer_recalls(&mut self, queue: &Queue, parts: &mut Parts) {
+        if std::mem::replace(&mut self.deferred_at, parts.first_undecided) != parts.first_undecided {
+            self.recalls.append(&mut self.deferred_recalls);
+        }
         for recall in std::mem::take(&mut self.recalls) {
             // One that is leaving has to go before the call can have it again.
             let is_awaited = |line: &Line| {
@@ -298,7 +330,7 @@ impl Supply {
             };
             let may_wait = parts.workspace.store.get(recall.line).is_some_and(is_awaited);
             if may_wait || !self.answer_recall(recall, queue, parts) {
-                self.recalls.push(recall);
+                self.deferred_recalls.push(recall);
             }
         }
     }

@@ -105,6 +105,8 @@ pub struct Workspace {
     pub(super) missing: Vec<LineNo>,
     /// The lines that it asked to have fetched.
     pub(super) hinted: Vec<LineNo>,
+    /// How many [unused neighbours](Line::is_unused_neighbour) runs have read.
+    pub(super) neighbours_used: u64,
 }
 
 /// Cuts `len` bytes at `offset` where they cross lines. Each piece has its place in the line, and in the range.
@@ -153,6 +155,7 @@ impl Workspace {
         for (number, in_line, in_range) in pieces(offset, into.len()) {
             match self.store.get_mut(number) {
                 Some(line) if matches!(line.state, State::Ready | State::Shared) => {
+                    self.neighbours_used += u64::from(std::mem::take(&mut line.is_unused_neighbour));
                     touch(line, self.run, &mut self.log);
                     into[in_range].copy_from_slice(&line.bytes[in_line]);
                 }
