@@ -28,7 +28,8 @@ one-line answer: the least time that the homes have vouched for.
 | give a recalled line back at once | Two executors took lines from each other for ever, at 37 calls a second. A call never had all its lines together. |
 | keep it for a fixed time | Two gathering calls each waited for the other's lines, until the time was up. |
 | decline a call after eight setbacks | A declined call is a plain section, which recalls the busy line and sets back the rest. On RACK: p99 19.7 s, slowest 27.5 s. |
-| the older keeps it, and the younger yields at once | Kept. It needed two more fixes before it worked; see below. |
+| the older keeps it for 150 ms, and the younger yields at once | Calls of 6 and 12 s on RACK; see below. |
+| the older keeps it until it has all its lines | Kept. The home's own limit on a recalled hold is the only timer. |
 
 ## What failed, and our wrong guesses
 - **Turns by age first made things worse:** 10 of 800 simulated runs missed the 2 s bound, where 4 had. We guessed at read-mostly lines, and that was wrong. A trace showed a priority inversion. A
@@ -44,12 +45,34 @@ one-line answer: the least time that the homes have vouched for.
 - **We expected the network to be the limit.** It is the executor's one thread: 35 to 57 µs for a call of `queues`, mostly waiting for memory. Huge pages and an index by groups of lines helped. That sets 20,000 to
   25,000 a second on RACK, and the goal of 100,000 needs several threads, or runs that overlap their cache misses.
 
+## The calls of 12 s
+One RACK run in three had a few calls of 6 and 12 s, with no fault. We guessed at the limit of 1,024 stops, logged that, and saw nothing. Guessing had to stop, so the library got a slow log
+(`HOLDFAST_LOG_SLOW_MS`), which lists each wait of a slow section or call, in its caller and in the executor. The first run with it showed the cause.
+
+A section waited for many lines *at once*, and an older call in the executor gathered the same lines *one by one*. The call kept each for 150 ms after its recall. On a loaded executor a miss took 20 ms, so it needed
+more than that for its fifteen lines, gave the first ones back, and fetched them again. The section never found all free together, and the call never had all together. One such pair took 722 steps.
+
+Two things made such wide reads. A retry fetches all that its last try read, which is sound. And a try that had missed a page three times read the whole page as its own, and so recalled other queues' lines. That
+is now a guess that waits for nobody ([following-pointers](following-pointers.md)).
+
+The cure was to remove the timer. That uncovered a second fault that it had hidden as a pause of 150 ms: a call could "keep" a line that was already leaving, and that it could use only after it had left. Without the timer
+2,400 threads stood still for good, and 2 of 100 seeds failed. The simulator had missed the first fault since its calls gather a handful of lines over a quick network; `calls::gathering` now stages a slow one.
+
+| `queues --calls` on RACK, 10,000 threads that pause 400 ms | sections/s | p99 | slowest | round trips a section |
+|---|---|---|---|---|
+| as it was, 60 s | 20,000 | 406 ms | 2.7 s | 8.7 |
+| homes follow pointers, 40 s | 19,700 | 565 ms | 12.4 s | 4.0 |
+| and no timer, the home's leads, and admission, 30 s | 21,300 | 203 ms | 0.8 s | 4.0 |
+
+## Collapse under a backlog
+The first run on FLEET offered 60,000 calls a second to a cold executor, and settled at 20,000, with a p99 of 6.2 s. The executor spent 140 µs on a call, against 37 on RACK. It fetched each call's lines on *arrival*,
+five seconds before the run; it took every address for crowded, and so fetched whole pages around each missed truck; the owners recalled all that; and every round looked at every open recall. The backlog itself
+made the calls dear. Now a call is taken up only when no older one can run, fetching neighbours has to be paid for by their use, and a recall that must wait is looked at again only when something may have changed.
+
 ## Runs
 They are in [bench/results/linked.csv](../bench/results/linked.csv). Each is a single run.
 
 ## Left to do
 - One executor serves all busy lines of a procedure. Many queues need many executors.
 - A C++ call that throws runs again in its caller, and takes the line from the executor meanwhile ([lambdas](lambdas.md)).
-- One run of `queues --calls` on RACK had a few calls of 6 and 12 s, with no fault. Two more runs, which logged every call that was stopped 100 times or declined, had no such call and none over 1.8 s.
-  The limit of 1,024 stops, at one for each moment of 5 ms, would give those times, but that is a guess.
 - Nothing has run on FLEET.

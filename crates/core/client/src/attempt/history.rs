@@ -119,6 +119,11 @@ impl History {
             && (!spares_cached_lines || self.has_lost_on(lines) || self.claim(lines) == Claim::Exclusive)
     }
 
+    /// Whether a try may use lines that a home has sent unasked, and so without a claim.
+    pub fn takes_extras(&self) -> bool {
+        !self.claims || self.failed_tries < LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED
+    }
+
     pub fn has_lost_on(&self, Lines { page, mask }: Lines) -> bool {
         self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0)
     }

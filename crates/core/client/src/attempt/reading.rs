@@ -243,11 +243,10 @@ impl<P: Port> Try<P> {
         self.fetch_and_keep(questions, extents).await
     }
 
-    /// Extras come without claims, so a try that needs those does without.
     fn ask_for_extras(&mut self, object: Extent, questions: &mut [Question]) {
         let companion = self.this.lines.companion.take();
         let [Question { query: Query::Read(read), .. }] = questions else { return };
-        if read.when.claims() {
+        if !self.history.takes_extras() {
             return;
         }
         let (fetched, fetches) = self.this.reads.fetched(object.page);
@@ -378,7 +377,9 @@ impl<P: Port> Try<P> {
             held = held.skip(extent.len.into());
         }
         for (lines, bytes, span) in data.extras.iter().flat_map(|extras| extras.each()) {
-            self.this.reads.insert_lines(lines, bytes, span);
+            if !self.history.has_lost_on(lines) && !self.history.was_queued_for(lines) {
+                self.this.reads.insert_lines(lines, bytes, span);
+            }
         }
         Ok(())
     }
