@@ -29,7 +29,8 @@ one-line answer: the least time that the homes have vouched for.
 | keep it for a fixed time | Two gathering calls each waited for the other's lines, until the time was up. |
 | decline a call after eight setbacks | A declined call is a plain section, which recalls the busy line and sets back the rest. On RACK: p99 19.7 s, slowest 27.5 s. |
 | the older keeps it for 150 ms, and the younger yields at once | Calls of 6 and 12 s on RACK; see below. |
-| the older keeps it until it has all its lines | Kept. The home's own limit on a recalled hold is the only timer. |
+| the older keeps it until it has all its lines | An executor that was cut off from one home kept its lines at the others for 600 ms each. A simulated section took 2.5 s. |
+| the older keeps it while further lines keep coming | Kept. |
 
 ## What failed, and our wrong guesses
 - **Turns by age first made things worse:** 10 of 800 simulated runs missed the 2 s bound, where 4 had. We guessed at read-mostly lines, and that was wrong. A trace showed a priority inversion. A
@@ -55,8 +56,10 @@ more than that for its fifteen lines, gave the first ones back, and fetched them
 Two things made such wide reads. A retry fetches all that its last try read, which is sound. And a try that had missed a page three times read the whole page as its own, and so recalled other queues' lines. That
 is now a guess that waits for nobody ([following-pointers](following-pointers.md)).
 
-The cure was to remove the timer. That uncovered a second fault that it had hidden as a pause of 150 ms: a call could "keep" a line that was already leaving, and that it could use only after it had left. Without the timer
+The cure was to limit each wait, and not their sum. We first removed the timer altogether. That uncovered a second fault that it had hidden as a pause of 150 ms: a call could "keep" a line that was already leaving, and that it could use only after it had left. Without the timer
 2,400 threads stood still for good, and 2 of 100 seeds failed. The simulator had missed the first fault since its calls gather a handful of lines over a quick network; `calls::gathering` now stages a slow one.
+
+The seeds then found a sibling, with the ages the other way round: a wide read that had lost its place in line still waited for holds, and two executors passed its lines between them for 4 s. Such a read now recalls them and does not wait.
 
 | `queues --calls` on RACK, 10,000 threads that pause 400 ms | sections/s | p99 | slowest | round trips a section |
 |---|---|---|---|---|

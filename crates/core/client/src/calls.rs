@@ -5,13 +5,13 @@
 
 use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::message::{CallOutcome, MAX_CALL_BYTES, MAX_CALL_HINTS, ProcedureId};
 use holdfast_wire::space::{LINE_BYTES, Lines, OFFSET_LIMIT, PAGE_BYTES};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 use rustc_hash::FxBuildHasher;
 
 use crate::Shared;
@@ -104,12 +104,11 @@ pub async fn send_call(
     }
 }
 
-/// As long as the homes take to notice that a line has cooled.
-const REMEMBER_FOR: Duration = Duration::from_secs(1);
 const SETS: usize = 1024;
 const ENTRIES_PER_SET: usize = 4;
 
-/// The addresses whose calls have lately met busy lines. A process sends such calls at once, without running them first.
+/// The addresses whose calls have lately met busy lines. A process sends such calls at once, without running them first,
+/// for as long as the homes take to notice that a line has cooled.
 ///
 /// It has a fixed size, and what it forgets costs a round trip or two.
 #[derive(Debug)]
@@ -151,7 +150,7 @@ impl BusyAddresses {
     pub fn note_busy(&self, about: u64, line: u64, now: Now) {
         let mut set = self.set_of(about);
         let entry = set.iter_mut().min_by_key(|entry| (entry.about != about, entry.until));
-        *entry.expect("a set has entries") = Entry { about, line, until: now + REMEMBER_FOR };
+        *entry.expect("a set has entries") = Entry { about, line, until: now + CHORE_INTERVAL };
     }
 
     /// A call about this offset was sent to `line`. Only a line of the address's own record keeps it busy. A call that once

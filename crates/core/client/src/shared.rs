@@ -9,6 +9,7 @@ use holdfast_wire::activity::Tally;
 use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
 use holdfast_wire::space::{PageNo, slot_of};
 use holdfast_wire::time::{Now, Time};
+use holdfast_wire::timers::Timers;
 use holdfast_wire::view::{Moved, View};
 
 use crate::cache::Freshness;
@@ -40,6 +41,7 @@ pub struct Shared {
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
     pub(super) tally: Tally,
+    pub(super) timers: Timers,
     pub(super) slow_log: Option<SlowLog>,
     /// For the program. The `tally` is for the operator.
     pub totals: Totals,
@@ -94,7 +96,7 @@ impl SlotMap {
 }
 
 impl Shared {
-    pub(super) fn new(view: &View, cache: Arc<Cache>, slow_log: Option<SlowLog>) -> Shared {
+    pub(super) fn new(view: &View, cache: Arc<Cache>, timers: Timers, slow_log: Option<SlowLog>) -> Shared {
         Shared {
             slot_map: RwLock::new(Arc::new(SlotMap::new(0, view))),
             slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
@@ -109,6 +111,7 @@ impl Shared {
             cache,
             freshness: Freshness::new(view.homes.len()),
             tally: Tally::default(),
+            timers,
             slow_log,
             totals: Totals::default(),
         }

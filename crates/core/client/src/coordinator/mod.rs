@@ -103,7 +103,7 @@ impl<T> Coordinator<T> {
         let view = View::knowing(&config.layout, &config.added);
         let lot = FxBuildHasher.hash_one(&config.name);
         let outbox = Outbox::new(Uplink::new(&config.layout, &view, config.local_node, lot, now));
-        let shared = Arc::new(Shared::new(&view, cache, config.slow_log));
+        let shared = Arc::new(Shared::new(&view, cache, config.layout.timing.timers(), config.slow_log));
         Coordinator {
             clock: Clock::new(now),
             router: Router::new(view, outbox, shared.clone()),

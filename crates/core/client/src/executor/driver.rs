@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::time::Now;
@@ -12,9 +11,6 @@ use holdfast_wire::time::Now;
 use super::{Executor, ExecutorConfig, Procedures, Progress};
 use crate::port::{self, Done, Failure, News, Note, Port, Task};
 use crate::shared::Shared;
-
-/// A failover takes less. A batch that is undecided after this waits for a lost home, and must not hold up the next.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Pending<'a> = Option<Pin<Box<dyn Future<Output = Result<Done, Failure>> + 'a>>>;
 
@@ -38,6 +34,8 @@ pub async fn execute<P: Port>(
 ) {
     let Some(epoch) = shared.epoch() else { return };
     let mut port = new_port();
+    // A failover takes less. A batch that is undecided after this waits for a lost home, and must not hold up the next.
+    let commit_timeout = shared.timers.outage * 2;
     let listener = shared.new_try();
     let mut executor = Executor::new(shared, epoch, config, port.now());
     let mut listening: Pending = None;
@@ -52,7 +50,7 @@ pub async fn execute<P: Port>(
         executor.notes.extend((!orders.is_empty()).then_some(Note(News::Orders(orders))));
         executor.notes.drain(..).for_each(|note| port.tell(note));
         if let Some(next) = executor.take_task() {
-            task = start(new_port(), executor.now + COMMIT_TIMEOUT, next);
+            task = start(new_port(), executor.now + commit_timeout, next);
         }
         if listening.is_none() {
             listening = start(new_port(), executor.now + HEARTBEAT / 5, Task::Listen(listener));

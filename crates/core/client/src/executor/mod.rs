@@ -57,8 +57,6 @@ const MAX_BATCH_RESULT_BYTES: usize = 8 << 20;
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
 const MAX_STOPS: u32 = 1024;
 const MAX_LOSSES: u32 = 8;
-/// An executor that has had no call for this long gives back its lines and ends.
-const IDLE_LIFE: Duration = Duration::from_secs(2);
 
 /// The procedures of a process, as its executor runs them.
 pub trait Procedures {
@@ -120,8 +118,8 @@ struct Executor {
     /// How many procedures the homes know of.
     offered: Vec<ProcedureId>,
     last_busy_at: Now,
-    /// None at all once there is a better executor, which probably needs its lines.
-    idle_life: Duration,
+    /// There is a better executor, which probably needs its lines. So it ends as soon as it has no calls, and not after a while.
+    is_superseded: bool,
     next_moment: Now,
     notes: Vec<Note>,
 }
@@ -146,14 +144,14 @@ impl Executor {
             sessions: Sessions::new(shared.clone(), epoch, homes, now),
             workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
             supply: Supply::new(config.geometry, config.memory_bytes),
-            queue: Queue::new(shared.slow_log),
+            queue: Queue::new(shared.timers.failover, shared.slow_log),
             open: Open::default(),
             sealed: None,
             saved_calls: 0,
             progress: Progress::Running,
             offered: Vec::new(),
             last_busy_at: now,
-            idle_life: IDLE_LIFE,
+            is_superseded: false,
             next_moment: now,
             notes: Vec::new(),
             shared,
@@ -203,7 +201,7 @@ impl Executor {
         match event {
             Event::Call(call) => self.accept(call),
             Event::Cancel(id) => self.cancel(id),
-            Event::Superseded => self.idle_life = Duration::ZERO,
+            Event::Superseded => self.is_superseded = true,
             Event::Lines { lines, bytes, since } => {
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
@@ -229,7 +227,7 @@ impl Executor {
     }
 
     fn accept(&mut self, call: Call) {
-        self.idle_life = IDLE_LIFE;
+        self.is_superseded = false;
         let age = self.new_caller().age;
         self.queue.add(call, age);
     }
@@ -408,7 +406,8 @@ impl Executor {
         if !self.queue.is_empty() || self.sealed.is_some() {
             self.last_busy_at = self.now;
         }
-        let is_idle = self.now > self.last_busy_at + self.idle_life;
+        let idle_life = if self.is_superseded { Duration::ZERO } else { self.shared.timers.probation };
+        let is_idle = self.now > self.last_busy_at + idle_life;
         if is_idle || self.shared.epoch() != Some(self.epoch) {
             self.progress = Progress::Over;
         }
@@ -487,6 +486,7 @@ impl Executor {
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
         queued.stops += u32::from(self.workspace.accesses_of_run() <= queued.farthest);
+        queued.stopped_at = self.now;
         queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;

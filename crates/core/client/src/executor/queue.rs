@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
 
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
@@ -32,6 +33,7 @@ pub struct Queued {
     pub losses: u32,
     /// The most accesses that a run of it has made before it was stopped.
     pub farthest: u32,
+    pub stopped_at: Now,
     pub is_in_batch: bool,
     /// If the process has a slow log.
     trace: Option<Box<Trace>>,
@@ -84,13 +86,14 @@ pub struct Queue {
     /// The other way round, and with some addresses that have missed another line since.
     missed_by: FxHashMap<LineNo, SmallVec<[u64; 1]>>,
     slow_log: Option<SlowLog>,
-    /// For the slow log.
+    /// A call that has waited this long for one line is stuck, behind an older section or a home that is away.
+    patience: Duration,
     pub now: Now,
 }
 
 impl Queue {
-    pub fn new(slow_log: Option<SlowLog>) -> Queue {
-        Queue { slow_log, ..Queue::default() }
+    pub fn new(patience: Duration, slow_log: Option<SlowLog>) -> Queue {
+        Queue { patience, slow_log, ..Queue::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -120,7 +123,16 @@ impl Queue {
         self.tickets.insert(call.id, self.last_ticket);
         self.calls.insert(
             self.last_ticket,
-            Queued { call, age, stops: 0, farthest: 0, losses: 0, is_in_batch: false, trace },
+            Queued {
+                call,
+                age,
+                stops: 0,
+                farthest: 0,
+                stopped_at: self.now,
+                losses: 0,
+                is_in_batch: false,
+                trace,
+            },
         );
         self.arrivals.push_back(self.last_ticket);
         true
@@ -194,9 +206,11 @@ impl Queue {
         }
     }
 
-    /// Whether the call is here, has not yet run to its end, and is older than `rival`.
+    /// Whether the call is here, is getting on, has not yet run to its end, and is older than `rival`.
     pub fn is_gathering(&self, ticket: Ticket, rival: Age) -> bool {
-        self.calls.get(&ticket).is_some_and(|queued| !queued.is_in_batch && queued.age < rival)
+        self.calls.get(&ticket).is_some_and(|queued| {
+            !queued.is_in_batch && queued.age < rival && self.now < queued.stopped_at + self.patience
+        })
     }
 
     /// Whether so many calls about the address are here that a miss would hold up a good many.

@@ -17,9 +17,6 @@ use super::queue::Queue;
 use super::store::Store;
 use crate::shared::Shared;
 
-/// Longer than a failover takes, since a successor starts cold. Short enough for it to end the calls within the time bound.
-const MAX_ABSENCE: Duration = Duration::from_millis(900);
-
 pub struct Sessions {
     shared: Arc<Shared>,
     epoch: Epoch,
@@ -224,7 +221,8 @@ impl Sessions {
             Phase::Opening { away_since, .. } => Some(*away_since),
             Phase::Open(_) => None,
         });
-        let is_long_ago = |since| now > since + MAX_ABSENCE;
+        // Longer than a failover takes, since a successor starts cold.
+        let is_long_ago = |since| now > since + self.shared.timers.outage;
         let reach = match homes_away_since.min() {
             _ if is_long_ago(self.shared.root_heard_at()) => Reach::Partial,
             Some(since) if is_long_ago(since) => Reach::Partial,

@@ -315,8 +315,8 @@ impl Supply {
     /// Call after the ready calls have run, so that a line is of some use before it goes back.
     ///
     /// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. So it keeps
-    /// them from younger sections, as a claim would. If it is stuck, the home ends the hold. A limit here would have the two take
-    /// the lines from each other for ever, whenever gathering takes longer than that.
+    /// them from younger sections, for as long as it gets on. With a limit on the whole, the two would take the lines from each
+    /// other for ever whenever gathering took longer than that.
     pub fn answer_recalls(&mut self, queue: &Queue, parts: &mut Parts) {
         if std::mem::replace(&mut self.deferred_at, parts.first_undecided) != parts.first_undecided {
             self.recalls.append(&mut self.deferred_recalls);

@@ -275,7 +275,8 @@ impl Source<'_> {
         });
         // All are recalled at once, or each would take a round trip of its own.
         let held = all_lines().filter(|&lines| self.interests.executors.recall(lines, age, None)).last();
-        let blocker = blocker.or(held);
+        // Without a place in line, it could not keep executors from taking each line back while it waits for the next.
+        let blocker = blocker.or(held.filter(|_| !dismissed));
         match (claim, blocker) {
             (Claim::IfContended, None) if self.interests.claims.is_empty() => {}
             (Claim::IfContended, None) => {
