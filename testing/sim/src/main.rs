@@ -58,6 +58,9 @@ struct Args {
     /// Storms in which all disks rot or refuse reads at once, with each page and entry left intact on some replica
     #[arg(long, conflicts_with_all = ["regime", "replaced"])]
     rot: bool,
+    /// Machines that are late, narrow, lossy or starved, alone or among a few other faults
+    #[arg(long, conflicts_with_all = ["restores", "copies", "histories", "forces"])]
+    limps: bool,
     /// Restores that are paused, killed, repeated and raced, while programs try to get in
     #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals"])]
     restores: bool,
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         wide: args.wide,
         calls: args.calls,
         rot: args.rot,
+        limps: args.limps,
         restores: args.restores,
         copies: args.copies,
         histories: args.histories,
@@ -135,6 +139,7 @@ fn search(args: &Args, options: Options) -> bool {
         && !args.replaced
         && !args.wide
         && !args.rot
+        && !args.limps
         && !args.restores
         && !args.copies
         && !args.histories

@@ -50,6 +50,8 @@ pub struct Options {
     pub replaced: bool,
     /// Every run is a storm in which disks rot and refuse reads, all at once.
     pub rot: bool,
+    /// Machines limp, alone or among a few other faults.
+    pub limps: bool,
     /// See `wide`.
     pub wide: bool,
     /// In every run, programs make calls beside their sections. Otherwise only one wide run in four has calls.
@@ -159,6 +161,10 @@ pub fn run(seed: u64, options: Options) -> Run {
                 Fault::ReadErrors,
                 Fault::LatentDamage,
             ]);
+        }
+        if options.limps {
+            runner.faults.truncate(rng.random_range(0..4));
+            runner.faults.extend([Fault::MachineLimps; 3]);
         }
         if options.replaced {
             runner.replace_a_node();

@@ -15,6 +15,7 @@ mod drive;
 mod faults;
 mod health;
 mod identity;
+mod limps;
 mod message_batches;
 mod mover;
 mod names;
@@ -50,6 +51,7 @@ pub use self::copies::Snapshot;
 use self::drive::Chore;
 pub use self::drive::Drive;
 pub use self::faults::Death;
+pub use self::limps::Limp;
 pub use self::mover::Mover;
 pub use self::network::{Network, Weather};
 pub use self::operator::Operator;
@@ -167,6 +169,7 @@ enum Event {
     Arrive(Peer, Input),
     Round(Peer),
     Disk { node: NodeId, incarnation: u64, chore: Chore },
+    SampleLinks,
 }
 
 impl Process {
@@ -264,6 +267,7 @@ impl World {
                 Event::Arrive(to, input) => self.arrive(to, input),
                 Event::Round(peer) => self.round(peer),
                 Event::Disk { node, incarnation, chore } => self.do_chore(node, incarnation, chore),
+                Event::SampleLinks => self.sample_links(),
             }
         }
     }
@@ -444,7 +448,7 @@ impl World {
             message::encode(&envelope.message, &mut packets[index].1);
         }
         let pause = LONGEST_PAUSE.min(self.setup.pause_per_packet * packets.len() as Micros);
-        self.process(from).rests_until = self.now + pause;
+        self.process(from).rests_until = self.now + pause + self.network.limps.wait_for_core(from, &mut self.rng);
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
     }
 
@@ -468,7 +472,7 @@ impl World {
         }
         self.traffic.iter_mut().for_each(|traffic| traffic.count_packet(from, to, packet.len() - 1));
         self.trace.absorb((self.now, from, to, &packet));
-        let [first, second] = self.network.arrivals((from, to), self.now, &mut self.rng, &mut self.coverage);
+        let [first, second] = self.network.arrivals((from, to), packet.len(), self.now, &mut self.rng, &mut self.coverage);
         let input = Input::Packet(from, packet);
         if let Some(at) = second {
             self.schedule(at, Event::Arrive(to, input.clone()));

@@ -5,6 +5,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::limps::Limps;
 use crate::coverage::{Coverage, Seen};
 use crate::{Micros, SECOND};
 
@@ -38,6 +39,7 @@ pub struct Network {
     pub(super) held: Vec<(Peer, Peer, Vec<u8>)>,
     /// When the last late or repeated packet arrives.
     pub last_straggler: Micros,
+    pub(super) limps: Limps,
     /// How many cuts lie between a sender and a receiver.
     cuts: FxHashMap<(Peer, Peer), u32>,
     /// When the last packet on each link arrives, so that the next does not overtake it.
@@ -92,6 +94,7 @@ impl Network {
     pub(super) fn arrivals(
         &mut self,
         link: (Peer, Peer),
+        bytes: usize,
         now: Micros,
         rng: &mut SmallRng,
         coverage: &mut Coverage,
@@ -107,6 +110,7 @@ impl Network {
         let (late, repeated) = (happens(lateness, Seen::PacketLate), happens(repeats, Seen::PacketRepeated));
         let mut arrival =
             now + self.latency + if self.jitter { rng.random_range(0..=self.latency) } else { 0 };
+        arrival += self.limps.delay(link, bytes, now, rng);
         if late {
             arrival += crate::spread(rng, 1, LATEST);
         } else if !reorders {

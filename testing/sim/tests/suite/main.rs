@@ -16,6 +16,7 @@ mod hung;
 mod identity;
 mod large;
 mod leaders;
+mod limping;
 mod lines;
 mod members;
 mod moves;

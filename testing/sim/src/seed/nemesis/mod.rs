@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use strum::EnumIter;
 
 use crate::load::Load;
-use crate::world::{Death, Envelope, Weather, raft_kind};
+use crate::world::{Death, Envelope, Limp, Weather, raft_kind};
 use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
 /// How many old copies of disks are kept, over all nodes.
@@ -82,6 +82,9 @@ pub enum Fault {
     /// A program detaches just after it has sent a call, and so is fenced while that is on its way. Only in runs with calls.
     #[strum(disabled)]
     CallerLeaves,
+    /// A node's machine is late, narrow, lossy or starved, sometimes with a program on it. Only in runs that ask for it.
+    #[strum(disabled)]
+    MachineLimps,
 }
 
 impl Fault {
@@ -114,6 +117,7 @@ enum Remedy {
     StopCensoring,
     RestoreDisk(NodeId),
     ReadWell(NodeId),
+    Cure(Peer),
     Attach,
 }
 
@@ -382,6 +386,13 @@ impl Nemesis {
                     Remedy::Attach
                 })
             }
+            Fault::MachineLimps => {
+                blow.victims.extend(compute.filter(|_| world.rng.random()));
+                blow.lasts += 2 * SECOND;
+                let limp = draw_limp(world);
+                world.limp(&[&[peer], &blow.victims[..]].concat(), limp);
+                Some(Remedy::Cure(peer))
+            }
             Fault::LastWords => {
                 self.last_words(world, node);
                 None
@@ -461,6 +472,7 @@ impl Nemesis {
                 world.say(format_args!("*** n{node}'s disk reads well again"));
                 world.disk(node).read_well();
             }
+            Remedy::Cure(peer) => world.cure(peer),
             Remedy::Attach => _ = self.load.attach(world),
         }
     }
@@ -473,6 +485,16 @@ pub fn draw_weather(world: &mut World, worst: f64) -> Weather {
     let weather = Weather { loss: chance(), repeats: chance(), lateness: chance(), reorders: rng.random() };
     world.say(format_args!("*** {weather:?}"));
     weather
+}
+
+fn draw_limp(world: &mut World) -> Limp {
+    let rng = &mut world.rng;
+    match rng.random_range(0..4) {
+        0 => Limp::Late(spread(rng, 20 * MILLI, 300 * MILLI)),
+        1 => Limp::Narrow(spread(rng, 100 << 10, 10 << 20)),
+        2 => Limp::Lossy(rng.random_range(1..=20)),
+        _ => Limp::Starved(spread(rng, 20 * MILLI, 300 * MILLI)),
+    }
 }
 
 fn draw_death(world: &mut World) -> Death {

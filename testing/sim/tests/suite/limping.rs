@@ -1,0 +1,269 @@
+//! Machines that limp: what that costs the others, and that it moves no more than it must.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use holdfast_client::Mode;
+use holdfast_sim::world::{Limp, Program};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::{GroupId, NodeId, Peer};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::stage::*;
+
+const RECORD_BYTES: usize = 256;
+const P6_BOUND: Micros = 2 * SECOND;
+/// By then a limping machine must have ceased to matter.
+const TIME_TO_NOTICE: Micros = 3 * SECOND;
+const LATE: Limp = Limp::Late(120 * MILLI);
+
+/// Machines with a node and a program each, and the sections that have ended.
+struct Rack {
+    world: World,
+    /// Each one's machine, beginning and end.
+    sections: Rc<RefCell<Vec<(NodeId, Micros, Micros)>>>,
+}
+
+/// Rewrites a record on each of three homes, seldom the same as another section's.
+async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) {
+    let place = |_| {
+        let run = rng.random_range(0..homes * 16);
+        (run * RUN_BYTES + rng.random_range(0..16) * PAGE_BYTES as u64, RECORD_BYTES)
+    };
+    let records: Vec<_> = (0..3).map(place).collect();
+    _ = run(program, Mode::Writing, async |attempt| {
+        attempt.prefetch(&records).await?;
+        records.iter().try_for_each(|&(at, _)| attempt.write(at, &[1; RECORD_BYTES]))
+    })
+    .await;
+}
+
+/// Adds 1 to two words that everybody wants.
+async fn fight(program: &Program, _: u64, _: &mut SmallRng) {
+    _ = run(program, Mode::Writing, async |attempt| {
+        let value = get(attempt, X).await?;
+        [X, Y].into_iter().for_each(|at| put(attempt, at, value + 1));
+        Ok(())
+    })
+    .await;
+}
+
+impl Rack {
+    fn new(machines: u32, cells: u32, section: impl AsyncFn(&Program, u64, &mut SmallRng) + Copy + 'static) -> Rack {
+        let mut setup = Setup { shares_machines: true, ceiling_step: 1 << 20, ..Setup::new(machines, machines, 3) };
+        setup.layout.cells = cells;
+        setup.storage.log_limit_bytes = Some(16 << 20);
+        let mut world = World::new(setup, 1);
+        await_whole(&mut world);
+        let sections = Rc::new(RefCell::new(Vec::new()));
+        for machine in world.nodes() {
+            let peer = world.attach();
+            for _ in 0..3 {
+                let (sections, mut rng) = (sections.clone(), SmallRng::from_rng(&mut world.rng));
+                world.spawn(peer, async move |program| {
+                    load::join(&program).await;
+                    loop {
+                        let began = program.true_time();
+                        section(&program, machines.into(), &mut rng).await;
+                        sections.borrow_mut().push((machine, began, program.true_time()));
+                        program.sleep(rng.random_range(50 * MILLI..150 * MILLI)).await;
+                    }
+                });
+            }
+        }
+        world.run_for(SECOND);
+        Rack { world, sections }
+    }
+
+    fn limp(&mut self, machine: NodeId, limp: Limp) {
+        self.world.limp(&[Peer::Node(machine), Peer::Compute(machine.into())], limp);
+    }
+
+    fn run_for(&mut self, duration: Micros) -> Range<Micros> {
+        self.world.run_for(duration);
+        self.world.now() - duration..self.world.now()
+    }
+
+    /// The sections a second that ended meanwhile on the chosen machines, and the slowest of them.
+    fn figures(&self, during: Range<Micros>, is_chosen: impl Fn(NodeId) -> bool) -> (u64, Micros) {
+        let sections = self.sections.borrow();
+        let chosen = sections.iter().filter(|(machine, _, ended)| is_chosen(*machine) && during.contains(ended));
+        let took: Vec<Micros> = chosen.map(|(_, began, ended)| ended - began).collect();
+        (took.len() as u64 * SECOND / (during.end - during.start), took.into_iter().max().unwrap_or(0))
+    }
+
+    /// Makes the machine limp for a while, and holds the others to their rate and their bound.
+    fn demand_no_harm(&mut self, machine: NodeId, limp: Limp, lasts: Micros) {
+        let is_other = |it| it != machine;
+        let before = self.run_for(2 * SECOND);
+        self.limp(machine, limp);
+        let onset = self.run_for(TIME_TO_NOTICE);
+        let during = self.run_for(lasts - TIME_TO_NOTICE);
+        let (usual_rate, _) = self.figures(before, is_other);
+        let (rate, _) = self.figures(during.clone(), is_other);
+        let (_, slowest) = self.figures(onset.start..during.end, is_other);
+        println!("{limp:?}: {rate} a second after {usual_rate}, and the slowest took {slowest} us");
+        assert!(rate * 100 >= usual_rate * 85, "{limp:?}: {rate} a second after {usual_rate}");
+        assert!(slowest <= P6_BOUND, "{limp:?}: a section took {slowest} us");
+    }
+}
+
+fn elections(world: &World) -> u64 {
+    world.replicas().values().filter_map(|group| group.iter().map(|(_, it)| it.term).max()).sum()
+}
+
+fn led_by(world: &World, node: NodeId) -> u64 {
+    world.replicas().into_keys().filter(|&group| world.leader(group) == Some(node)).count() as u64
+}
+
+/// Machine 0 leads the root and a home, and with cells it is a corner and a relay.
+fn a_limping_machine_loses_its_work_and_gets_it_back(limp: Limp) {
+    for (machines, cells) in [(6, 0), (9, 3)] {
+        let mut rack = Rack::new(machines, cells, rewrite);
+        let (before, groups) = (elections(&rack.world), led_by(&rack.world, 0));
+        rack.demand_no_harm(0, limp, 10 * SECOND);
+        assert_eq!(led_by(&rack.world, 0), 0);
+        rack.world.cure(Peer::Node(0));
+        assert!(rack.world.run_until(30 * SECOND, World::has_preferred_leaders));
+        // Away and back, and one spare for each.
+        assert!(elections(&rack.world) - before <= 3 * groups, "{} elections", elections(&rack.world) - before);
+    }
+}
+
+#[test]
+fn a_late_machine_loses_its_work_and_gets_it_back() {
+    a_limping_machine_loses_its_work_and_gets_it_back(LATE);
+}
+
+#[test]
+fn a_narrow_machine_loses_its_work_and_gets_it_back() {
+    a_limping_machine_loses_its_work_and_gets_it_back(Limp::Narrow(150_000));
+}
+
+#[test]
+fn a_lossy_machine_loses_its_work_and_gets_it_back() {
+    a_limping_machine_loses_its_work_and_gets_it_back(Limp::Lossy(20));
+}
+
+#[test]
+fn a_starved_machine_loses_its_work_and_gets_it_back() {
+    a_limping_machine_loses_its_work_and_gets_it_back(Limp::Starved(200 * MILLI));
+}
+
+#[test]
+fn a_late_program_does_not_slow_a_busy_line_and_still_gets_its_turn() {
+    let mut rack = Rack::new(6, 0, fight);
+    rack.demand_no_harm(5, LATE, 10 * SECOND);
+    let later = rack.run_for(10 * SECOND);
+    assert!(rack.figures(later, |machine| machine == 5).1 > 0, "the late program commits nothing");
+}
+
+#[test]
+fn nothing_moves_when_all_machines_are_slow() {
+    for limp in [LATE, Limp::Late(30 * MILLI), Limp::Starved(100 * MILLI)] {
+        let mut rack = Rack::new(6, 0, rewrite);
+        let before = elections(&rack.world);
+        rack.world.nodes().for_each(|machine| rack.limp(machine, limp));
+        let during = rack.run_for(8 * SECOND);
+        rack.world.nodes().for_each(|machine| rack.world.cure(Peer::Node(machine)));
+        rack.run_for(3 * SECOND);
+        assert_eq!(elections(&rack.world), before, "{limp:?}");
+        assert!(rack.figures(during, |_| true).0 > 0, "{limp:?}");
+    }
+}
+
+/// Such as one whose link is too narrow to lead, and wide enough to follow.
+#[test]
+fn a_machine_that_limps_only_while_it_leads_is_trusted_ever_more_slowly() {
+    let (mut world, ..) = stage();
+    let mut terms_in_office = 0;
+    while world.now() < 100 * SECOND {
+        if world.leader(GroupId::Home(0)) == Some(0) {
+            terms_in_office += 1;
+            world.limp(&[Peer::Node(0)], LATE);
+            assert!(world.run_until(TIME_TO_NOTICE, |world| led_by(world, 0) == 0));
+            world.cure(Peer::Node(0));
+        }
+        world.run_for(100 * MILLI);
+    }
+    assert_eq!(terms_in_office, 3);
+    assert!(world.run_until(30 * SECOND, World::has_preferred_leaders));
+}
+
+/// More asks for stamps are then on their way than a relay remembers.
+#[test]
+fn a_cell_gets_stamps_from_a_root_that_is_late() {
+    let mut setup = Setup { shares_machines: true, ..Setup::new(9, 3, 3) };
+    setup.layout.cells = 3;
+    let mut world = World::new(setup, 1);
+    await_whole(&mut world);
+    world.setup.shares_machines = false;
+    world.nodes().for_each(|node| world.limp(&[Peer::Node(node)], LATE));
+    let mut jobs = Vec::new();
+    for _ in 0..200 {
+        let peer = world.attach();
+        jobs.push(world.spawn(peer, async |program| {
+            load::join(&program).await;
+            let began = program.true_time();
+            assert_eq!(run(&program, Mode::ReadOnly, async |attempt| get(attempt, X).await).await, Ok(0));
+            program.true_time() - began
+        }));
+        world.run_for(MILLI / 2);
+    }
+    let slowest = jobs.into_iter().map(|job| world.finish(job)).max();
+    assert!(slowest <= Some(P6_BOUND), "{slowest:?} us");
+}
+
+#[test]
+fn a_large_section_commits_over_a_narrow_link_and_holds_no_lock_meanwhile() {
+    let (mut world, a, b) = stage_with(Setup { ceiling_step: 1 << 20, ..Setup::new(3, 6, 3) });
+    world.limp(&[a], Limp::Narrow(300_000));
+    let large = world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for home in 0..6 {
+            attempt.write(home * RUN_BYTES, &vec![1; 128 << 10])?;
+        }
+        attempt.commit().await
+    });
+    world.run_for(SECOND);
+    let asked_at = world.now();
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+    assert!(world.now() < asked_at + 100 * MILLI);
+    assert_eq!(world.finish(large), Ok(()));
+}
+
+#[test]
+fn a_silent_leader_is_replaced_within_300_ms() {
+    for group in [GroupId::Root, GroupId::Home(1)] {
+        let (mut world, a, _) = stage();
+        world.run_for(25 * SECOND);
+        world.pause(Peer::Node(world.leader(group).unwrap()));
+        let paused_at = world.now();
+        [X, Y].into_iter().for_each(|at| write(&mut world, a, at, 1));
+        assert!(world.now() - paused_at <= 300 * MILLI, "{group}: {} us", world.now() - paused_at);
+    }
+}
+
+/// As on a machine that has far more to run than it has cores. Many a stall is longer than the failover time.
+#[test]
+fn stalls_that_everybody_has_cause_no_election() {
+    for seed in 0..20 {
+        let (mut world, ..) = stage();
+        world.run_for(25 * SECOND);
+        let before = elections(&world);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut next_change = [(); 5].map(|()| (rng.random_range(2..20), false));
+        for step in 0..300 {
+            for (node, (at, is_paused)) in (0..).zip(&mut next_change).filter(|(_, (at, _))| *at == step) {
+                *is_paused = !*is_paused;
+                *at += if *is_paused { rng.random_range(10..=24) } else { rng.random_range(2..=20) };
+                if *is_paused { world.pause(Peer::Node(node)) } else { world.resume(Peer::Node(node)) }
+            }
+            world.run_for(10 * MILLI);
+        }
+        assert_eq!(elections(&world), before, "seed {seed}");
+    }
+}
