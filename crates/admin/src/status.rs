@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use holdfast_wire::disk::Scrub;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::room::Fullness;
+use holdfast_wire::links::Limp;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
 use holdfast_wire::view::GroupView;
@@ -59,6 +60,8 @@ pub struct Node {
     pub state: NodeState,
     /// Why it is down, or what ails it.
     pub problem: Option<String>,
+    /// It works, but far worse than its peers. The `problem` says how.
+    pub limps: bool,
     /// What the operator has ordered for it.
     pub duty: Option<&'static str>,
     /// How near its data is to what its memory and its disk can hold.
@@ -164,6 +167,8 @@ pub struct Compute {
     pub epochs: Vec<Epoch>,
     /// Known only while the root has a leader.
     pub open_sections: Option<u32>,
+    /// It is far later than the other programs, so it yields to them.
+    pub limps: bool,
 }
 
 /// A thread whose section has had a claim for a long time, while others waited behind it.
@@ -255,6 +260,7 @@ impl Node {
             address: survey.view.nodes[id as usize].address.clone(),
             state,
             problem,
+            limps: status.is_some_and(|status| status.limp.is_some()),
             duty,
             fullness: status.map(|status| status.fullness),
             scrub: status.map(|status| status.scrub),
@@ -268,6 +274,13 @@ const WARN_AT_PERCENT: u32 = 75;
 
 fn impairments(status: &NodeStatus) -> Option<String> {
     let mut impairments = Vec::new();
+    let limp = match status.limp {
+        Some(Limp::Late) => Some("limps: it answers late, so its network or its processors are slow or full"),
+        Some(Limp::Lossy) => Some("limps: its packets are lost"),
+        Some(Limp::SlowDisk) => Some("limps: its disk is slow"),
+        None => status.is_distrusted.then_some("limped lately, and leads only in need"),
+    };
+    impairments.extend(limp.map(String::from));
     if status.disk_low {
         impairments.push("its disk is nearly full".into());
     }
@@ -411,6 +424,7 @@ fn computes(survey: &Survey, root_leader: Option<&NodeStatus>) -> Vec<Compute> {
     let computes = by_name.into_iter().map(|(name, epochs)| Compute {
         name: name.into(),
         open_sections: open.as_ref().map(|open| epochs.iter().filter_map(|epoch| open.get(epoch)).sum()),
+        limps: root_leader.is_some_and(|it| it.limping_epochs.iter().any(|epoch| epochs.contains(epoch))),
         epochs,
     });
     computes.collect()

@@ -50,11 +50,20 @@ impl Status {
         } else if self.restoring {
             "RESTORING: programs cannot attach until it ends. If it was cut short, run `holdfast restore` again.".into()
         } else if self.healthy {
-            format!("HEALTHY: {margin}")
+            format!("HEALTHY: {margin}{}", self.limpers())
         } else if self.groups().any(|(_, group)| no_majority(group)) {
             "DEGRADED: some leaders lack a caught-up majority, so commits there may wait.".into()
         } else {
-            format!("DEGRADED: everything is served, and {margin}")
+            format!("DEGRADED: everything is served, and {margin}{}", self.limpers())
+        }
+    }
+
+    /// A sentence, if any node limps.
+    fn limpers(&self) -> String {
+        match Vec::from_iter(self.nodes.iter().filter(|node| node.limps))[..] {
+            [] => String::new(),
+            [node] => format!(" Node {} limps.", node.id),
+            ref nodes => format!(" {} nodes limp.", nodes.len()),
         }
     }
 
@@ -127,13 +136,14 @@ impl Status {
 
     fn compute_rows(&self) -> Vec<String> {
         let mut computes: Vec<_> = self.computes.iter().collect();
-        computes.sort_by_key(|compute| std::cmp::Reverse(compute.open_sections));
+        computes.sort_by_key(|compute| std::cmp::Reverse((compute.limps, compute.open_sections)));
         let width = computes.iter().map(|compute| compute.name.len()).max().unwrap_or(0);
         let rows = computes.into_iter().map(|compute| {
             let epochs: Vec<String> = compute.epochs.iter().map(u64::to_string).collect();
             let open = compute.open_sections.map_or("?".into(), |open| open.to_string());
             let label = plural(epochs.len(), "epoch");
-            format!("{:<width$}  {open:>5} open sections  {label} {}", compute.name, epochs.join(", "))
+            let note = if compute.limps { "  limps" } else { "" };
+            format!("{:<width$}  {open:>5} open sections  {label} {}{note}", compute.name, epochs.join(", "))
         });
         rows.collect()
     }

@@ -209,6 +209,8 @@ impl Server {
                 Event::Replaced => self.node.handle_replaced(),
             }
         });
+        let now = self.origin.elapsed();
+        self.endpoint.heard().iter().for_each(|&node| self.node.handle_progress(now, node));
         // Only now, since the rest of the poll came over connections of the old one. The round closes those.
         later_history.iter().for_each(|history| self.node.handle_history(history));
         woke.unwrap_or_else(|| self.origin.elapsed())

@@ -16,12 +16,13 @@ use serde_json::Value;
 use self::graph::{Graph, find_circle};
 
 /// The core's crates, lowest first, each with those of them that it may use.
-const CORE: [(&str, &[&str]); 5] = [
+const CORE: [(&str, &[&str]); 6] = [
     ("holdfast-wire", &[]),
+    ("holdfast-peers", &["holdfast-wire"]),
     ("holdfast-overlay", &["holdfast-wire"]),
-    ("holdfast-replication", &["holdfast-wire"]),
-    ("holdfast-server", &["holdfast-wire", "holdfast-overlay", "holdfast-replication"]),
-    ("holdfast-client", &["holdfast-wire", "holdfast-overlay"]),
+    ("holdfast-replication", &["holdfast-wire", "holdfast-peers"]),
+    ("holdfast-server", &["holdfast-wire", "holdfast-peers", "holdfast-overlay", "holdfast-replication"]),
+    ("holdfast-client", &["holdfast-wire", "holdfast-peers", "holdfast-overlay"]),
 ];
 
 fn repository() -> PathBuf {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
+use std::time::Duration;
 
 use holdfast_wire::activity::Tally;
 use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
@@ -38,6 +39,9 @@ pub struct Shared {
     root_heard_at: Mutex<Now>,
     /// A moment within the process's last pause.
     asleep_at: Mutex<Now>,
+    /// In microseconds: how long this process must wait between two sections that claim. Zero unless it limps.
+    claim_interval_us: AtomicU64,
+    claimed_at: Mutex<Now>,
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
     pub(super) tally: Tally,
@@ -108,6 +112,8 @@ impl Shared {
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             root_heard_at: Mutex::new(Now::ZERO),
             asleep_at: Mutex::new(Now::ZERO),
+            claim_interval_us: AtomicU64::new(0),
+            claimed_at: Mutex::new(Now::ZERO),
             cache,
             freshness: Freshness::new(view.homes.len()),
             tally: Tally::default(),
@@ -260,6 +266,26 @@ impl Shared {
 
     pub(super) fn note_pause(&self, asleep_at: Now) {
         *self.asleep_at.lock().unwrap_or_else(PoisonError::into_inner) = asleep_at;
+    }
+
+    pub(super) fn set_claim_interval(&self, interval: Option<Duration>) {
+        self.claim_interval_us.store(interval.unwrap_or_default().as_micros() as u64, Relaxed);
+    }
+
+    /// Whether this process is far later than the others.
+    #[inline]
+    pub(super) fn limps(&self) -> bool {
+        self.claim_interval_us.load(Relaxed) != 0
+    }
+
+    /// Whether one more section of a process that limps may take its place in line.
+    pub(super) fn take_right_to_claim(&self, now: Now) -> bool {
+        let mut claimed_at = self.claimed_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_due = now >= *claimed_at + Duration::from_micros(self.claim_interval_us.load(Relaxed));
+        if is_due {
+            *claimed_at = now;
+        }
+        is_due
     }
 
     /// Some home that seems to be up, if any does. Different numbers spread over the homes.

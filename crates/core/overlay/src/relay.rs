@@ -50,6 +50,7 @@ pub struct Relay {
     latest: Time,
     /// Oldest first.
     asks: VecDeque<Ask>,
+    asked_at: Now,
     gathered: Gathered,
     /// Who waits for a pulse, with their views' versions.
     listeners: BTreeMap<Peer, (Address, u64)>,
@@ -71,6 +72,7 @@ impl Relay {
             above: Time::ZERO,
             latest: Time::ZERO,
             asks: VecDeque::new(),
+            asked_at: Now::ZERO,
             gathered: Gathered::default(),
             listeners: BTreeMap::new(),
             sent_at: None,
@@ -111,13 +113,18 @@ impl Relay {
     }
 
     /// One ask for all who wait, to be sent to each of the root's replicas. Its number is drawn from `random`.
-    pub fn ask(&mut self, random: impl FnOnce() -> u64) -> Option<RootRequest> {
+    pub fn ask(&mut self, random: impl FnOnce() -> u64, now: Now) -> Option<RootRequest> {
         if self.askers.is_empty() {
             return None;
         }
         if self.asks.len() >= MAX_OPEN_ASKS {
+            // Each ask has to be remembered until its answer comes, however late the root is.
+            if now < self.asked_at + self.timers.tick {
+                return None;
+            }
             self.asks.pop_front();
         }
+        self.asked_at = now;
         let number = random();
         let askers = std::mem::take(&mut self.askers);
         self.asks.push_back(Ask { number, askers, tally: Tally::default(), granted: None });
@@ -186,7 +193,7 @@ impl Relay {
             let latest = pulse.latest;
             let view = self.recent.update_after(view, version);
             let reply = match peer {
-                Peer::Compute(_) => RootReply::Beaten { latest, view },
+                Peer::Compute(_) => RootReply::Beaten { latest, view, usual_delay: pulse.usual_delay },
                 Peer::Node(_) => {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();

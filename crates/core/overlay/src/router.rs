@@ -2,7 +2,7 @@
 //!
 //! The usual way is the sender's gateway, the corner in its cell, the receiver's gateway, and the receiver. Each node on
 //! it looks only at its own links. If the first corner is down, or lags, it takes the other. If the next node is
-//! down, or the only corner loses packets, it hands the envelope to any neighbour, which sends it straight to its address;
+//! down, or the only corner limps, it hands the envelope to any neighbour, which sends it straight to its address;
 //! with no neighbour left, to any node that it hears, and with none it sends the envelope there itself. A node whose
 //! gateway is down acts as its own. An envelope whose next link has only stalled sidesteps it, by way of a third machine in
 //! that line.
@@ -67,14 +67,16 @@ enum Trouble {
     Lags,
     StalledLately,
     Stalled,
-    LosesPackets,
+    Limps,
 }
 
-/// Raft must not depend on a third node to elect a leader, and a slot's pages fill their own packets.
+/// Raft must not depend on a third node to elect a leader, a probe measures one link, and a slot's pages fill their own packets.
 fn goes_by_envelope(message: &Message) -> bool {
     !matches!(
         message,
-        Message::Replica(_) | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. })
+        Message::Replica(_)
+            | Message::Probe(_)
+            | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. })
     )
 }
 
@@ -172,7 +174,7 @@ impl Router {
 
     fn trouble(&self, node: NodeId, now: Now) -> Trouble {
         let troubles = [
-            (self.links.offer(Peer::Node(node), now).is_some_and(|it| it.lossy), Trouble::LosesPackets),
+            (self.links.offer(Peer::Node(node), now).is_some_and(|it| it.shunned), Trouble::Limps),
             (self.links.is_stalled(node), Trouble::Stalled),
             (self.links.has_stalled_lately(node, now), Trouble::StalledLately),
             (self.stragglers.contains(node), Trouble::Lags),
@@ -188,7 +190,7 @@ impl Router {
     /// Whether envelopes are likely to be lost here, even though the root may be heard: the last link can be the relay's.
     pub fn is_poorly_linked(&self, now: Now) -> bool {
         let gateway = self.gateway.and_then(|gateway| self.links.offer(Peer::Node(gateway), now));
-        !self.reaches_most || gateway.is_some_and(|offer| offer.lossy)
+        !self.reaches_most || gateway.is_some_and(|offer| offer.shunned)
     }
 
     /// The next node on the way to the cell's relay, or none if this node is it. That is the cell's first gateway which
@@ -293,11 +295,11 @@ impl Router {
             corners.filter(is_up).min_by_key(|&corner| self.trouble(corner, now))
         };
         // A corner may be the only one: the other is down, removed, or missing from a short column.
-        let is_lossy = |node| self.trouble(node, now) == Trouble::LosesPackets;
+        let limps = |node| self.trouble(node, now) == Trouble::Limps;
         let is_avoidable = |next| {
             self.grid.place_of(next) != Some(there)
-                && is_lossy(next)
-                && self.detour(to, now).is_some_and(|instead| !is_lossy(instead))
+                && limps(next)
+                && self.detour(to, now).is_some_and(|instead| !limps(instead))
         };
         match usual.filter(|&next| !is_avoidable(next)) {
             Some(next) => (next, false),
@@ -395,7 +397,7 @@ mod tests {
     #[test]
     fn envelopes_go_through_a_lossy_node_only_if_they_must() {
         let lossy =
-            |nodes: &'static [NodeId]| move |it| Offer { lossy: nodes.contains(&it), ..Offer::default() };
+            |nodes: &'static [NodeId]| move |it| Offer { shunned: nodes.contains(&it), ..Offer::default() };
         assert_eq!(next_towards(1, &[], lossy(&[])), 2);
         assert_eq!(next_towards(1, &[], lossy(&[2])), 4);
         assert!([3, 8].contains(&next_towards(1, &[4], lossy(&[2]))));

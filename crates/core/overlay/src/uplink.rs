@@ -14,15 +14,15 @@ use holdfast_wire::view::orders::Duty;
 
 use crate::links::Links;
 
-/// The first two may share a machine. If the next two lose packets as well, they probably all do.
-const CHOICES_WHEN_LOSSY: usize = 4;
+/// The first two may share a machine. If the next two limp as well, they probably all do.
+const CHOICES_WHEN_LIMPING: usize = 4;
 
 /// What a node is worth as a gateway, the best last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Worth {
     Silent,
     Useless,
-    Lossy,
+    Limping,
     Sound,
 }
 
@@ -121,7 +121,7 @@ impl Uplink {
         match self.links.offer(Peer::Node(node), now) {
             None => Worth::Silent,
             Some(Offer { gateway: false, .. }) => Worth::Useless,
-            Some(Offer { lossy: true, .. }) => Worth::Lossy,
+            Some(Offer { shunned: true, .. }) => Worth::Limping,
             Some(_) => Worth::Sound,
         }
     }
@@ -131,7 +131,7 @@ impl Uplink {
         let first = self.choices[0];
         let worth = self.worth(self.node, now);
         let candidate = self.candidate.take();
-        if self.worth(first, now) < worth.max(Worth::Lossy) {
+        if self.worth(first, now) < worth.max(Worth::Limping) {
             self.first_failed_at = now;
         }
         let is_better = |&node: &NodeId| {
@@ -149,7 +149,7 @@ impl Uplink {
                     self.choose(self.after(self.node, usize::MAX), now)
                 }
                 Worth::Useless => self.sound_out(candidate, usize::MAX, now),
-                Worth::Lossy => self.sound_out(candidate, CHOICES_WHEN_LOSSY, now),
+                Worth::Limping => self.sound_out(candidate, CHOICES_WHEN_LIMPING, now),
                 Worth::Silent | Worth::Sound => {}
             }
         }
@@ -231,7 +231,7 @@ mod tests {
     #[test]
     fn a_gateway_that_answers_is_left_only_for_a_better_one_that_does() {
         let [useless, lossy, sound] = [(false, false), (true, true), (true, false)]
-            .map(|(gateway, lossy)| Some(Offer { gateway, lossy, ..Offer::default() }));
+            .map(|(gateway, lossy)| Some(Offer { gateway, shunned: lossy, ..Offer::default() }));
         assert_eq!(used([lossy, lossy, None]), [0]);
         assert_eq!(used([useless, None, useless]), [0]);
         assert_eq!(used([useless, None, lossy]), [0, 2]);

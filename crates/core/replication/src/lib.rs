@@ -20,8 +20,6 @@ pub mod host;
 mod log;
 mod machine;
 mod replica;
-mod rhythm;
 
 pub use self::machine::{CommandBatch, Leadership, Policy, StateMachine, StreamId, Streamed};
 pub use self::replica::{DIFFERENCE, LooseEntries, Pace, Replica, Stored, answer_as_absent, offer_nothing};
-pub use self::rhythm::Rhythm;

@@ -1,8 +1,11 @@
-//! What the transport can tell a node about its links.
+//! What a node can find out about its links: from the transport, and from their other ends.
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::ids::NodeId;
+use crate::time::Now;
 
 /// The packets that carried data to another node during one [`LinkSample::INTERVAL`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +19,32 @@ pub struct LinkSample {
 }
 
 impl LinkSample {
-    /// How often the transport samples its links.
+    /// How often the transport samples its links. Losses are judged by counting samples, so this is part of their meaning.
     pub const INTERVAL: Duration = Duration::from_millis(100);
+}
+
+/// Sent once a beat between nodes that depend on each other. It measures their link, and says how the sender sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// By the sender's clock.
+    pub sent_at: Now,
+    /// The `sent_at` of the receiver's last probe, and how long ago that came.
+    pub echo: Option<(Now, Duration)>,
+    /// The sender wants probes back.
+    pub watches: bool,
+    /// The usual round trip on the sender's other links, if it has any.
+    pub usual: Option<Duration>,
+    /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.
+    pub bad_samples: u8,
+}
+
+/// How a machine that works is worse than its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limp {
+    /// Its answers are late: its network is slow or full, or its processors are taken.
+    Late,
+    /// Its packets are lost.
+    Lossy,
+    /// Its disk is slow to flush.
+    SlowDisk,
 }

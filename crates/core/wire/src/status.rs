@@ -6,6 +6,7 @@ use crate::activity::Activity;
 use crate::disk::{Members, Scrub};
 use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, NodeId, Position, Term};
+use crate::links::Limp;
 use crate::note::RestoreMark;
 use crate::room::Fullness;
 use crate::time::Time;
@@ -30,6 +31,10 @@ pub struct NodeStatus {
     pub disk_low: bool,
     /// How near its data is to what its memory and its disk can hold.
     pub fullness: Fullness,
+    /// How it is worse than its peers just now.
+    pub limp: Option<Limp>,
+    /// It limped lately, and leads only in need.
+    pub is_distrusted: bool,
     /// What the search for damage on its disk has found.
     pub scrub: Scrub,
     /// How often one of its replicas has differed from a majority, since the node started.
@@ -38,6 +43,8 @@ pub struct NodeStatus {
     pub view: Option<Box<View>>,
     /// From the root's leader: each live epoch's open sections.
     pub open_sections: Vec<(Epoch, u32)>,
+    /// From the root's leader: the epochs whose processes say that they limp.
+    pub limping_epochs: Vec<Epoch>,
     /// From the root's leader: what the compute nodes have reported since it was elected.
     pub activity: Activity,
 }

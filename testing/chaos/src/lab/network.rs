@@ -117,3 +117,35 @@ pub fn dropped() -> Result<u64> {
 pub fn heal() -> Result<()> {
     drop_packets(&[], 0)
 }
+
+/// Holds the host's link to so many Mbit/s each way, behind a queue of 50 ms.
+pub fn narrow(host: Host, mbit_per_s: u32) -> Result<()> {
+    let rule = |device: &str| {
+        format!("qdisc add dev {device} root tbf rate {mbit_per_s}mbit burst 64kb latency 50ms\n")
+    };
+    run_with_input(tool("tc").args(["-batch", "-"]), &rule(&host.to_string()))?;
+    run_with_input(command_on(host).args(["tc", "-batch", "-"]), &rule("eth0")).map(drop)
+}
+
+/// Undoes that, and returns how often a packet on its way to the host had to wait.
+pub fn widen(host: Host) -> Result<u64> {
+    let counts = run(tool("tc").args(["-s", "qdisc", "show", "dev", &host.to_string()]))?;
+    run(tool("tc").args(["qdisc", "del", "dev", &host.to_string(), "root"]))?;
+    run(command_on(host).args(["tc", "qdisc", "del", "dev", "eth0", "root"]))?;
+    let waits = counts.split_once("overlimits ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
+    waits.context("tc gave no counts")
+}
+
+/// The Mbit/s that the host sends and receives just now, whichever is more.
+pub fn traffic(host: Host) -> Result<u32> {
+    let bytes = || -> Result<[u64; 2]> {
+        let devices = fs::read_to_string("/proc/thread-self/net/dev")?;
+        let counts = devices.lines().find_map(|line| line.trim().strip_prefix(&format!("{host}:")));
+        let counts = Vec::from_iter(counts.context("the host has no link")?.split_whitespace());
+        Ok([counts[0].parse()?, counts[8].parse()?])
+    };
+    let before = bytes()?;
+    std::thread::sleep(Duration::from_secs(1));
+    let after = bytes()?;
+    Ok(((after[0] - before[0]).max(after[1] - before[1]) * 8 / 1_000_000) as u32)
+}

@@ -22,6 +22,8 @@ pub struct Holdup {
 pub struct Node {
     pub id: usize,
     pub problem: Option<String>,
+    #[serde(default)]
+    pub limps: bool,
     pub duty: Option<String>,
 }
 

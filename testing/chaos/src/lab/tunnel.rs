@@ -1,7 +1,7 @@
 //! Makes packets late without losing or reordering any, as the network of saturated virtual machines does.
 //!
-//! While a [`Tunnel`] lives, the router sends every packet between two hosts through a thread of the lab. Each host
-//! stalls again and again, and the thread holds that host's packets meanwhile.
+//! While a [`Tunnel`] lives, the router sends every packet between two hosts through a thread of the lab. Either each host
+//! stalls again and again, and the thread holds that host's packets meanwhile, or all that one host sends is held for a fixed time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{run_with_input, tool};
+use super::{Host, run_with_input, tool};
 
 pub const DEVICE: &str = "/dev/net/tun";
 const NAME: &str = "late";
@@ -32,24 +32,36 @@ const MAX_PACKET_BYTES: usize = 2048;
 /// Where an IPv4 header has the source's address, and then the destination's.
 const ADDRESSES: Range<usize> = 12..20;
 
+/// Which packets are late.
+pub enum Lateness {
+    /// Everybody's, in stalls that are drawn from this.
+    Stalls(SmallRng),
+    /// All that this host sends, by this much.
+    Of(Host, Duration),
+}
+
 pub struct Tunnel {
     is_closing: Arc<AtomicBool>,
     thread: JoinHandle<u64>,
 }
 
 impl Tunnel {
-    pub fn open(rng: SmallRng) -> Result<Tunnel> {
+    pub fn open(lateness: Lateness) -> Result<Tunnel> {
         let device = create_device().with_context(|| format!("cannot use {DEVICE}"))?;
         // Packets come back from the device with their senders' addresses.
         for interface in fs::read_dir("/proc/sys/net/ipv4/conf")? {
             fs::write(interface?.path().join("rp_filter"), "0")?;
         }
+        let source = match lateness {
+            Lateness::Stalls(_) => String::new(),
+            Lateness::Of(host, _) => format!("iif {host}"),
+        };
         let is_closing = Arc::new(AtomicBool::new(false));
         let closing = is_closing.clone();
-        let thread = thread::spawn(move || carry(device, &closing, rng));
+        let thread = thread::spawn(move || carry(device, &closing, lateness));
         ip(&format!(
             "link set dev {NAME} txqueuelen {MAX_HELD_PACKETS} up\nroute add default dev {NAME} table 100\n\
-             rule add pref 10 iif {NAME} lookup main\nrule add pref 11 iif lo lookup main\nrule add pref 12 lookup 100\n"
+             rule add pref 10 iif {NAME} lookup main\nrule add pref 11 iif lo lookup main\nrule add pref 12 {source} lookup 100\n"
         ))?;
         Ok(Tunnel { is_closing, thread })
     }
@@ -80,7 +92,7 @@ fn create_device() -> Result<File> {
     Ok(device)
 }
 
-fn carry(mut device: File, is_closing: &AtomicBool, mut rng: SmallRng) -> u64 {
+fn carry(mut device: File, is_closing: &AtomicBool, mut lateness: Lateness) -> u64 {
     // Each host's present or next stall, and the packets that wait to go from one host to another.
     let mut stalls = BTreeMap::<Vec<u8>, Range<Instant>>::new();
     let mut held = BTreeMap::<Vec<u8>, VecDeque<(Instant, Vec<u8>)>>::new();
@@ -90,6 +102,10 @@ fn carry(mut device: File, is_closing: &AtomicBool, mut rng: SmallRng) -> u64 {
         let arrived = (room > 0).then(|| device.read(&mut packet).ok()).flatten();
         if let Some(len) = arrived {
             let end_of_stall = |host: &[u8]| {
+                let rng = match &mut lateness {
+                    Lateness::Stalls(rng) => rng,
+                    Lateness::Of(_, delay) => return now + *delay,
+                };
                 let stall = stalls.entry(host.to_vec()).or_insert(now..now);
                 if stall.end <= now {
                     let start = now + rng.random_range(RESPITE);

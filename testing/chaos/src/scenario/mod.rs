@@ -3,6 +3,7 @@
 mod calls;
 mod cells;
 mod disks;
+mod limps;
 mod majorities;
 mod mayhem;
 mod mistakes;
@@ -158,6 +159,12 @@ pub enum Scenario {
     ShortTimeout,
     /// One section frees 80,000 scattered pages, and another a block of --large-mib: nobody may be replaced
     LargeFree,
+    /// A leader's packets are 120 ms late: it must lose its groups, and `status` must name it
+    LateLeader,
+    /// A leader's link carries a tenth of what it had been using
+    NarrowLeader,
+    /// The packets of the process that executes the calls are 120 ms late
+    LateExecutor,
 }
 
 impl Scenario {
@@ -181,7 +188,10 @@ impl Scenario {
 
     fn needs_calls(self) -> bool {
         use Scenario::*;
-        matches!(self, KillExecutor | PauseExecutor | CutExecutor | KillCaller | PauseCaller | CutCaller)
+        matches!(
+            self,
+            KillExecutor | PauseExecutor | CutExecutor | KillCaller | PauseCaller | CutCaller | LateExecutor
+        )
     }
 
     pub fn fits(self, args: &Args) -> Result<()> {
@@ -199,7 +209,8 @@ impl Scenario {
         ensure!(!self.needs_calls() || has_calls, "{self} needs --callers, and two compute nodes");
         ensure!(!self.needs_cells() || args.cells > 0, "{self} needs cells: try --nodes 9 --cells 3");
         ensure!(
-            self != Scenario::LatePackets || Path::new(tunnel::DEVICE).exists(),
+            !matches!(self, Scenario::LatePackets | Scenario::LateLeader | Scenario::LateExecutor)
+                || Path::new(tunnel::DEVICE).exists(),
             "{self} needs {}",
             tunnel::DEVICE
         );
@@ -287,6 +298,9 @@ impl Trial<'_, '_> {
             Scenario::HungThread => self.hang_thread(compute),
             Scenario::ShortTimeout => self.keep_timeouts(compute),
             Scenario::LargeFree => self.free_much(compute),
+            Scenario::LateLeader => self.make_late(any_leader),
+            Scenario::NarrowLeader => self.make_narrow(any_leader),
+            Scenario::LateExecutor => self.on_found(Self::executor, Self::make_late),
             Scenario::KillGateway => self.on(Self::gateway, Self::kill_one),
             Scenario::PauseGateway => self.on(Self::gateway, Self::pause),
             Scenario::CutGateway => self.on(Self::gateway, Self::cut_any_way),

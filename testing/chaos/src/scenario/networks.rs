@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use super::trial::{A_WHILE, SILENCE, Trial, names};
 use crate::lab::Host;
 use crate::lab::network::{self, Direction};
-use crate::lab::tunnel::Tunnel;
+use crate::lab::tunnel::{Lateness, Tunnel};
 
 /// Which packets are lost, as the first side of a cut sees it.
 #[derive(Clone, Copy)]
@@ -125,7 +125,7 @@ impl Trial<'_, '_> {
     pub(super) fn delay_packets(&mut self) -> Result<()> {
         let terms = self.await_quiet()?;
         self.with_outage(None, |trial| {
-            let tunnel = Tunnel::open(SmallRng::from_rng(&mut trial.rng))?;
+            let tunnel = Tunnel::open(Lateness::Stalls(SmallRng::from_rng(&mut trial.rng)))?;
             trial.hold(SILENCE * 2)?;
             trial.require_effect(tunnel.close()?, "packets held up");
             trial.hold(A_WHILE)

@@ -66,7 +66,8 @@ impl Limps {
                     delay += *busy_until - now;
                 }
                 Limp::Lossy(percent) => {
-                    let mut losses = || (0..MOST_REPEATS).take_while(|_| rng.random_ratio(percent, 100)).count();
+                    let mut losses =
+                        || (0..MOST_REPEATS).take_while(|_| rng.random_ratio(percent, 100)).count();
                     let losses: Vec<u32> = (0..segments).map(|_| losses() as u32).collect();
                     repeated += losses.iter().sum::<u32>();
                     delay += FIRST_REPEAT * ((1 << losses.into_iter().max().unwrap_or(0)) - 1);
@@ -85,14 +86,18 @@ impl Limps {
     /// How long the process waits for a core, now that its round is over.
     pub fn wait_for_core(&self, process: Peer, rng: &mut SmallRng) -> Micros {
         let ailments = self.limpers.iter().filter(|it| it.processes.contains(&process)).map(|it| it.limp);
-        ailments.map(|limp| if let Limp::Starved(most) = limp { rng.random_range(most / 2..=most) } else { 0 }).sum()
+        ailments
+            .map(|limp| if let Limp::Starved(most) = limp { rng.random_range(most / 2..=most) } else { 0 })
+            .sum()
     }
 }
 
 impl World {
     /// Makes these processes limp, as one machine. What passes between them is not affected.
     pub fn limp(&mut self, processes: &[Peer], limp: Limp) {
-        processes.iter().for_each(|&process| self.say(format_args!("*** {} limps: {limp:?}", Brief(process))));
+        processes
+            .iter()
+            .for_each(|&process| self.say(format_args!("*** {} limps: {limp:?}", Brief(process))));
         let limps = &mut self.network.limps;
         limps.limpers.push(Limper { processes: processes.to_vec(), limp, busy_until: [0; 2] });
         if matches!(limp, Limp::Lossy(_)) && limps.segments.is_none() {
@@ -113,7 +118,8 @@ impl World {
         for me in self.nodes() {
             if self.is_up(Peer::Node(me)) && self.process(Peer::Node(me)).pauses == 0 {
                 let own = counts.range([me, 0]..[me + 1, 0]);
-                let samples = own.map(|(&[_, node], &(sent, sent_again))| LinkSample { node, sent, sent_again });
+                let samples =
+                    own.map(|(&[_, node], &(sent, sent_again))| LinkSample { node, sent, sent_again });
                 self.report_links(me, samples);
             }
         }

@@ -448,7 +448,8 @@ impl World {
             message::encode(&envelope.message, &mut packets[index].1);
         }
         let pause = LONGEST_PAUSE.min(self.setup.pause_per_packet * packets.len() as Micros);
-        self.process(from).rests_until = self.now + pause + self.network.limps.wait_for_core(from, &mut self.rng);
+        self.process(from).rests_until =
+            self.now + pause + self.network.limps.wait_for_core(from, &mut self.rng);
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
     }
 
@@ -472,7 +473,8 @@ impl World {
         }
         self.traffic.iter_mut().for_each(|traffic| traffic.count_packet(from, to, packet.len() - 1));
         self.trace.absorb((self.now, from, to, &packet));
-        let [first, second] = self.network.arrivals((from, to), packet.len(), self.now, &mut self.rng, &mut self.coverage);
+        let [first, second] =
+            self.network.arrivals((from, to), packet.len(), self.now, &mut self.rng, &mut self.coverage);
         let input = Input::Packet(from, packet);
         if let Some(at) = second {
             self.schedule(at, Event::Arrive(to, input.clone()));

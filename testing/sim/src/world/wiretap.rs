@@ -224,6 +224,7 @@ impl Wiretap {
             | HomeReply::Challenge(_)
             | HomeReply::Executor(_)
             | HomeReply::Caller(..)
+            | HomeReply::Passed(..)
             | HomeReply::Failed(..) => {}
         }
         Ok(())

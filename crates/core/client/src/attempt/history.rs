@@ -39,6 +39,8 @@ pub struct History {
     pub lapses: u32,
     /// Whether the next try claims what it reads. Once set, it stays.
     claims: bool,
+    /// Even if its process limps.
+    pub has_right_to_claim: bool,
     first_lost_at: Option<Now>,
     uses: FxHashMap<PageNo, Use>,
     /// The lines on which tries lost.
@@ -144,6 +146,11 @@ impl History {
     pub fn consider_claims(&mut self, was_beaten: bool, now: Now) {
         let has_lost_long = now >= *self.first_lost_at.get_or_insert(now) + LONGEST_CHANCES;
         self.claims |= was_beaten || has_lost_long || self.failed_tries >= LOSSES_TO_NOBODY_BEFORE_CLAIMS;
+    }
+
+    /// One loss may be bad luck.
+    pub fn wants_right_to_claim(&self) -> bool {
+        self.claims && !self.has_right_to_claim && self.failed_tries > 1
     }
 
     /// How long to wait before the next try.

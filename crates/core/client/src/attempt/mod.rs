@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_wire::ids::{Age, GroupId, HomeId, TryId};
+use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
 use holdfast_wire::prefetch::warm;
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
@@ -415,6 +416,23 @@ impl<P: Port> Try<P> {
         }
     }
 
+    /// Even a try that loses holds locks for a round trip, so a process that limps must not keep trying.
+    async fn await_right_to_claim(&mut self) -> Result<(), Failure> {
+        if !self.shared.limps() || !self.history.wants_right_to_claim() {
+            return Ok(());
+        }
+        let deadline = self.port.now().saturating_add(self.port.timeout() / 2);
+        while self.shared.limps() && self.port.now() < deadline {
+            if self.shared.take_right_to_claim(self.port.now()) {
+                self.history.has_right_to_claim = true;
+                break;
+            }
+            let until = deadline.min(self.port.now() + BEAT_INTERVAL);
+            self.wait_for(until, Task::Sleep).await?;
+        }
+        Ok(())
+    }
+
     /// Drops this try and begins the next, in the same place in line. After a commit it begins a new section.
     /// Waits for an epoch if the compute node has none.
     pub async fn retry(&mut self) -> Result<(), Failure> {
@@ -445,6 +463,7 @@ impl<P: Port> Try<P> {
             let until = self.port.now() + back_off;
             self.wait_for(until, Task::Sleep).await?;
         }
+        self.await_right_to_claim().await?;
         let joined = match self.shared.epoch() {
             None => self.shared.rejoined(&mut self.port, deadline).await,
             Some(_) => Ok(()),

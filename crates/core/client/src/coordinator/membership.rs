@@ -149,6 +149,7 @@ impl Membership {
     pub fn beat(
         &mut self,
         open_tries: impl FnOnce() -> (Readers, usize),
+        delay: Option<Duration>,
         clock: &Clock,
         router: &mut Router,
     ) -> bool {
@@ -166,6 +167,8 @@ impl Membership {
                     view_version,
                     readers,
                     open_sections: open_sections as u32,
+                    delay,
+                    limps: self.shared.limps(),
                     activity: self.shared.tally.take(),
                 })
             }

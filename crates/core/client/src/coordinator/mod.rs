@@ -25,6 +25,7 @@ mod clock;
 mod commits;
 mod completions;
 mod config;
+mod lateness;
 mod limit;
 mod listener;
 mod membership;
@@ -61,6 +62,7 @@ use self::clock::Clock;
 use self::commits::{Ended, Lack, Ready, Unsent, Verdict, Voting, Waiting};
 use self::completions::Completions;
 pub use self::config::{Config, Direct};
+use self::lateness::Lateness;
 use self::listener::Listener;
 use self::membership::{Joiners, Membership};
 use self::notices::{Extension, Notices};
@@ -82,6 +84,7 @@ pub struct Coordinator<T> {
     router: Router,
     membership: Membership,
     joiners: Joiners<T>,
+    lateness: Lateness,
     stamper: Stamper,
     stamp_waiters: Vec<StampWaiter<T>>,
     tries: OpenTries,
@@ -109,6 +112,7 @@ impl<T> Coordinator<T> {
             router: Router::new(view, outbox, shared.clone()),
             membership: Membership::new(config.name, config.purpose, shared.clone(), now),
             joiners: Joiners::new(),
+            lateness: Lateness::new(config.layout.timing.timers()),
             stamper: Stamper::new(config.stamp_asks_in_flight),
             stamp_waiters: Vec::new(),
             tries: OpenTries::new(config.tries_in_flight),
@@ -533,6 +537,10 @@ impl<T> Coordinator<T> {
             }
             HomeReply::Ahead(ahead) => self.shared.cache.insert_ahead(home, &ahead),
             HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
+            HomeReply::Passed(key, reading) => {
+                self.voting.handle_passed(home, key, reading);
+                self.release_staged();
+            }
             HomeReply::Executor(message) => self.listener.receive(home, message, self.clock.now()),
             HomeReply::Caller(message, _) => {
                 let (calls, mut around) = self.calling();
@@ -575,9 +583,21 @@ impl<T> Coordinator<T> {
     /// Only a young stamp shows that the epoch lives: any other word of the root may have waited out a pause. Without one this
     /// gets one for the home's next challenge, unless the root is silent.
     fn handle_challenge(&mut self, node: NodeId, home: HomeId, reading: Reading) {
+        if self.voting.defers_echo(home, reading) {
+            return self.release_staged();
+        }
         let live = self.membership.epoch_if_root_is_heard(&self.clock);
         if live.is_none() || self.stamper.keep_young(self.clock.now()) {
             self.router.outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, live)));
+        }
+    }
+
+    fn release_staged(&mut self) {
+        if self.voting.has_staged_try_arrived()
+            && let Some(epoch) = self.membership.epoch()
+            && self.stamper.keep_young(self.clock.now())
+        {
+            self.voting.release_staged(epoch, &self.clock, &mut self.router);
         }
     }
 }
@@ -604,7 +624,8 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.handle_joined(epoch);
             }
-            RootReply::Beaten { latest, view } => {
+            RootReply::Beaten { latest, view, usual_delay } => {
+                self.lateness.usual = usual_delay;
                 self.membership.follow_root(Some(from), &self.clock);
                 self.shared.learn_time(latest.time());
                 self.update_view(&view);
@@ -627,9 +648,11 @@ impl<T> Coordinator<T> {
         self.membership.follow_root(Some(answer.leader), &self.clock);
         let Some(stamp) = answer.stamp else { return self.fence() };
         self.shared.learn_time(stamp);
+        self.lateness.note_stamp(self.clock.since(answer.asked_at));
         self.shared.cache.leaps.note_lease(stamp, answer.lease);
         self.serve_stamp_waiters();
         self.recheck_commits(Lack::Stamp);
+        self.release_staged();
     }
 
     fn handle_joined(&mut self, epoch: Epoch) {
@@ -688,12 +711,18 @@ impl<T> Coordinator<T> {
     }
 
     fn beat(&mut self) {
+        let delay = self.lateness.sample(self.clock.now());
+        self.shared.set_claim_interval(self.lateness.claim_interval());
+        if self.shared.limps() {
+            // Its sections may all be waiting, and only stamps can show that it is well again.
+            self.stamper.want();
+        }
         let open_tries = || {
             let floor = self.stamper.floor(!self.stamp_waiters.is_empty());
             let future = floor.unwrap_or_else(|| self.shared.latest());
             (self.tries.readers(future, &self.clock), self.tries.len())
         };
-        if self.membership.beat(open_tries, &self.clock, &mut self.router) {
+        if self.membership.beat(open_tries, delay, &self.clock, &mut self.router) {
             self.outcomes.expire(self.membership.epoch(), &self.clock, &mut self.router);
         }
         self.router.probe_sought(&self.clock);

@@ -289,7 +289,7 @@ impl<T> Round<T> {
             }) && let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = &mut question.query
             {
                 // The home may hear this compute node without being heard, and each copy would claim anew.
-                *claim = Claim::IfContended;
+                *claim = if *claim == Claim::Never { Claim::Never } else { Claim::IfContended };
             }
         }
         None

@@ -62,6 +62,7 @@ struct Granted {
 /// What a majority of the root has said to an ask.
 pub struct Answer {
     pub leader: NodeId,
+    pub asked_at: Now,
     pub map_version: u64,
     /// None if the epoch is fenced.
     pub stamp: Option<Time>,
@@ -181,10 +182,11 @@ impl Stamper {
         let place = self.asks.iter().position(|ask| ask.number == number)?;
         let ask = &mut self.asks[place];
         let (leader, grant) = ask.tally.count(from, mandate, grant)?;
+        let asked_at = ask.sent_at;
         let map_version = grant.map_version;
         let lease = grant.lease.until.time();
         if grant.fenced {
-            return Some(Answer { leader, map_version, stamp: None, lease });
+            return Some(Answer { leader, asked_at, map_version, stamp: None, lease });
         }
         assert!(
             self.granted.is_none_or(|granted| granted.ask < number),
@@ -195,6 +197,6 @@ impl Stamper {
         self.granted =
             Some(Granted { ask: number, sent_at: ask.sent_at, stamp, lease, map_version, view_version });
         self.asks.drain(..=place);
-        Some(Answer { leader, map_version, stamp: Some(stamp), lease })
+        Some(Answer { leader, asked_at, map_version, stamp: Some(stamp), lease })
     }
 }

@@ -68,6 +68,7 @@ impl World {
                 self.readers = beat.readers;
                 self.stamps += 1;
                 Message::FromRoot(RootReply::Beaten {
+                    usual_delay: None,
                     latest: forged_promise(Time::of_stamp(self.stamps)),
                     view,
                 })

@@ -215,7 +215,7 @@ impl Sessions {
             Phase::Opening { attempt: self.shared.new_try(), ask_at: Now::ZERO, away_since };
     }
 
-    /// Tells the homes if the executor has lost part of the cluster, or has found it.
+    /// Tells the homes if the executor has lost part of the cluster or limps, and when that is over.
     pub fn review_reach(&mut self, now: Now) {
         let homes_away_since = self.homes.iter().filter_map(|phase| match phase {
             Phase::Opening { away_since, .. } => Some(*away_since),
@@ -224,7 +224,7 @@ impl Sessions {
         // Longer than a failover takes, since a successor starts cold.
         let is_long_ago = |since| now > since + self.shared.timers.outage;
         let reach = match homes_away_since.min() {
-            _ if is_long_ago(self.shared.root_heard_at()) => Reach::Partial,
+            _ if is_long_ago(self.shared.root_heard_at()) || self.shared.limps() => Reach::Partial,
             Some(since) if is_long_ago(since) => Reach::Partial,
             Some(_) => self.reach,
             None => Reach::Whole,

@@ -1,7 +1,5 @@
 //! How a node is doing. The node judges that; its replicas act on it, and pass it on to their peers.
 
-use std::time::Duration;
-
 use holdfast_wire::disk::ANY_ENTRY;
 use holdfast_wire::ids::Position;
 
@@ -14,8 +12,8 @@ pub enum Impairment {
     FullDisk,
     /// It does not hear from the root.
     NoRoot,
-    /// Its links are losing packets.
-    LostPackets,
+    /// It is late or lossy on most of its links.
+    Limps,
     /// A flush is long overdue.
     StuckDisk,
 }
@@ -25,14 +23,12 @@ pub enum Impairment {
 pub struct Health {
     /// The disk is quick and has room, and the root is heard from.
     pub fit: bool,
-    /// Lately it lost packets, had a slow disk, or was catching up after an absence.
+    /// Lately it limped, had a slow disk, or was catching up after an absence.
     pub strained: bool,
-    /// It is losing packets on most of its links.
-    pub lossy: bool,
+    /// It limps, or is suspected of that.
+    pub shunned: bool,
     /// Why it should not lead, if there is a reason.
     pub impairment: Option<Impairment>,
-    /// How much longer than usual a silence must last to count, because the root's pulses have been late.
-    pub slack: Duration,
     /// The disk is short of room.
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
@@ -61,9 +57,8 @@ impl Health {
         Health {
             fit: true,
             strained: false,
-            lossy: false,
+            shunned: false,
             impairment: None,
-            slack: Duration::ZERO,
             disk_low: false,
             disk_behind: false,
             disk_in_doubt: false,

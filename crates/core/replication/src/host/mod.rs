@@ -7,6 +7,7 @@ mod identity;
 mod outbox;
 mod room;
 
+use holdfast_peers::Estimates;
 use holdfast_wire::View;
 use holdfast_wire::identity::ProcessId;
 use holdfast_wire::ids::{GroupId, NodeId, Peer, Position};
@@ -67,6 +68,8 @@ pub struct Host<S> {
     pub identity: Identity,
     /// Judged by the node, but for the contradictions that replicas report.
     pub health: Health,
+    /// What the node has measured of its peers.
+    pub estimates: Estimates,
     /// Divided anew when a replica comes or goes.
     pub budget: Budget,
     /// What is left of the memory for data, and of the disk.
@@ -107,6 +110,7 @@ impl<S> Host<S> {
                 receiving: None,
             },
             room: Room::new(settings.data_memory_bytes),
+            estimates: Estimates::new(timers),
             view,
             awaiting_view: false,
             disk: DiskQueue::new(),

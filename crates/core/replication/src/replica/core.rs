@@ -184,7 +184,7 @@ impl Core {
             condition: Condition {
                 fit: cx.health.fit && self.is_confirmed() && self.loader.is_none(),
                 strained: cx.health.strained,
-                lossy: cx.health.lossy,
+                shunned: cx.health.shunned,
                 disk_low: cx.health.disk_low,
                 room: cx.room_note(self.group, self.is_leader(), self.members().learners.contains(&node)),
             },

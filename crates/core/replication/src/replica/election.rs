@@ -15,26 +15,15 @@ use std::time::Duration;
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::core::Core;
 use super::peers::PeerState;
 use crate::host::{Host, Impairment};
 use crate::machine::StateMachine;
 
-const STAGGER: Duration = Duration::from_millis(40);
 /// Split votes seldom come this often in a row, so then the voters cannot hear each other.
 const ELECTIONS_IN_VAIN: u32 = 4;
-const HEARTBEATS_PER_FAILOVER: u32 = 10;
-/// Followers otherwise never talk to each other, and would not know of each other's restarts.
-const GREETING_INTERVAL: Duration = Duration::from_secs(1);
-/// A failed hand-over refuses prepares while it lasts, so it is kept short and not soon repeated.
-const HAND_OVER_LIMIT: Duration = Duration::from_millis(200);
-const HAND_OVER_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the preferred leader must have been well before it gets its place back.
-const PROBATION: Duration = Duration::from_secs(2);
-/// The same while a long read-only try is open. A short one loses little by running again, and some always are open.
-const READERS_PROBATION: Duration = Duration::from_secs(60);
-const LONG_READER: Duration = Duration::from_secs(1);
 /// A follower is in step if it has what was committed this many ticks ago.
 const IN_STEP_TICKS: usize = 8;
 
@@ -55,20 +44,20 @@ pub(super) struct Election {
     commits: VecDeque<u64>,
 }
 
-pub(super) fn heartbeat_interval<S>(cx: &Host<S>) -> Duration {
-    cx.timers.stall / HEARTBEATS_PER_FAILOVER
-}
-
 /// A leader has stepped down of its own accord, and is to stand again at that time.
 #[must_use]
 pub(super) struct SteppedDown {
     pub stand_at: Now,
 }
 
-/// How long `node` must be silent to count as gone.
-fn timeout_of<S>(core: &Core, node: NodeId, cx: &Host<S>) -> Duration {
-    let own_slack = core.peers.get(node).map(|peer| peer.heartbeats.slack(cx.timers.stall));
-    cx.timers.stall + cx.health.slack.max(own_slack.unwrap_or_default())
+/// How long a replica on `node` must be silent to count as gone, if other word still comes from there.
+fn timeout_of<S>(node: NodeId, cx: &Host<S>) -> Duration {
+    cx.estimates.timeout(node).max(cx.timers.stall)
+}
+
+/// Between two followers' turns to stand: long enough for an election.
+fn stagger<S>(cx: &Host<S>) -> Duration {
+    cx.timers.failover / 5
 }
 
 fn live_followers<'a, S>(core: &'a Core, cx: &Host<S>) -> impl Iterator<Item = (NodeId, &'a PeerState)> {
@@ -82,7 +71,7 @@ fn has_sound_follower<S>(core: &Core, cx: &Host<S>) -> bool {
     live_followers(core, cx).any(|(_, peer)| peer.is_sound() && peer.fit_since.is_some())
 }
 
-/// A hand-over needs the very links that are losing packets. The followers have sound ones, so if they are a majority
+/// A hand-over needs the very links that limp. The followers have sound ones, so if they are a majority
 /// this leader leaves the election to them.
 fn abdicate<S>(core: &mut Core, cx: &Host<S>) -> Option<SteppedDown> {
     let alive = || live_followers(core, cx).map(|(node, _)| node);
@@ -90,7 +79,7 @@ fn abdicate<S>(core: &mut Core, cx: &Host<S>) -> Option<SteppedDown> {
     if alive().count() <= core.members().voters.len() / 2 {
         return None;
     }
-    tracing::info!(group = %core.group, "stepping down because of lost packets");
+    tracing::info!(group = %core.group, "stepping down because this node limps");
     core.raft.tell_to_stand(best);
     core.raft.step_down();
     Some(SteppedDown { stand_at: cx.clock.now + cx.timers.outage })
@@ -99,29 +88,38 @@ fn abdicate<S>(core: &mut Core, cx: &Host<S>) -> Option<SteppedDown> {
 /// As a follower or candidate.
 impl Election {
     /// How long after the first candidate this replica stands.
-    fn stagger<S>(&self, core: &Core, cx: &Host<S>) -> Duration {
+    fn deference<S>(&self, core: &Core, cx: &Host<S>) -> Duration {
         let mut order = cx.wanted(core.group).iter().filter(|&&node| Some(node) != self.leader);
         let place = order.position(|&node| node == cx.me()).unwrap_or(core.members().voters.len());
-        STAGGER * (place as u32 + if cx.health.fit && cx.health.impairment.is_none() { 0 } else { 3 })
+        stagger(cx) * (place as u32 + if cx.health.fit && cx.health.impairment.is_none() { 0 } else { 3 })
     }
 
-    pub fn heard_leader<S>(&mut self, core: &Core, leader: NodeId, cx: &Host<S>) {
+    pub fn heard_leader<S>(&mut self, leader: NodeId, cx: &Host<S>) {
         self.leader = Some(leader);
         self.leader_heard = Some(cx.clock.now);
         self.attempts = 0;
-        self.stand_at = cx.clock.now + timeout_of(core, leader, cx) + self.stagger(core, cx);
+        self.stand_at = cx.clock.now;
+    }
+
+    /// When the leader will have been silent for so many quarters of its timeout. A whole node that falls silent has probably
+    /// failed. If anything still comes from it, the heartbeats may only be queued behind that, and are waited for longer.
+    fn leader_lapses_at<S>(&self, quarters: u32, cx: &Host<S>) -> Option<Now> {
+        let (leader, heard) = self.leader.zip(self.leader_heard)?;
+        let at_last = heard + timeout_of(leader, cx) * quarters / 4;
+        let Some(node_heard) = cx.estimates.heard_at(leader) else { return Some(at_last) };
+        Some(at_last.min(node_heard.max(heard) + cx.estimates.timeout(leader) * quarters / 4))
     }
 
     /// Somebody is standing, maybe this replica: gives that election time to finish.
     pub fn wait_for_election<S>(&mut self, cx: &mut Host<S>) {
-        let timeout = STAGGER * 3 * (self.attempts.min(8) + 1);
+        let timeout = stagger(cx) * 3 * (self.attempts.min(8) + 1);
         self.stand_at = cx.clock.now + timeout + timeout.mul_f64((cx.random() % 100) as f64 / 200.0);
     }
 
     /// This replica has just been admitted.
     pub fn begin_standing<S>(&mut self, core: &Core, cx: &Host<S>) {
         let wait = if core.members().voters == [cx.me()] { Duration::ZERO } else { cx.timers.stall };
-        self.stand_at = self.stand_at.max(cx.clock.now + wait + self.stagger(core, cx));
+        self.stand_at = self.stand_at.max(cx.clock.now + wait + self.deference(core, cx));
     }
 
     pub fn stands_in_vain(&self, core: &Core) -> bool {
@@ -137,21 +135,21 @@ impl Election {
     pub fn doubt_leader<S>(&mut self, core: &Core, node: NodeId, cx: &Host<S>) {
         if self.leader == Some(node) && self.leader_heard.take().is_some() {
             // Not at once: the other followers have to notice too.
-            self.stand_at = cx.clock.now + STAGGER / 4 + self.stagger(core, cx);
+            self.stand_at = cx.clock.now + stagger(cx) / 4 + self.deference(core, cx);
         }
     }
 
     pub fn has_live_leader<S>(&self, core: &Core, cx: &Host<S>) -> bool {
-        core.is_leader()
-            || self.leader_heard.is_some_and(|heard| cx.clock.now < heard + cx.timers.stall * 3 / 4)
+        core.is_leader() || self.leader_lapses_at(3, cx).is_some_and(|at| cx.clock.now < at)
     }
 
     pub fn stands_at<S>(&self, core: &Core, cx: &Host<S>) -> Option<Now> {
         let is_admitted = core.is_confirmed() && core.admission.admitted_at() == core.own_entry();
         let eligible = is_admitted && core.is_member();
-        let deference = cx.timers.stall * if core.members().voters.contains(&cx.me()) { 0 } else { 3 };
+        let lapse = self.leader_lapses_at(4, cx).map(|at| at + self.deference(core, cx));
+        let as_learner = cx.timers.stall * if core.members().voters.contains(&cx.me()) { 0 } else { 3 };
         (eligible && !core.is_leader() && core.raft.flushed() == core.raft.last_index())
-            .then_some(self.stand_at + deference)
+            .then_some(self.stand_at.max(lapse.unwrap_or_default()) + as_learner)
     }
 
     pub fn stand_again(&mut self, stepped_down: SteppedDown) {
@@ -165,12 +163,17 @@ impl Election {
     /// Stands and greets, if it is time to.
     pub fn advance<S>(&mut self, core: &mut Core, tick: bool, cx: &mut Host<S>) {
         if self.stands_at(core, cx).is_some_and(|at| cx.clock.now >= at) {
+            if let (Some(leader), Some(heard), 0) = (self.leader, self.leader_heard, self.attempts) {
+                let silence = cx.clock.now - heard;
+                tracing::info!(group = %core.group, leader, ?silence, "standing against a silent leader");
+            }
             self.wait_for_election(cx);
             self.attempts += 1;
             core.raft.campaign();
         }
+        // Followers would otherwise not know of each other's restarts.
         if tick && cx.clock.now >= self.greet_at {
-            self.greet_at = cx.clock.now + GREETING_INTERVAL;
+            self.greet_at = cx.clock.now + CHORE_INTERVAL;
             // A leader sends nothing to a member that it has not heard from, and this one may have been removed and added again
             // without knowing of either.
             let by_view = cx.hosts(core.group).into_iter().filter(|_| !self.has_live_leader(core, cx));
@@ -202,12 +205,12 @@ impl Election {
         }
 
         let answering = |&&voter: &&NodeId| {
-            let timeout = timeout_of(core, voter, cx);
+            let timeout = timeout_of(voter, cx);
             voter == cx.me()
                 || core.peers.get(voter).is_some_and(|peer| peer.has_answered_within(timeout, cx.clock.now))
         };
         let voters = &core.members().voters;
-        if cx.clock.now >= elected_at + cx.timers.stall + cx.health.slack
+        if cx.clock.now >= elected_at + timeout_of(cx.me(), cx)
             && voters.iter().filter(answering).count() <= voters.len() / 2
         {
             core.raft.step_down();
@@ -215,7 +218,7 @@ impl Election {
             return Some(SteppedDown { stand_at: cx.clock.now });
         }
         if cx.clock.now >= self.heartbeat_at {
-            self.heartbeat_at = cx.clock.now + heartbeat_interval(cx);
+            self.heartbeat_at = cx.clock.now + cx.timers.heartbeat;
             core.raft.send_heartbeats();
         }
 
@@ -228,21 +231,21 @@ impl Election {
         machine: &M,
         cx: &Host<M::Shared>,
     ) -> Option<SteppedDown> {
-        let is_lossy = cx.health.impairment == Some(Impairment::LostPackets);
+        let limps = cx.health.impairment == Some(Impairment::Limps);
+        // A failed hand-over refuses prepares while it lasts, so it is kept short and not soon repeated.
         if let Some((began, impairment)) = self.handed_over {
-            if cx.clock.now < began + HAND_OVER_LIMIT {
+            if cx.clock.now < began + cx.timers.failover {
                 return None;
             }
-            if is_lossy
+            if limps
                 && core.raft.is_handing_over()
                 && let Some(stepped_down) = abdicate(core, cx)
             {
                 return Some(stepped_down);
             }
             core.raft.abort_hand_over();
-            // The losses may be why the last one failed, before they were noticed.
-            if cx.clock.now < began + HAND_OVER_INTERVAL && (!is_lossy || impairment == cx.health.impairment)
-            {
+            // The limp may be why the last one failed, before it was noticed.
+            if cx.clock.now < began + cx.timers.outage && (!limps || impairment == cx.health.impairment) {
                 return None;
             }
         }
@@ -250,9 +253,9 @@ impl Election {
             tracing::info!(group = %core.group, successor, impairment = ?cx.health.impairment, "handing over");
             self.handed_over = Some((cx.clock.now, cx.health.impairment));
             core.raft.hand_over(successor);
-        } else if is_lossy && has_sound_follower(core, cx) {
+        } else if limps && has_sound_follower(core, cx) {
             let stepped_down = abdicate(core, cx)?;
-            // That follower was behind, and the losses might have kept it so.
+            // That follower was behind, and the limp might have kept it so.
             self.handed_over = Some((cx.clock.now, cx.health.impairment));
             return Some(stepped_down);
         }
@@ -273,11 +276,11 @@ impl Election {
             Some(_) => cx.timers.stall,
             // The lead cannot swing back to a replica that is leaving, and other groups wait for this move to end.
             None if !stays => cx.timers.stall,
-            // A hand-over loses the old versions, and with them the read-only tries that need them.
-            None if machine.read_since().is_some_and(|since| cx.clock.now >= since + LONG_READER) => {
-                READERS_PROBATION
+            // A hand-over loses the old versions, and with them the read-only tries that need them. A short one loses little.
+            None if machine.read_since().is_some_and(|since| cx.clock.now >= since + cx.timers.outage) => {
+                cx.timers.memory * 3
             }
-            None => PROBATION,
+            None => cx.timers.probation,
         };
         // The root replaces a group's leavers one by one, and each hand-over among them would only hold up the move.
         let is_lasting = |node: &NodeId| cx.view.duty(*node).stays();
@@ -290,8 +293,8 @@ impl Election {
         let well = candidates().find(|(_, peer)| has_lasted(peer.well_since));
         let tolerable = || {
             candidates().find(|(_, peer)| match impairment {
-                // If this node leads the root too, its losses are what make the others unfit.
-                Some(Impairment::LostPackets) => peer.is_sound(),
+                // If this node leads the root too, its limp is what makes the others unfit.
+                Some(Impairment::Limps) => peer.is_sound(),
                 Some(Impairment::StuckDisk) => false,
                 _ => !stays && has_lasted(peer.fit_since),
             })

@@ -398,9 +398,6 @@ impl<M: StateMachine> Replica<M> {
         if matches!(kind, Kind::Appended | Kind::HeartbeatAnswer) {
             peer.follower_heard = Some(cx.clock.now);
         }
-        if matches!(kind, Kind::Heartbeat | Kind::HeartbeatAnswer) {
-            peer.heartbeats.note(cx.clock.now, election::heartbeat_interval(cx), cx.timers.stall);
-        }
         // Raft meets each with an append, and a node that wakes from a pause answers hundreds at once.
         if kind == Kind::HeartbeatAnswer && term == self.core.raft.term() {
             if cx.clock.now < peer.probe_after {
@@ -427,7 +424,7 @@ impl<M: StateMachine> Replica<M> {
         self.core.raft.step(from, message);
         if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.core.term() {
             self.all_hold = all_hold;
-            self.election.heard_leader(&self.core, from, cx);
+            self.election.heard_leader(from, cx);
         } else if vote_before != (self.core.term(), self.core.raft.vote()) {
             self.election.wait_for_election(cx);
         }

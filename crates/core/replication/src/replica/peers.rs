@@ -12,8 +12,6 @@ use holdfast_wire::message::ReplicaMessage;
 use holdfast_wire::room::{Quota, RoomNote};
 use holdfast_wire::time::Now;
 
-use crate::rhythm::Rhythm;
-
 #[derive(Debug, Default)]
 pub(super) struct PeerState {
     /// As of its last message.
@@ -26,11 +24,9 @@ pub(super) struct PeerState {
     pub follower_heard: Option<Now>,
     /// No further answer to a heartbeat is shown to Raft before this.
     pub probe_after: Now,
-    /// Of its heartbeats, or of its answers to ours.
-    pub heartbeats: Rhythm,
     pub disk_low: bool,
     pub room: RoomNote,
-    lossy: bool,
+    shunned: bool,
     pub fit_since: Option<Now>,
     /// Fit, and not strained either.
     pub well_since: Option<Now>,
@@ -45,9 +41,9 @@ impl PeerState {
         PeerState { incarnation, ..PeerState::default() }
     }
 
-    /// It would do better than a leader that loses packets.
+    /// It would do better than a leader that limps.
     pub fn is_sound(&self) -> bool {
-        !self.lossy && !self.disk_low
+        !self.shunned && !self.disk_low
     }
 
     /// How far its group may grow for its sake. A disk that is short of room counts as failed, and limits nothing.
@@ -90,7 +86,7 @@ impl Peers {
         peer.batch = peer.batch.max(message.batch);
         peer.disk_low = message.condition.disk_low;
         peer.room = message.condition.room;
-        peer.lossy = message.condition.lossy;
+        peer.shunned = message.condition.shunned;
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(now));
         let is_well = message.condition.fit && !message.condition.strained;
         peer.well_since = is_well.then(|| peer.well_since.unwrap_or(now));

@@ -187,7 +187,7 @@ impl Claims {
             match place.claim {
                 Claim::Exclusive => return true,
                 Claim::Shared if mode != Mode::Read => return true,
-                Claim::Shared => {}
+                Claim::Shared | Claim::Never => {}
                 Claim::IfContended => {
                     starving |= place.waiter.is_some() && now > place.since + self.turn_lapse
                 }

@@ -32,7 +32,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::view::forcing::milestone_before;
 use holdfast_wire::view::{View, ViewUpdate};
 
-use self::health::HealthMonitor;
+use self::health::{HealthMonitor, nodes_to_watch};
 use self::hosting::takes_part_in;
 use self::inquirers::Inquirers;
 use self::post::Post;
@@ -54,6 +54,8 @@ pub struct Node {
     chore_turns: usize,
     /// The version of the view, and the registration, when the replicas were last matched to them.
     hosted_for: Option<(u64, Option<u64>)>,
+    /// The version of the view, and the number of replicas, when the nodes to probe were last chosen.
+    watching_for: Option<(u64, usize)>,
     /// The newest view whose note the driver has on the disk.
     noted_version: u64,
     /// For each home, the generation of the last order to force it on that this node has turned down or carried out.
@@ -80,6 +82,7 @@ impl Node {
             chore_turns: 0,
             tick_at: Now::ZERO,
             hosted_for: None,
+            watching_for: None,
             noted_version: 0,
             void_forces: BTreeMap::new(),
             root: RootLink::default(),
@@ -92,7 +95,9 @@ impl Node {
     }
 
     fn set_clock(&mut self, now: Now) {
-        if self.cx.clock.follow(now) > self.cx.timers.stall {
+        let step = self.cx.clock.follow(now);
+        self.cx.estimates.note_own_step(step);
+        if step > self.cx.timers.stall {
             self.health.note_strain(&mut self.cx);
         }
     }
@@ -102,7 +107,16 @@ impl Node {
     pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
         self.set_clock(now);
         self.root.note_message(from, self.cx.clock.now);
+        if let Peer::Node(node) = from {
+            self.cx.estimates.hear(node, self.cx.clock.now);
+        }
         self.dispatch(from, message);
+    }
+
+    /// Part of a message has come from the node. A large one may take longer than a failover, and that is no silence.
+    pub fn handle_progress(&mut self, now: Now, node: NodeId) {
+        self.set_clock(now);
+        self.cx.estimates.hear(node, self.cx.clock.now);
     }
 
     fn dispatch(&mut self, from: Peer, message: Message) {
@@ -136,8 +150,8 @@ impl Node {
                 self.root.note_hint(hint);
             }
             (_, Message::MessageBatch(message_batch)) => self.handle_message_batch(from, &message_batch),
-            (Peer::Node(node), Message::Losing(samples)) => {
-                self.health.note_losing(node, samples, self.cx.clock.now)
+            (Peer::Node(node), Message::Probe(probe)) => {
+                self.cx.estimates.handle_probe(node, probe, self.cx.clock.now)
             }
             (_, Message::AskStatus { with_view }) => {
                 self.cx.outbox.send(from, Message::Status(Box::new(self.status(with_view))));
@@ -240,7 +254,6 @@ impl Node {
     }
 
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
-        self.health.note_pulse(&mut self.cx);
         self.root.note_pulse(from, self.cx.clock.now);
         self.update_view(&pulse.view);
         self.cx.shared.lease.renew(pulse.lease, pulse.view_version, &self.cx.view, &self.cx.clock);
@@ -275,10 +288,7 @@ impl Node {
     /// To be called once every [`LinkSample::INTERVAL`], if the driver can tell.
     pub fn handle_link_samples(&mut self, now: Now, samples: impl Iterator<Item = LinkSample>) {
         self.set_clock(now);
-        self.health.note_links(samples, self.cx.clock.now);
-        for (node, bad_samples) in self.health.losing() {
-            self.cx.outbox.send(Peer::Node(node), Message::Losing(bad_samples));
-        }
+        self.cx.estimates.note_losses(samples, self.cx.clock.now);
     }
 
     /// Takes what the disk has to say, such as that a batch is flushed.
@@ -307,6 +317,7 @@ impl Node {
         if tick {
             self.tick_at = self.cx.clock.now + self.cx.timers.tick;
             self.measure_replicas();
+            self.probe_peers();
             self.check_health();
             self.call_the_silent();
             self.do_chores();
@@ -376,6 +387,17 @@ impl Node {
                 home.do_chores(&mut budget);
             }
         }
+    }
+
+    fn probe_peers(&mut self) {
+        let cx = &mut self.cx;
+        let basis = Some((cx.view.version, self.replicas.len()));
+        if std::mem::replace(&mut self.watching_for, basis) != basis {
+            let nodes = nodes_to_watch(self.replicas.keys().copied(), cx);
+            cx.estimates.watch(nodes);
+        }
+        cx.estimates
+            .tick(cx.clock.now, |node, probe| cx.outbox.send(Peer::Node(node), Message::Probe(probe)));
     }
 
     fn check_health(&mut self) {
@@ -487,6 +509,8 @@ impl Node {
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
             disk_low: self.cx.health.disk_low,
             fullness: self.cx.room.fullness(),
+            limp: self.health.limp(&self.cx),
+            is_distrusted: self.cx.estimates.record().is_distrusted(self.cx.clock.now),
             scrub: self.upkeep.scrub,
             replicas_outvoted: self.cx.health.replicas_outvoted,
             view: with_view.then(|| Box::new(self.cx.view.clone())),

@@ -70,7 +70,8 @@ impl Node {
     /// Speaks to the root for the cell, if anybody has asked this node to.
     pub(super) fn advance_relay(&mut self) {
         let Some(Post { relay, .. }) = &mut self.post else { return };
-        if let Some(ask) = relay.ask(|| self.cx.random()) {
+        let now = self.cx.clock.now;
+        if let Some(ask) = relay.ask(|| self.cx.random(), now) {
             self.cx.send_to_hosts(GroupId::Root, &Message::ToRoot(ask));
         }
         if let Some(gathered) = relay.take_gathered(&self.cx.view, self.cx.clock.now) {
@@ -99,8 +100,8 @@ impl Node {
         };
         let offer = Offer {
             gateway: cx.clock.now < self.root.heard_at() + timeout,
-            relay: relay.is_answered(cx.clock.now) && !cx.health.lossy,
-            lossy: cx.health.lossy || router.is_poorly_linked(cx.clock.now),
+            relay: relay.is_answered(cx.clock.now) && !cx.health.shunned,
+            shunned: cx.health.shunned || router.is_poorly_linked(cx.clock.now),
             lag_us: lag.as_micros(),
         };
         router.send(offer, cx.clock.now, &mut cx.outbox.messages);

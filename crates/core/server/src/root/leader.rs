@@ -93,7 +93,11 @@ impl Leader {
             (Peer::Compute(_), RootRequest::Beat(beat)) => {
                 let view = state.update_after(beat.view_version);
                 self.handle_beat(beat, state, cx);
-                Some(RootReply::Beaten { latest: self.issuer.promised(state), view })
+                Some(RootReply::Beaten {
+                    latest: self.issuer.promised(state),
+                    view,
+                    usual_delay: self.members.usual_delay,
+                })
             }
             (Peer::Node(node), RootRequest::Report(report)) => {
                 let version = report.view_version;
@@ -133,6 +137,7 @@ impl Leader {
             return Some(RootReply::Beaten {
                 latest: self.issuer.promised(state),
                 view: state.update_after(view_version),
+                usual_delay: None,
             });
         }
         self.members.admit(peer, name, purpose, view_version, &mut self.log);
@@ -229,6 +234,7 @@ impl Leader {
             view: state.update_after(view_version),
             readers: self.members.readers().clone(),
             settled: self.marks.settled().clone(),
+            usual_delay: self.members.usual_delay,
         }
     }
 
@@ -240,6 +246,7 @@ impl Leader {
         if tick && self.issuer.is_serving() && !leadership.handing_over {
             self.members.fence_the_silent(&mut self.issuer, &mut self.log, state, cx);
             self.members.sum_up_readers(self.issuer.latest());
+            self.members.sum_up_delays();
             self.marks.sum_up_settled(state, cx);
             if self.log.is_idle()
                 && let Some(change) = self.supervisor.next_change(&state.view, cx)

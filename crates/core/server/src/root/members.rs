@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_peers::lower_median;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, process_of};
 use holdfast_wire::ids::{Epoch, Peer};
@@ -29,6 +30,8 @@ const MAX_NAME_BYTES: usize = 128;
 struct Member {
     readers: Readers,
     open_sections: u32,
+    delay: Option<Duration>,
+    limps: bool,
     /// Of its last beat.
     voice: Option<Voice>,
 }
@@ -44,6 +47,8 @@ pub(super) struct Members {
     joining: BTreeMap<u64, u64>,
     /// The sum of the members' readers, as of the last tick.
     readers: Readers,
+    /// The median of their delays, likewise.
+    pub usual_delay: Option<Duration>,
 }
 
 impl Members {
@@ -55,6 +60,7 @@ impl Members {
             next_fences_at: cx.clock.now,
             joining: BTreeMap::new(),
             readers: Readers::default(),
+            usual_delay: None,
         }
     }
 
@@ -97,6 +103,8 @@ impl Members {
             self.silences.hear(beat.epoch, beat.sent_at_ms, cx.clock.now);
             let member = self.members.entry(beat.epoch).or_default();
             member.open_sections = beat.open_sections;
+            member.delay = beat.delay;
+            member.limps = beat.limps;
             if beat.readers.horizon >= member.readers.horizon {
                 member.readers = beat.readers;
             }
@@ -149,6 +157,14 @@ impl Members {
         older.sort_unstable();
         older.dedup();
         self.readers = Readers { horizon, older };
+    }
+
+    pub fn sum_up_delays(&mut self) {
+        self.usual_delay = lower_median(self.members.values().filter_map(|member| member.delay));
+    }
+
+    pub fn limping(&self) -> Vec<Epoch> {
+        self.members.iter().filter(|(_, member)| member.limps).map(|(&epoch, _)| epoch).collect()
     }
 
     pub fn readers(&self) -> &Readers {

@@ -200,6 +200,7 @@ impl Root {
 
     pub fn describe(&self, status: &mut NodeStatus) {
         if let Some(leader) = &self.leader {
+            status.limping_epochs = leader.members.limping();
             status.open_sections = leader.members.open_sections();
             status.activity = leader.activity.clone();
         }

@@ -1,5 +1,7 @@
 //! The messages to and from the root: stamps, epochs, the view, and what may be forgotten.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
@@ -15,8 +17,8 @@ use crate::view::orders::Order;
 use crate::view::restores::Purpose;
 use crate::view::{View, ViewUpdate};
 
-/// How often compute nodes send a [`Beat`], and nodes a [`Report`].
-pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+/// How often compute nodes send a [`Beat`], and nodes a [`Report`]. The time to a fence counts on it.
+pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What is sent to the root, by compute nodes, nodes, relays and the operator's commands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ pub enum RootReply {
         latest: Promised,
         /// What the receiver's copy of the view lacks.
         view: ViewUpdate,
+        /// As in the [`Pulse`].
+        usual_delay: Option<Duration>,
     },
     /// Answers a node's `Report`.
     Pulse(Pulse),
@@ -141,6 +145,10 @@ pub struct Beat {
     pub readers: Readers,
     /// How many sections it has begun and not ended. Only the operator looks at it.
     pub open_sections: u32,
+    /// How long its stamps take to come, if it has had any lately.
+    pub delay: Option<Duration>,
+    /// That is far longer than is usual. Only the operator looks at it.
+    pub limps: bool,
     /// Since the last beat.
     pub activity: Activity,
 }
@@ -226,6 +234,8 @@ pub struct Pulse {
     pub readers: Readers,
     /// How far every home has decided its tries, so that the others may forget those commits.
     pub settled: Settled,
+    /// The median of the compute nodes' [`Beat::delay`], for each to compare its own with.
+    pub usual_delay: Option<Duration>,
 }
 
 /// Every home's [`Led::settled_below`], in short.

@@ -41,8 +41,8 @@ pub struct Offer {
     pub gateway: bool,
     /// It is gathering for its cell, and the root answers it.
     pub relay: bool,
-    /// It loses packets or lacks most of its links, so envelopes should go another way if there is one.
-    pub lossy: bool,
+    /// It limps or lacks most of its links, so envelopes should go another way if there is one.
+    pub shunned: bool,
     /// About how long an envelope waits there for the round under way, in microseconds.
     pub lag_us: u32,
 }

@@ -14,6 +14,7 @@ mod section;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{GroupId, HomeId, NodeId, Term};
+use crate::links::Probe;
 use crate::status::NodeStatus;
 use crate::time::Reading;
 use crate::view::View;
@@ -67,8 +68,8 @@ pub enum Message {
     MessageBatch(MessageBatch),
     /// From a node that cannot reach the home's leader: the receiver sends this to the home's replicas.
     PassOn(HomeId, HomeRequest),
-    /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.
-    Losing(u8),
+    /// Between two nodes, and never through the cells.
+    Probe(Probe),
 }
 
 /// Bytes that are not the encoding of the expected type.

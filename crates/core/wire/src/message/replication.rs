@@ -113,10 +113,10 @@ pub struct RaftMessage {
 pub struct Condition {
     /// It could lead: it has caught up, its disk is quick and has room, and it hears from the root.
     pub fit: bool,
-    /// It should lead only in need: lately it lost packets, had a slow disk, or was catching up after an absence.
+    /// It should lead only in need: lately it limped, had a slow disk, or was catching up after an absence.
     pub strained: bool,
-    /// It is losing packets on most of its links.
-    pub lossy: bool,
+    /// It limps, or is suspected of that.
+    pub shunned: bool,
     /// Its disk is nearly full.
     pub disk_low: bool,
     /// How far the group needs to grow, or how far the sender's replica can.

@@ -135,6 +135,8 @@ pub enum HomeRequest {
     Executor(FromExecutor),
     /// About calls of which this home is the witness. Answered by the reply of the same name.
     Caller(FromCaller),
+    /// Answered by `Passed`, which shows that a prepare sent before it has arrived or is lost.
+    Barrier(TryKey),
 }
 
 /// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
@@ -280,6 +282,8 @@ pub enum HomeReply {
     /// Not the answer. A read without a claim waits among other sections, so its try is to renew and release its place
     /// as it would a claim.
     InLine(RequestId),
+    /// Answers a `Barrier`, with the leader's clock as in a `Challenge`.
+    Passed(TryKey, Reading),
 }
 
 /// A section that still wants its places in line, and whose it is. All but the age is for the operator.
@@ -365,6 +369,8 @@ pub enum Claim {
     Shared,
     /// Until released, no younger section may read or write these lines in a commit.
     Exclusive,
+    /// Waits only for locks, and takes no place in line. For a program so late that its turn would hold everybody up.
+    Never,
 }
 
 /// A home that takes part in a try, and the only term in which it may accept the prepare.

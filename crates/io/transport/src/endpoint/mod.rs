@@ -157,6 +157,8 @@ pub struct Endpoint {
     readable: VecDeque<Key>,
     /// Events that arose outside a read. Emptied by every poll.
     notices: Vec<Event>,
+    /// The nodes from which the last poll has read anything.
+    heard: Vec<NodeId>,
     dials_due: Option<Instant>,
     check_due: Option<Instant>,
     /// What the hedges may still carry before the next check.
@@ -216,6 +218,7 @@ impl Endpoint {
             unflushed: Vec::new(),
             readable: VecDeque::new(),
             notices: Vec::new(),
+            heard: Vec::new(),
             dials_due: None,
             check_due: None,
             excerpt_bytes_left: hedges::EXCERPT_BYTES_PER_CHECK,
@@ -315,6 +318,7 @@ impl Endpoint {
     /// Flushes, waits up to `timeout` for something to happen, and passes what did to `deliver`.
     /// May return early with nothing.
     pub fn poll(&mut self, timeout: impl Into<Option<Duration>>, mut deliver: impl FnMut(Event)) {
+        self.heard.clear();
         self.flush();
         let timeout = [timeout.into(), self.longest_wait()].into_iter().flatten().min();
         match self.poll.poll(&mut self.events, timeout) {
@@ -329,6 +333,11 @@ impl Endpoint {
         self.read_all(&mut deliver);
         self.run_timers();
         self.notices.drain(..).for_each(deliver);
+    }
+
+    /// The nodes from which the last poll has read anything, if only part of a message. Some may be listed twice.
+    pub fn heard(&self) -> &[NodeId] {
+        &self.heard
     }
 
     fn longest_wait(&self) -> Option<Duration> {
@@ -419,6 +428,9 @@ impl Endpoint {
                 Received::Plain(len) => {
                     let mut splitter = std::mem::take(&mut connection.splitter);
                     let handled = splitter.feed(&buffer[..len], |body| self.handle_frame(key, body, deliver));
+                    if let Stage::Link(Peer::Node(node), _) = self.connections[key].stage {
+                        self.heard.push(node);
+                    }
                     self.connections[key].splitter = splitter;
                     handled
                 }

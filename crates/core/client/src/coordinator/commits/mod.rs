@@ -11,6 +11,7 @@
 //!    `------- fails, with nothing locked -----^
 //! ```
 
+mod staging;
 mod voting;
 mod waiting;
 

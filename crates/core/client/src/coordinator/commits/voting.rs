@@ -7,6 +7,7 @@
 //! Each yes proposes a time, and the try commits at the largest. The decision only lets the participants unlock sooner
 //! than they would by settling, so nobody waits for it to arrive.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,10 +21,11 @@ use holdfast_wire::message::{
 use holdfast_wire::ops::Ops;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::Lines;
-use holdfast_wire::time::{Now, Time};
+use holdfast_wire::time::{Now, Reading, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::staging::Staging;
 use super::{Ended, LARGE_BYTES, Ready, Unsent};
 use crate::Shared;
 use crate::coordinator::clock::Clock;
@@ -43,6 +45,10 @@ pub struct Voting<T> {
     settling: FxHashMap<RequestId, TryKey>,
     /// Keys rise in the order of sending, so none is used twice.
     last_key: TryKey,
+    /// The large tries in `sent` that are still on their way.
+    staged: BTreeMap<TryKey, Staging>,
+    /// The last large try was settled. A small one's echo may have let it in too soon, so they now wait for the next.
+    is_narrow: bool,
     direct: Direct,
     /// How long the homes usually wait before they settle a try themselves.
     settle_after: Duration,
@@ -62,6 +68,9 @@ struct Sent<T> {
     sent_at: Now,
     /// When to ask the witness, or to ask again.
     settle_at: Now,
+    /// How long its homes are given to vote, once they all have it.
+    timeout: Duration,
+    is_large: bool,
     /// The request to the witness, and the generation of the route that it last took.
     asked: Option<(RequestId, Option<u32>)>,
     deadline: Now,
@@ -85,6 +94,8 @@ impl<T> Voting<T> {
             sent: FxHashMap::default(),
             settling: FxHashMap::default(),
             last_key: TryKey { epoch: 0, order: 0, tag: 0 },
+            staged: BTreeMap::new(),
+            is_narrow: false,
             direct,
             settle_after,
             shared,
@@ -113,6 +124,9 @@ impl<T> Voting<T> {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
         let Commit { id, read_at, shares, ops, map_version, batch, kept } = commit;
         let result_bytes: usize = batch.iter().flat_map(|part| &part.returns).map(|it| it.result.len()).sum();
+        // An executor has seen to it that its batches are quick, and could not spare the round trip.
+        let is_large = ops.len() >= LARGE_BYTES && shares.len() > 1 && batch.is_empty();
+        let echoes = !is_large && (!self.is_narrow || self.staged.is_empty());
         let mut batch = batch.into_iter().map(Box::new);
         let read_at = read_at.unwrap_or(stamp);
         let after = read_at.max(stamp);
@@ -142,7 +156,7 @@ impl<T> Voting<T> {
                 participants: participants.clone(),
                 after,
                 lease,
-                echo: router.reading(home),
+                echo: router.reading(home).filter(|_| echoes),
                 read_at,
                 age: caller.age,
                 witness: (home == id.witness).then_some(Witness { serial: id.serial }),
@@ -164,8 +178,13 @@ impl<T> Voting<T> {
         }
         assert!(unsent_ops.is_empty(), "a try would commit without some of its writes");
 
-        let settle_at = clock.now()
-            + self.settle_after
+        if is_large {
+            let mut staging = Staging::new(ballots.iter().map(|it| it.home), deadline, clock.now());
+            staging.ask(key, clock, router);
+            self.staged.insert(key, staging);
+        }
+
+        let timeout = self.settle_after
             + SETTLE_DELAY_STEP * u32::from(lag_steps)
             + TIMEOUT_PER_MIB * u32::from(size_mib);
         let sent = Sent {
@@ -176,7 +195,9 @@ impl<T> Voting<T> {
             buffer: if ops.len() < LARGE_BYTES { ops } else { Vec::new() },
             time: stamp,
             sent_at: clock.now(),
-            settle_at,
+            settle_at: clock.now() + timeout,
+            timeout,
+            is_large,
             asked: None,
             deadline,
         };
@@ -196,6 +217,30 @@ impl<T> Voting<T> {
         let order = if last.epoch == epoch { last.order + 1 } else { 1 };
         self.last_key = TryKey { epoch, order, tag };
         self.last_key
+    }
+
+    pub fn handle_passed(&mut self, home: HomeId, key: TryKey, reading: Reading) {
+        self.staged.get_mut(&key).into_iter().for_each(|staging| staging.note_arrival(home, reading));
+    }
+
+    /// Whether the home's challenge must wait for its answer, because a large try has yet to reach its other homes.
+    pub fn defers_echo(&mut self, home: HomeId, reading: Reading) -> bool {
+        self.staged.values_mut().fold(false, |defers, staging| staging.defers_echo(home, reading) | defers)
+    }
+
+    pub fn has_staged_try_arrived(&self) -> bool {
+        self.staged.values().any(Staging::is_complete)
+    }
+
+    /// Lets the homes vote on the large tries that they all have. The caller knows that the epoch lives.
+    pub fn release_staged(&mut self, epoch: Epoch, clock: &Clock, router: &mut Router) {
+        while let Some((&key, _)) = self.staged.iter().find(|(_, staging)| staging.is_complete()) {
+            let sent = self.sent.get_mut(&key).expect("only a try that is sent is staged");
+            sent.settle_at = clock.now() + sent.timeout;
+            for (home, reading) in self.staged.remove(&key).into_iter().flat_map(Staging::into_echoes) {
+                router.send(home, HomeRequest::Echo(reading, Some(epoch)), clock);
+            }
+        }
     }
 
     /// Counts a replica that holds the prepare. Returns whether a quorum does, which is as good as the leader's yes.
@@ -222,6 +267,7 @@ impl<T> Voting<T> {
         if !sent.is_unanimous() {
             return None;
         }
+        self.is_narrow &= !sent.is_large;
         let time = sent.time;
         let buffer = std::mem::take(&mut sent.buffer);
         clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
@@ -247,6 +293,7 @@ impl<T> Voting<T> {
     pub fn handle_unsure(&mut self, home: HomeId, key: TryKey, clock: &mut Clock, router: &mut Router) {
         let Some(sent) = self.sent.get_mut(&key) else { return };
         sent.settle_at = clock.now();
+        self.staged.remove(&key);
         // The same node may be leading in a new term.
         router.probe(home, clock);
         clock.sweep_now();
@@ -265,6 +312,7 @@ impl<T> Voting<T> {
         let key = *self.settling.get(&request)?;
         let outcome = own_outcome(answer, tag, key.tag);
         clock.timeouts.note_commit(clock.since(self.sent.get(&key)?.sent_at), clock.now());
+        self.is_narrow |= self.sent[&key].is_large && outcome == Outcome::Aborted;
         let mut ended = match outcome {
             // Whoever settled it knows the time, and has told the participants.
             Outcome::Committed => self.finish(key, Ok(Done::Nothing)),
@@ -287,6 +335,11 @@ impl<T> Voting<T> {
         for (&key, sent) in &mut self.sent {
             if clock.has_passed(sent.deadline) && !clock.is_in_grace(sent.sent_at) {
                 expired.push(key);
+            } else if let Some(staging) = self.staged.get_mut(&key) {
+                staging.ask(key, clock, router);
+                if sent.may_be_lost(live, clock, router) || clock.now() >= staging.until {
+                    self.staged.remove(&key);
+                }
             } else if let Some(request) = sent.chase(live, clock, router) {
                 self.settling.insert(request, key);
             }
@@ -323,6 +376,7 @@ impl<T> Voting<T> {
 
     fn finish(&mut self, key: TryKey, result: Result<Done, Failure>) -> Option<Ended<T>> {
         let Sent { ticket, caller, id, asked, .. } = self.sent.remove(&key)?;
+        self.staged.remove(&key);
         if let Some((request, _)) = asked {
             self.settling.remove(&request);
         }
@@ -345,8 +399,8 @@ impl<T> Sent<T> {
         self.ballots.iter().all(|ballot| ballot.yes)
     }
 
-    /// Asks the witness if a vote is overdue or may be lost, and returns that request. Votes still count meanwhile.
-    fn chase(&mut self, live: Option<Epoch>, clock: &Clock, router: &mut Router) -> Option<RequestId> {
+    /// Whether a vote may never come. Looks for the leaders whose votes are late.
+    fn may_be_lost(&self, live: Option<Epoch>, clock: &Clock, router: &mut Router) -> bool {
         let is_late = clock.since(self.sent_at) > clock.timeouts.suspect_after();
         let mut may_be_lost = live != Some(self.caller.epoch);
         for ballot in self.ballots.iter().filter(|ballot| !ballot.yes) {
@@ -355,6 +409,12 @@ impl<T> Sent<T> {
                 router.probe(ballot.home, clock);
             }
         }
+        may_be_lost
+    }
+
+    /// Asks the witness if a vote is overdue or may be lost, and returns that request. Votes still count meanwhile.
+    fn chase(&mut self, live: Option<Epoch>, clock: &Clock, router: &mut Router) -> Option<RequestId> {
+        let may_be_lost = self.may_be_lost(live, clock, router);
         let witness = self.id.witness;
         let is_due = match self.asked {
             None => may_be_lost,

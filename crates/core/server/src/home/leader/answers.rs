@@ -268,6 +268,7 @@ impl Source<'_> {
         now: Now,
     ) -> Result<(), Blocked> {
         let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
+        let dismissed = dismissed || claim == Claim::Never;
         let mode = if claim == Claim::Exclusive && !dismissed { Mode::Write } else { Mode::Read };
         let blocker = all_lines().find(|&lines| {
             self.locks.blocks(lines, mode)
@@ -278,6 +279,7 @@ impl Source<'_> {
         // Without a place in line, it could not keep executors from taking each line back while it waits for the next.
         let blocker = blocker.or(held.filter(|_| !dismissed));
         match (claim, blocker) {
+            (Claim::Never, _) => {}
             (Claim::IfContended, None) if self.interests.claims.is_empty() => {}
             (Claim::IfContended, None) => {
                 all_lines().for_each(|lines| self.interests.claims.grant_turn(lines, age, waiter, now))

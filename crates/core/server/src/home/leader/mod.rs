@@ -200,6 +200,7 @@ impl Leader {
                 self.admit_latecomers(from, live, state, cx)
             }
             HomeRequest::Echo(..) => {}
+            HomeRequest::Barrier(key) => reply(self.home, from, HomeReply::Passed(key, cx.clock.reading), cx),
             HomeRequest::Decide(key, decision) => self.receive_decision(from, key, decision, state, cx),
             HomeRequest::Executor(message) => {
                 if let Some(answer) = self.interests.executors.receive(from, message, cx.clock.now) {

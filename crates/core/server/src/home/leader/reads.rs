@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_wire::ids::Peer;
-use holdfast_wire::message::{HomeReply, HomeRequest, Read, When};
+use holdfast_wire::message::{Claim, HomeReply, HomeRequest, Read, When};
 use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::time::Now;
 
@@ -54,7 +54,7 @@ impl Parked {
         else {
             return;
         };
-        if self.dismissed {
+        if self.dismissed || *claim == Claim::Never {
             return;
         }
         let claims = &mut source.interests.claims;

@@ -1,0 +1,53 @@
+//! Whether this process limps: its stamps take far longer to come than the other programs' do.
+//!
+//! A busy line serves one section for each round trip of whoever has the turn. One late program would set the pace for all, and so
+//! would a late executor. So a process that limps passes its calls on, and takes no place in line. Its sections that keep losing wait, and
+//! one now and then is given the right to claim.
+
+use std::time::Duration;
+
+use holdfast_peers::Delay;
+use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
+
+/// A section that claims holds its lines for some three round trips, and its earlier tries for two. At this pace that is an eighth
+/// of the time.
+const ROUND_TRIPS_BETWEEN_CLAIMS: u32 = 40;
+
+pub struct Lateness {
+    timers: Timers,
+    delay: Delay,
+    /// The quickest since the last beat.
+    round_trip: Option<Duration>,
+    sampled_at: Option<Now>,
+    /// Of all programs, by the root's last word.
+    pub usual: Option<Duration>,
+}
+
+impl Lateness {
+    pub fn new(timers: Timers) -> Lateness {
+        Lateness { timers, delay: Delay::default(), round_trip: None, sampled_at: None, usual: None }
+    }
+
+    #[inline]
+    pub fn note_stamp(&mut self, took: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
+    }
+
+    /// Call once a beat. Returns what to tell the root: nothing from an idle process, whose delay may be out of date.
+    pub fn sample(&mut self, now: Now) -> Option<Duration> {
+        if let Some(round_trip) = self.round_trip.take() {
+            self.delay.note(round_trip);
+            self.sampled_at = Some(now);
+        }
+        self.sampled_at.filter(|&at| now < at + self.timers.outage).map(|_| self.delay.typical())
+    }
+
+    /// Its own sections pay dearly for a verdict, so that takes a far longer delay than a node's does.
+    ///
+    /// If it limps, how long it must wait between two sections that claim.
+    pub fn claim_interval(&self) -> Option<Duration> {
+        let limps = self.delay.stands_out(self.usual?, self.timers.retry);
+        limps.then(|| (self.delay.typical() * ROUND_TRIPS_BETWEEN_CLAIMS).min(self.timers.give_up))
+    }
+}

@@ -1,0 +1,144 @@
+//! All that a node knows of its link to one other: its delay, its longest silences, its losses, and the other end's word.
+//!
+//! Probes wait in the same queues as everything else, so a backlog or a busy processor shows as delay. Losses come from the
+//! kernel, which leaves out needless repeats. Only a packet's sender can tell that it was lost, so it tells the other end.
+
+use std::time::Duration;
+
+use holdfast_wire::links::{LinkSample, Probe};
+use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
+
+use crate::delay::Delay;
+
+/// A link's bad samples are counted among this many.
+const SAMPLES: u32 = 10;
+/// They count only while there is one among this many.
+const RECENT_SAMPLES: usize = 3;
+/// A sample is bad if one segment in this many was sent again.
+pub const BAD_ONE_IN: u32 = 25;
+
+/// The most of this period and the one before.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peak([Duration; 2]);
+
+impl Peak {
+    pub fn note(&mut self, value: Duration) {
+        self.0[0] = self.0[0].max(value);
+    }
+
+    pub fn begin_period(&mut self) {
+        self.0 = [Duration::ZERO, self.0[0]];
+    }
+
+    pub fn get(&self) -> Duration {
+        self.0[0].max(self.0[1])
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Estimate {
+    /// This node wants probes from it.
+    pub is_watched: bool,
+    /// When any byte last came.
+    pub heard_at: Option<Now>,
+    /// Its last probe, and when that came.
+    word: Option<(Probe, Now)>,
+    /// The same moment, by the clock that runs through pauses.
+    word_read_at: Now,
+    round_trip: Duration,
+    pub delay: Delay,
+    pub lateness: Peak,
+    /// One bit for each sample of the kernel's counts, the latest lowest.
+    bad: u32,
+    /// How many segments the latest samples had.
+    sent: [u32; RECENT_SAMPLES],
+}
+
+impl Estimate {
+    /// How much longer it has been silent than a link that carries only probes may well be. After an outage, that says nothing.
+    pub fn overdue(&self, timers: &Timers, now: Now) -> Option<Duration> {
+        let silence = Some(now - self.heard_at?).filter(|&silence| silence < timers.outage)?;
+        Some(silence.saturating_sub(timers.heartbeat * 6 / 5))
+    }
+
+    #[inline]
+    pub fn hear(&mut self, timers: &Timers, now: Now) {
+        if self.heard_at != Some(now) {
+            self.lateness.note(self.overdue(timers, now).unwrap_or_default());
+            self.heard_at = Some(now);
+        }
+    }
+
+    pub fn handle_probe(&mut self, probe: Probe, timers: &Timers, now: Now, reading: Now) {
+        let last_echo = self.word.and_then(|(last, _)| last.echo);
+        // An echo from the future is of this node's last incarnation.
+        if let Some((sent_at, held)) = probe.echo
+            && last_echo.is_none_or(|(last, _)| last != sent_at)
+            && let Some(round_trip) = reading.checked_sub(sent_at).and_then(|took| took.checked_sub(held))
+        {
+            self.round_trip = round_trip;
+            if round_trip < timers.outage {
+                self.lateness.note(round_trip);
+            }
+        }
+        self.word = Some((probe, now));
+        self.word_read_at = reading;
+    }
+
+    /// Call once a beat. A queue lets few probes through, so the last trip counts until there is another.
+    pub fn sample_delay(&mut self, timers: &Timers, now: Now) {
+        let is_heard = self.heard_at.is_some_and(|at| now < at + timers.failover);
+        self.delay.note(if is_heard { self.round_trip } else { self.delay.typical() });
+    }
+
+    fn word_within(&self, age: Duration, now: Now) -> Option<Probe> {
+        self.word.filter(|&(_, at)| now < at + age).map(|(probe, _)| probe)
+    }
+
+    /// Whether either end has a reason to probe the other.
+    pub fn is_probed(&self, timers: &Timers, now: Now) -> bool {
+        self.is_watched || self.bad != 0 || self.word_within(timers.outage, now).is_some_and(|it| it.watches)
+    }
+
+    pub fn echo(&self, reading: Now) -> Option<(Now, Duration)> {
+        self.word.map(|(probe, _)| (probe.sent_at, reading - self.word_read_at))
+    }
+
+    /// Whether the link is far slower than the other end's other links. None if it has no others, or is not heard.
+    pub fn is_late(&self, timers: &Timers, now: Now) -> Option<bool> {
+        self.overdue(timers, now)?;
+        let usual = self.word_within(timers.give_up, now)?.usual?;
+        Some(self.delay.stands_out(usual, timers.tick) || self.delay.stands_out_at_times(usual, timers.tick))
+    }
+
+    pub fn begin_loss_sample(&mut self) {
+        self.bad = (self.bad << 1) & ((1 << SAMPLES) - 1);
+        self.sent.rotate_right(1);
+        self.sent[0] = 0;
+    }
+
+    pub fn note_losses(&mut self, sample: LinkSample) {
+        self.sent[0] = sample.sent;
+        self.bad |= u32::from(sample.sent_again.saturating_mul(BAD_ONE_IN) >= sample.sent);
+    }
+
+    pub fn has_lost_packets(&self) -> bool {
+        self.bad != 0
+    }
+
+    pub fn own_bad_samples(&self) -> u32 {
+        if self.bad.trailing_zeros() < RECENT_SAMPLES as u32 { self.bad.count_ones() } else { 0 }
+    }
+
+    /// In the worse direction. The other end's word must last a while, since its next has to cross this link.
+    pub fn bad_samples(&self, timers: &Timers, now: Now) -> u32 {
+        self.own_bad_samples().max(self.word_within(timers.stall, now).map_or(0, |it| it.bad_samples.into()))
+    }
+
+    /// How far it speaks for this node, up to [`BAD_ONE_IN`]. A few heartbeats get through any loss, and prove little.
+    pub fn clean_segments(&self, timers: &Timers, now: Now) -> u32 {
+        let sent = self.sent.into_iter().fold(0, u32::saturating_add);
+        if self.bad_samples(timers, now) == 0 { sent.min(BAD_ONE_IN) } else { 0 }
+    }
+}

@@ -1,0 +1,186 @@
+//! A node's estimates of its peers, and the two things that it learns from them: whether a silent one is gone, and whether it
+//! limps itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::links::{Limp, LinkSample, Probe};
+use holdfast_wire::message::BEAT_INTERVAL;
+use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
+
+use crate::delay::lower_median;
+use crate::estimate::{BAD_ONE_IN, Estimate, Peak};
+use crate::record::Record;
+
+/// A silence counts only once it is this many times as long as anything has lately been late.
+const TIMES_LATENESS: u32 = 4;
+/// How many bad samples make a link suspect.
+const SUSPECT_SAMPLES: u32 = 2;
+/// A node limps once its worst link has had this many, and its next worst one fewer.
+const LOSSY_SAMPLES: u32 = 4;
+
+/// One estimate for each node that this one deals with.
+#[derive(Debug)]
+pub struct Estimates {
+    timers: Timers,
+    peers: BTreeMap<NodeId, Estimate>,
+    /// A clock that runs through pauses, unlike `now`. A node that is often held up must see that in its round trips.
+    reading: Now,
+    /// Of this node's own rounds.
+    own_lateness: Peak,
+    /// What everybody is granted, as of the last tick.
+    common_lateness: Duration,
+    period_ends_at: Now,
+    sample_at: Now,
+    probe_at: Now,
+    record: Record,
+}
+
+impl Estimates {
+    /// Until it has watched its peers for a while, a node grants them a stall.
+    pub fn new(timers: Timers) -> Estimates {
+        let mut own_lateness = Peak::default();
+        own_lateness.note(timers.stall / TIMES_LATENESS);
+        Estimates {
+            timers,
+            peers: BTreeMap::new(),
+            reading: Now::ZERO,
+            own_lateness,
+            common_lateness: own_lateness.get(),
+            period_ends_at: Now::ZERO,
+            sample_at: Now::ZERO,
+            probe_at: Now::ZERO,
+            record: Record::new(timers),
+        }
+    }
+
+    /// The nodes to probe from now on. Those that probe this one are answered too.
+    pub fn watch(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.peers.values_mut().for_each(|peer| peer.is_watched = false);
+        nodes.into_iter().for_each(|node| self.peers.entry(node).or_default().is_watched = true);
+    }
+
+    /// So long has passed since this node last looked at its clock, which it means to do at every tick.
+    #[inline]
+    pub fn note_own_step(&mut self, step: Duration) {
+        self.reading += step;
+        self.own_lateness.note(step.saturating_sub(self.timers.tick));
+    }
+
+    /// Something has come straight from the node, if only part of a message.
+    #[inline]
+    pub fn hear(&mut self, node: NodeId, now: Now) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.hear(&self.timers, now);
+        }
+    }
+
+    /// Takes a round trip and the other end's word from a probe.
+    pub fn handle_probe(&mut self, node: NodeId, probe: Probe, now: Now) {
+        self.peers.entry(node).or_default().handle_probe(probe, &self.timers, now, self.reading);
+    }
+
+    /// Takes the kernel's counts for one [`LinkSample::INTERVAL`].
+    pub fn note_losses(&mut self, samples: impl Iterator<Item = LinkSample>, now: Now) {
+        self.peers.values_mut().for_each(Estimate::begin_loss_sample);
+        for sample in samples.filter(|it| it.sent > 0 || it.sent_again > 0) {
+            self.peers.entry(sample.node).or_default().note_losses(sample);
+        }
+        if self.peers.values().any(Estimate::has_lost_packets) {
+            self.probe_at = now;
+        }
+        self.judge_losses(now);
+    }
+
+    /// Call at every tick. Passes the probes that are due to `send`.
+    pub fn tick(&mut self, now: Now, mut send: impl FnMut(NodeId, Probe)) {
+        let timers = self.timers;
+        if now >= self.period_ends_at {
+            self.period_ends_at = now + timers.memory;
+            self.own_lateness.begin_period();
+            self.peers.values_mut().for_each(|peer| peer.lateness.begin_period());
+            self.peers.retain(|_, peer| peer.is_probed(&timers, now) || peer.overdue(&timers, now).is_some());
+        }
+        // Peers that fall silent together are more likely to be stalled than gone, or this node is.
+        let lateness = |peer: &Estimate| {
+            Some(peer.overdue(&timers, now)?.min(timers.stall / TIMES_LATENESS).max(peer.lateness.get()))
+        };
+        let shared = lower_median(self.probed(now).filter_map(|(_, peer)| lateness(peer)));
+        self.common_lateness = shared.unwrap_or_default().max(self.own_lateness.get());
+        if now >= self.sample_at {
+            self.sample_at = now + BEAT_INTERVAL;
+            self.probe_at = now;
+            self.peers.values_mut().for_each(|peer| peer.sample_delay(&timers, now));
+            self.judge_delays(now);
+        }
+        if now >= self.probe_at {
+            self.probe_at = Now::MAX;
+            self.probed(now).for_each(|(node, peer)| send(node, self.probe(node, peer, now)));
+        }
+    }
+
+    fn probed(&self, now: Now) -> impl Iterator<Item = (NodeId, &Estimate)> {
+        let probed = self.peers.iter().filter(move |(_, peer)| peer.is_probed(&self.timers, now));
+        probed.map(|(&node, peer)| (node, peer))
+    }
+
+    fn probe(&self, to: NodeId, peer: &Estimate, now: Now) -> Probe {
+        let is_other =
+            |&(node, it): &(NodeId, &Estimate)| node != to && it.overdue(&self.timers, now).is_some();
+        Probe {
+            sent_at: self.reading,
+            echo: peer.echo(self.reading),
+            watches: peer.is_watched,
+            usual: lower_median(self.probed(now).filter(is_other).map(|(_, it)| it.delay.typical())),
+            bad_samples: peer.own_bad_samples() as u8,
+        }
+    }
+
+    /// One slow link may be the fault of either end.
+    fn judge_delays(&mut self, now: Now) {
+        let links = Vec::from_iter(self.probed(now).filter_map(|(_, peer)| peer.is_late(&self.timers, now)));
+        let late = links.iter().filter(|&&is_late| is_late).count();
+        if late >= 2 && late * 2 > links.len() {
+            self.record.convict(Limp::Late, now);
+        }
+    }
+
+    /// Both ends of a link know of its losses. The one to blame is the one whose suspect links outweigh its clean ones.
+    fn judge_losses(&mut self, now: Now) {
+        let links_with = |samples| {
+            self.peers.values().filter(|it| it.bad_samples(&self.timers, now) >= samples).count() as u32
+        };
+        let suspect = links_with(SUSPECT_SAMPLES);
+        if suspect * BAD_ONE_IN <= self.peers.values().map(|it| it.clean_segments(&self.timers, now)).sum() {
+            return;
+        }
+        // A node that has handed everything over may have only one link in use.
+        let goes_on = self.record.limped_within(self.timers.give_up, now) == Some(Limp::Lossy);
+        if (goes_on || links_with(LOSSY_SAMPLES - 1) >= 2) && links_with(LOSSY_SAMPLES) >= 1 {
+            self.record.convict(Limp::Lossy, now);
+        } else if goes_on || suspect >= 2 {
+            self.record.suspect(now);
+        }
+    }
+
+    /// How long the node must be silent to count as gone: the failover time where all is punctual, and an outage at most.
+    pub fn timeout(&self, node: NodeId) -> Duration {
+        let own = self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.lateness.get());
+        (own.max(self.common_lateness) * TIMES_LATENESS).clamp(self.timers.failover, self.timers.outage)
+    }
+
+    /// When anything last came straight from the node, if it is one that this node keeps track of.
+    pub fn heard_at(&self, node: NodeId) -> Option<Now> {
+        self.peers.get(&node)?.heard_at
+    }
+
+    /// What this node has been found guilty of.
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+}
+
+#[cfg(test)]
+mod tests;

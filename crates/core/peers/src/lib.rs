@@ -1,0 +1,21 @@
+//! What a process has measured of its peers, and what follows from that.
+//!
+//! A machine can work, and still be so late, narrow, lossy or busy that it slows everybody who depends on it. It *limps*. A fixed
+//! threshold cannot tell that from a cluster that is slow all over, where moving work would only add to the trouble. So each link is
+//! compared with the other links of its far end, and the blame goes to the machine that has trouble on most of its own.
+//!
+//! - `delay`: a link's last round trips, and when they stand out
+//! - `estimate`: all that a node knows of one other
+//! - `estimates`: the probes that feed those, how long a silence must last to count, and whether this node is to blame
+//! - `record`: how long it is distrusted afterwards
+
+#![deny(missing_docs)]
+
+mod delay;
+mod estimate;
+mod estimates;
+mod record;
+
+pub use self::delay::{Delay, lower_median};
+pub use self::estimates::Estimates;
+pub use self::record::Record;

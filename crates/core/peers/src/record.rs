@@ -1,0 +1,83 @@
+//! When a node last limped, and how long that counts against it.
+//!
+//! A first suspicion keeps a node from taking work on, and only a conviction makes it give work up. When all nodes suffer alike,
+//! each has therefore heard that the others are no better before it wants to leave.
+//!
+//! Giving work up may be what cures a node, and taking it back what makes it limp again. So each relapse is remembered for longer.
+
+use std::time::Duration;
+
+use holdfast_wire::links::Limp;
+use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
+
+const MOST_RELAPSES: usize = 2;
+
+/// A node's verdicts on itself.
+#[derive(Debug)]
+pub struct Record {
+    timers: Timers,
+    convicted: Option<(Limp, Now)>,
+    /// A conviction counts too.
+    suspected_at: Option<Now>,
+    relapses: usize,
+}
+
+impl Record {
+    pub(crate) fn new(timers: Timers) -> Record {
+        Record { timers, convicted: None, suspected_at: None, relapses: 0 }
+    }
+
+    pub(crate) fn suspect(&mut self, now: Now) {
+        self.suspected_at = Some(now);
+    }
+
+    pub(crate) fn convict(&mut self, limp: Limp, now: Now) {
+        if self.limped_within(self.shunned_for(), now).is_none() {
+            tracing::warn!(?limp, "this node limps");
+            let is_within = |span| self.limped_within(span, now).is_some();
+            self.relapses = match (is_within(self.rest()), is_within(self.rest() + self.timers.memory)) {
+                // Near the threshold, spells come and go. It has not been given any work since the last.
+                (true, _) => self.relapses.max(1),
+                (false, true) => MOST_RELAPSES.min(self.relapses + 1),
+                (false, false) => 0,
+            };
+        }
+        self.convicted = Some((limp, now));
+        self.suspect(now);
+    }
+
+    pub(crate) fn limped_within(&self, span: Duration, now: Now) -> Option<Limp> {
+        self.convicted.filter(|&(_, at)| now < at + span).map(|(limp, _)| limp)
+    }
+
+    fn is_suspected_within(&self, span: Duration, now: Now) -> bool {
+        self.suspected_at.is_some_and(|at| now < at + span)
+    }
+
+    fn rest(&self) -> Duration {
+        [self.timers.give_up, self.timers.memory, self.timers.memory * 2][self.relapses]
+    }
+
+    /// Longer than it wants to leave, so that the end of a loss that all suffered moves nothing. But short, or one fault would
+    /// leave no way round the next.
+    fn shunned_for(&self) -> Duration {
+        self.timers.failover * 3
+    }
+
+    /// Why the node should give up what it can. It lasts long enough to step down if a hand-over fails.
+    pub fn limp(&self, now: Now) -> Option<Limp> {
+        self.limped_within(self.timers.failover * 3 / 2, now)
+    }
+
+    /// It is to be gone round, and is of no use even to a leader that limps.
+    pub fn is_shunned(&self, now: Now) -> bool {
+        self.is_suspected_within(self.shunned_for(), now)
+            || (self.relapses > 0 && self.limped_within(self.timers.memory, now).is_some())
+    }
+
+    /// It should lead only in need.
+    pub fn is_distrusted(&self, now: Now) -> bool {
+        self.is_suspected_within(self.timers.give_up, now) || self.limped_within(self.rest(), now).is_some()
+    }
+}
