@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 const SAMPLES: usize = 12;
+/// So many trips in a row show a grave delay.
+const LATEST_SAMPLES: usize = 5;
 /// Sound machines differ by a factor of two or three.
-const TIMES_USUAL: u32 = 4;
+pub(crate) const TIMES_USUAL: u32 = 4;
 
 /// The last round trips to one peer, one for each beat at most.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,6 +21,12 @@ impl Delay {
 
     fn quarter(mut self, quarters: usize) -> Duration {
         *self.0.select_nth_unstable(SAMPLES * quarters / 4).1
+    }
+
+    /// The quickest and the slowest of the last few.
+    pub(crate) fn latest(&self) -> (Duration, Duration) {
+        let latest = self.0[..LATEST_SAMPLES].iter();
+        latest.fold((Duration::MAX, Duration::ZERO), |(least, most), &it| (least.min(it), most.max(it)))
     }
 
     /// The median. When all machines become slow together, this rises before any [stands out](Delay::stands_out).

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use holdfast_wire::links::{LinkSample, Probe};
+use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
@@ -49,6 +50,8 @@ pub struct Estimate {
     round_trip: Duration,
     pub delay: Delay,
     pub lateness: Peak,
+    /// As of the last beat.
+    pub lags: bool,
     /// One bit for each sample of the kernel's counts, the latest lowest.
     bad: u32,
     /// How many segments the latest samples had.
@@ -86,10 +89,13 @@ impl Estimate {
         self.word_read_at = reading;
     }
 
-    /// Call once a beat. A queue lets few probes through, so the last trip counts until there is another.
-    pub fn sample_delay(&mut self, timers: &Timers, now: Now) {
-        let is_heard = self.heard_at.is_some_and(|at| now < at + timers.failover);
-        self.delay.note(if is_heard { self.round_trip } else { self.delay.typical() });
+    /// Call once a beat. A queue lets few probes through, so the last trip counts until there is another, and so does one that is
+    /// still under way. A peer that is gone has no delay.
+    pub fn sample_delay(&mut self, timers: &Timers, now: Now, reading: Now) {
+        let echoed = self.word.and_then(|(probe, _)| probe.echo).map_or(reading, |(sent_at, _)| sent_at);
+        // The next probe left within a beat, and its echo may wait for another.
+        let under_way = reading.saturating_sub(echoed + (BEAT_INTERVAL + timers.tick) * 2);
+        self.delay.note(self.overdue(timers, now).map_or(Duration::ZERO, |_| self.round_trip.max(under_way)));
     }
 
     fn word_within(&self, age: Duration, now: Now) -> Option<Probe> {

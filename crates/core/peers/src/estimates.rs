@@ -10,7 +10,7 @@ use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
-use crate::delay::lower_median;
+use crate::delay::{TIMES_USUAL, lower_median};
 use crate::estimate::{BAD_ONE_IN, Estimate, Peak};
 use crate::record::Record;
 
@@ -32,6 +32,8 @@ pub struct Estimates {
     own_lateness: Peak,
     /// What everybody is granted, as of the last tick.
     common_lateness: Duration,
+    /// The usual round trip, as of the last beat.
+    common_delay: Duration,
     period_ends_at: Now,
     sample_at: Now,
     probe_at: Now,
@@ -49,6 +51,7 @@ impl Estimates {
             reading: Now::ZERO,
             own_lateness,
             common_lateness: own_lateness.get(),
+            common_delay: Duration::ZERO,
             period_ends_at: Now::ZERO,
             sample_at: Now::ZERO,
             probe_at: Now::ZERO,
@@ -104,15 +107,14 @@ impl Estimates {
             self.peers.retain(|_, peer| peer.is_probed(&timers, now) || peer.overdue(&timers, now).is_some());
         }
         // Peers that fall silent together are more likely to be stalled than gone, or this node is.
-        let lateness = |peer: &Estimate| {
-            Some(peer.overdue(&timers, now)?.min(timers.stall / TIMES_LATENESS).max(peer.lateness.get()))
-        };
+        let lateness = |peer: &Estimate| Some(peer.overdue(&timers, now)?.max(peer.lateness.get()));
         let shared = lower_median(self.probed(now).filter_map(|(_, peer)| lateness(peer)));
         self.common_lateness = shared.unwrap_or_default().max(self.own_lateness.get());
         if now >= self.sample_at {
             self.sample_at = now + BEAT_INTERVAL;
             self.probe_at = now;
-            self.peers.values_mut().for_each(|peer| peer.sample_delay(&timers, now));
+            self.peers.values_mut().for_each(|peer| peer.sample_delay(&timers, now, self.reading));
+            self.compare_peers(now);
             self.judge_delays(now);
         }
         if now >= self.probe_at {
@@ -127,15 +129,26 @@ impl Estimates {
     }
 
     fn probe(&self, to: NodeId, peer: &Estimate, now: Now) -> Probe {
-        let is_other =
-            |&(node, it): &(NodeId, &Estimate)| node != to && it.overdue(&self.timers, now).is_some();
+        let others = self.heard(now).filter(|&(node, _)| node != to);
         Probe {
             sent_at: self.reading,
             echo: peer.echo(self.reading),
             watches: peer.is_watched,
-            usual: lower_median(self.probed(now).filter(is_other).map(|(_, it)| it.delay.typical())),
+            usual: lower_median(others.map(|(_, it)| it.delay.typical())),
             bad_samples: peer.own_bad_samples() as u8,
         }
+    }
+
+    fn heard(&self, now: Now) -> impl Iterator<Item = (NodeId, &Estimate)> {
+        self.probed(now).filter(move |(_, peer)| peer.overdue(&self.timers, now).is_some())
+    }
+
+    fn compare_peers(&mut self, now: Now) {
+        self.common_delay =
+            lower_median(self.heard(now).map(|(_, it)| it.delay.typical())).unwrap_or_default();
+        let usual = lower_median(self.heard(now).map(|(_, it)| it.delay.latest().1));
+        let bar = self.timers.retry.max(usual.unwrap_or_default() * TIMES_USUAL);
+        self.peers.values_mut().for_each(|peer| peer.lags = usual.is_some() && peer.delay.latest().0 > bar);
     }
 
     /// One slow link may be the fault of either end.
@@ -165,10 +178,18 @@ impl Estimates {
         }
     }
 
-    /// How long the node must be silent to count as gone: the failover time where all is punctual, and an outage at most.
+    /// How long the node must be silent to count as gone: the failover time where all is punctual, and up to a stall where anything
+    /// has lately been late. Where all is late all the time no election would help, so then it may be an outage.
     pub fn timeout(&self, node: NodeId) -> Duration {
         let own = self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.lateness.get());
-        (own.max(self.common_lateness) * TIMES_LATENESS).clamp(self.timers.failover, self.timers.outage)
+        let Timers { failover, stall, outage, .. } = self.timers;
+        let for_peaks = (own.max(self.common_lateness) * TIMES_LATENESS).clamp(failover, stall);
+        outage.min(for_peaks + self.common_delay * TIMES_LATENESS)
+    }
+
+    /// Whether the link to the node has for half a second been gravely slower than this node's others. Either end may be to blame.
+    pub fn lags(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.lags)
     }
 
     /// When anything last came straight from the node, if it is one that this node keeps track of.

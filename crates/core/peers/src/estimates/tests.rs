@@ -129,13 +129,15 @@ fn only_a_node_that_is_late_on_most_links_is_blamed() {
 fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
     assert_eq!(estimates().timeout(1), 500 * MS);
     let mut mesh = Mesh::new();
-    assert_eq!(mesh.nodes[0].timeout(1), 200 * MS);
+    assert!(mesh.nodes[0].timeout(1) < 210 * MS);
     mesh.run(500, |from, _| if from == 1 { 120 } else { 1 });
     assert!(mesh.nodes[0].timeout(1) > 480 * MS);
-    assert_eq!(mesh.nodes[0].timeout(2), 200 * MS);
+    assert!(mesh.nodes[0].timeout(2) < 210 * MS);
     mesh.run(41_000, |_, _| 1);
-    assert_eq!(mesh.nodes[0].timeout(1), 200 * MS);
+    assert!(mesh.nodes[0].timeout(1) < 210 * MS);
     mesh.nodes[0].note_own_step(400 * MS);
     mesh.run(25, |_, _| 1);
+    assert!((500 * MS..510 * MS).contains(&mesh.nodes[0].timeout(2)));
+    mesh.run(1_500, |_, _| 120);
     assert_eq!(mesh.nodes[0].timeout(2), 1000 * MS);
 }

@@ -32,6 +32,8 @@ pub(super) struct Election {
     /// The last leader heard, and when; the time is cleared if its connection closes.
     leader: Option<NodeId>,
     leader_heard: Option<Now>,
+    /// The last leader that was found to lag, and when it last was.
+    accused: Option<(NodeId, Now)>,
     stand_at: Now,
     /// Elections stood in since a leader was last heard.
     attempts: u32,
@@ -94,17 +96,38 @@ impl Election {
         stagger(cx) * (place as u32 + if cx.health.fit && cx.health.impairment.is_none() { 0 } else { 3 })
     }
 
-    pub fn heard_leader<S>(&mut self, leader: NodeId, cx: &Host<S>) {
+    pub fn heard_leader<S>(&mut self, core: &Core, leader: NodeId, cx: &Host<S>) {
         self.leader = Some(leader);
         self.leader_heard = Some(cx.clock.now);
         self.attempts = 0;
-        self.stand_at = cx.clock.now;
+        if cx.estimates.lags(leader) && !cx.health.shunned {
+            self.accuse(core, leader, cx);
+        } else {
+            self.stand_at = cx.clock.now;
+        }
+    }
+
+    /// A leader that lags may be too late even to hand over, so its followers replace it if most of them find so. But if its
+    /// successor lags as well the work is to blame, and moving that again would be no cure.
+    fn accuse<S>(&mut self, core: &Core, leader: NodeId, cx: &Host<S>) {
+        match self.accused.filter(|&(_, at)| cx.clock.now < at + cx.timers.give_up) {
+            Some((accused, _)) if accused != leader => return,
+            Some(_) => {}
+            None => {
+                tracing::info!(group = %core.group, leader, "standing against a leader that lags");
+                self.stand_at = cx.clock.now + self.deference(core, cx);
+            }
+        }
+        self.accused = Some((leader, cx.clock.now));
     }
 
     /// When the leader will have been silent for so many quarters of its timeout. A whole node that falls silent has probably
     /// failed. If anything still comes from it, the heartbeats may only be queued behind that, and are waited for longer.
     fn leader_lapses_at<S>(&self, quarters: u32, cx: &Host<S>) -> Option<Now> {
         let (leader, heard) = self.leader.zip(self.leader_heard)?;
+        if self.accused == Some((leader, heard)) {
+            return Some(Now::ZERO);
+        }
         let at_last = heard + timeout_of(leader, cx) * quarters / 4;
         let Some(node_heard) = cx.estimates.heard_at(leader) else { return Some(at_last) };
         Some(at_last.min(node_heard.max(heard) + cx.estimates.timeout(leader) * quarters / 4))
@@ -163,7 +186,9 @@ impl Election {
     /// Stands and greets, if it is time to.
     pub fn advance<S>(&mut self, core: &mut Core, tick: bool, cx: &mut Host<S>) {
         if self.stands_at(core, cx).is_some_and(|at| cx.clock.now >= at) {
-            if let (Some(leader), Some(heard), 0) = (self.leader, self.leader_heard, self.attempts) {
+            if let (Some(leader), Some(heard), 0) = (self.leader, self.leader_heard, self.attempts)
+                && self.accused != Some((leader, heard))
+            {
                 let silence = cx.clock.now - heard;
                 tracing::info!(group = %core.group, leader, ?silence, "standing against a silent leader");
             }
@@ -311,7 +336,7 @@ impl Election {
         let is_able = |node: &NodeId| {
             *node != cx.me() && core.members().voters.contains(node) && self.is_in_step(core, *node, cx)
         };
-        let able = cx.wanted(core.group).iter().copied().filter(is_able);
+        let able = cx.wanted(core.group).iter().copied().filter(is_able).filter(|&it| !cx.estimates.lags(it));
         able.filter_map(|node| Some((node, core.peers.get(node)?)))
     }
 

@@ -424,7 +424,7 @@ impl<M: StateMachine> Replica<M> {
         self.core.raft.step(from, message);
         if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.core.term() {
             self.all_hold = all_hold;
-            self.election.heard_leader(from, cx);
+            self.election.heard_leader(&self.core, from, cx);
         } else if vote_before != (self.core.term(), self.core.raft.vote()) {
             self.election.wait_for_election(cx);
         }
