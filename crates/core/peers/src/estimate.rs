@@ -115,7 +115,8 @@ impl Estimate {
     pub fn is_late(&self, timers: &Timers, now: Now) -> Option<bool> {
         self.overdue(timers, now)?;
         let usual = self.word_within(timers.give_up, now)?.usual?;
-        Some(self.delay.stands_out(usual, timers.tick) || self.delay.stands_out_at_times(usual, timers.tick))
+        let is_accused = self.word_within(timers.stall, now).is_some_and(|it| it.lags);
+        Some(is_accused || self.delay.stands_out(usual, timers.tick) || self.delay.stands_out_at_times(usual, timers.tick))
     }
 
     pub fn begin_loss_sample(&mut self) {

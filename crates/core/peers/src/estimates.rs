@@ -135,6 +135,7 @@ impl Estimates {
             echo: peer.echo(self.reading),
             watches: peer.is_watched,
             usual: lower_median(others.map(|(_, it)| it.delay.typical())),
+            lags: peer.lags,
             bad_samples: peer.own_bad_samples() as u8,
         }
     }

@@ -34,6 +34,8 @@ pub struct Probe {
     pub watches: bool,
     /// The usual round trip on the sender's other links, if it has any.
     pub usual: Option<Duration>,
+    /// This link has just been gravely slower than those.
+    pub lags: bool,
     /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.
     pub bad_samples: u8,
 }
