@@ -498,6 +498,8 @@ fn a_replica_that_logs_again_helps_to_commit_nothing_before_its_base_is_flushed(
     scene.kill_all_in_a_lull();
     scene.hide_log_end(1);
     scene.restart_all();
+    // Healing takes a dozen ops of this disk. If each took up to twice as long, chance would decide whether they end in time.
+    scene.world.setup.jitter = false;
     scene.world.drive(1).latency = 300 * MILLI;
     let has_joined = |world: &World| {
         let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
