@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use holdfast_wire::timers::Timers;
+
 const SAMPLES: usize = 12;
 /// So many trips in a row show a grave delay.
 const LATEST_SAMPLES: usize = 5;
 /// Sound machines differ by a factor of two or three.
-pub(crate) const TIMES_USUAL: u32 = 4;
+const TIMES_USUAL: u32 = 4;
 
 /// The last round trips to one peer, one for each beat at most.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,25 +25,28 @@ impl Delay {
         *self.0.select_nth_unstable(SAMPLES * quarters / 4).1
     }
 
-    /// The quickest and the slowest of the last few.
-    pub(crate) fn latest(&self) -> (Duration, Duration) {
-        let latest = self.0[..LATEST_SAMPLES].iter();
-        latest.fold((Duration::MAX, Duration::ZERO), |(least, most), &it| (least.min(it), most.max(it)))
+    fn latest(&self) -> impl Iterator<Item = Duration> {
+        self.0.into_iter().take(LATEST_SAMPLES)
     }
 
-    /// The median. When all machines become slow together, this rises before any [stands out](Delay::stands_out).
+    /// The median.
     pub fn typical(&self) -> Duration {
         self.quarter(2)
     }
 
-    /// Whether three quarters of the trips took far longer than is `usual` for others, and than the `least` that is worth acting on.
-    pub fn stands_out(&self, usual: Duration, least: Duration) -> bool {
-        self.quarter(1) > least.max(usual * TIMES_USUAL)
+    /// What others are compared with. It rises at once and falls late, so that when all become slow or well together, none stands out.
+    pub fn generous(&self) -> Duration {
+        self.latest().fold(self.typical(), Duration::max)
     }
 
-    /// A queue that often empties lets many trips through quickly. So less than `least` counts too, if it is twice as unusual.
-    pub fn stands_out_at_times(&self, usual: Duration, least: Duration) -> bool {
-        self.typical() > least * 2 / 5 && self.stands_out(usual * 2, Duration::ZERO)
+    /// Whether the last few trips have all been far longer than is `usual` for others, and long enough to be asked again.
+    pub fn is_grave(&self, usual: Duration, timers: &Timers) -> bool {
+        self.latest().all(|trip| trip > timers.retry.max(usual * TIMES_USUAL))
+    }
+
+    /// Whether three quarters of the trips have been far longer than is `usual` for others, and half long enough to matter.
+    pub fn stands_out(&self, usual: Duration, timers: &Timers) -> bool {
+        self.quarter(1) > usual * TIMES_USUAL && self.typical() > timers.failover / 20
     }
 }
 

@@ -116,7 +116,7 @@ impl Estimate {
         self.overdue(timers, now)?;
         let usual = self.word_within(timers.give_up, now)?.usual?;
         let is_accused = self.word_within(timers.stall, now).is_some_and(|it| it.lags);
-        Some(is_accused || self.delay.stands_out(usual, timers.tick) || self.delay.stands_out_at_times(usual, timers.tick))
+        Some(is_accused || self.delay.stands_out(usual, timers))
     }
 
     pub fn begin_loss_sample(&mut self) {

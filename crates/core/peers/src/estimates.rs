@@ -10,7 +10,7 @@ use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
-use crate::delay::{TIMES_USUAL, lower_median};
+use crate::delay::lower_median;
 use crate::estimate::{BAD_ONE_IN, Estimate, Peak};
 use crate::record::Record;
 
@@ -134,7 +134,7 @@ impl Estimates {
             sent_at: self.reading,
             echo: peer.echo(self.reading),
             watches: peer.is_watched,
-            usual: lower_median(others.map(|(_, it)| it.delay.typical())),
+            usual: lower_median(others.map(|(_, it)| it.delay.generous())),
             lags: peer.lags,
             bad_samples: peer.own_bad_samples() as u8,
         }
@@ -147,9 +147,10 @@ impl Estimates {
     fn compare_peers(&mut self, now: Now) {
         self.common_delay =
             lower_median(self.heard(now).map(|(_, it)| it.delay.typical())).unwrap_or_default();
-        let usual = lower_median(self.heard(now).map(|(_, it)| it.delay.latest().1));
-        let bar = self.timers.retry.max(usual.unwrap_or_default() * TIMES_USUAL);
-        self.peers.values_mut().for_each(|peer| peer.lags = usual.is_some() && peer.delay.latest().0 > bar);
+        let usual = lower_median(self.heard(now).map(|(_, it)| it.delay.generous()));
+        for peer in self.peers.values_mut() {
+            peer.lags = usual.is_some_and(|usual| peer.delay.is_grave(usual, &self.timers));
+        }
     }
 
     /// One slow link may be the fault of either end.

@@ -40,14 +40,17 @@ impl Lateness {
             self.delay.note(round_trip);
             self.sampled_at = Some(now);
         }
-        self.sampled_at.filter(|&at| now < at + self.timers.outage).map(|_| self.delay.typical())
+        self.sampled_at.filter(|&at| now < at + self.timers.outage).map(|_| self.delay.generous())
     }
 
     /// Its own sections pay dearly for a verdict, so that takes a far longer delay than a node's does.
     ///
     /// If it limps, how long it must wait between two sections that claim.
     pub fn claim_interval(&self) -> Option<Duration> {
-        let limps = self.delay.stands_out(self.usual?, self.timers.retry);
-        limps.then(|| (self.delay.typical() * ROUND_TRIPS_BETWEEN_CLAIMS).min(self.timers.give_up))
+        let usual = self.usual?;
+        let has_lasted =
+            self.delay.stands_out(usual, &self.timers) && self.delay.typical() > self.timers.retry;
+        let limps = has_lasted || self.delay.is_grave(usual, &self.timers);
+        limps.then(|| (self.delay.generous() * ROUND_TRIPS_BETWEEN_CLAIMS).min(self.timers.give_up))
     }
 }

@@ -712,7 +712,12 @@ impl<T> Coordinator<T> {
 
     fn beat(&mut self) {
         let delay = self.lateness.sample(self.clock.now());
+        let limped = self.shared.limps();
         self.shared.set_claim_interval(self.lateness.claim_interval());
+        if self.shared.limps() && !limped {
+            self.tries.stand_all_aside(&self.clock, &mut self.router);
+            self.rounds.give_up_claims();
+        }
         if self.shared.limps() {
             // Its sections may all be waiting, and only stamps can show that it is well again.
             self.stamper.want();

@@ -216,11 +216,15 @@ impl OpenTries {
 
     /// The epoch is over. Returns the ids that will now never commit.
     pub fn end_all(&mut self, clock: &Clock, router: &mut Router) -> Vec<TryId> {
-        let numbers: Vec<TryNo> = self.open.keys().copied().collect();
-        numbers.into_iter().for_each(|number| self.stand_aside(number, clock, router));
+        self.stand_all_aside(clock, router);
         assert!(self.turns.is_empty(), "a turn has outlived its try");
         self.renewed_at = Now::ZERO;
         std::mem::take(&mut self.open).values().filter_map(|open| open.id).collect()
+    }
+
+    pub fn stand_all_aside(&mut self, clock: &Clock, router: &mut Router) {
+        let numbers: Vec<TryNo> = self.open.keys().copied().collect();
+        numbers.into_iter().for_each(|number| self.stand_aside(number, clock, router));
     }
 
     /// Gives up whatever of the try's keeps others waiting.

@@ -90,6 +90,15 @@ impl<T> Rounds<T> {
         self.rounds.insert(first, round);
     }
 
+    /// The reads that are out take no place in line when they are repeated.
+    pub fn give_up_claims(&mut self) {
+        for question in self.rounds.values_mut().flat_map(|round| &mut round.asked.questions) {
+            if let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = &mut question.query {
+                *claim = Claim::Never;
+            }
+        }
+    }
+
     /// The try whose outcome this request asks for, if it is such a question and its round is open.
     pub fn outcome_asked_for(&self, request: RequestId) -> Option<TryId> {
         let place = request % MAX_QUESTIONS as u64;

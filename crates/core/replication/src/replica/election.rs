@@ -100,7 +100,7 @@ impl Election {
         self.leader = Some(leader);
         self.leader_heard = Some(cx.clock.now);
         self.attempts = 0;
-        if cx.estimates.lags(leader) && !cx.health.shunned {
+        if cx.estimates.lags(leader) {
             self.accuse(core, leader, cx);
         } else {
             self.stand_at = cx.clock.now;
@@ -119,6 +119,10 @@ impl Election {
             }
         }
         self.accused = Some((leader, cx.clock.now));
+        // It would do no better itself, and only lends its vote.
+        if cx.health.shunned {
+            self.stand_at = cx.clock.now + timeout_of(leader, cx);
+        }
     }
 
     /// When the leader will have been silent for so many quarters of its timeout. A whole node that falls silent has probably
