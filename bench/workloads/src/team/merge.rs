@@ -50,6 +50,12 @@ pub fn report(run: Run, parts: u32, seconds: f64) -> Result<Report> {
         threads[seat.part as usize] = measured.threads.max(threads[seat.part as usize]);
         let mut line =
             json!({"part": seat.part, "sections": measured.sections, "max_ms": Report::ms(measured.slowest)});
+        // A limping run leaves each part out for as long as its machine limps.
+        let seconds = measured
+            .timeline
+            .iter()
+            .map(|second| json!([second.sections, second.slowest.as_millis() as u64]));
+        line["timeline"] = seconds.collect();
         if let Some(fate) = fate {
             line["fate"] = fate.into();
         }

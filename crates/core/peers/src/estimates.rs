@@ -189,6 +189,13 @@ impl Estimates {
         outage.min(for_peaks + self.common_delay * TIMES_LATENESS)
     }
 
+    /// Shortens a wait for a silent program that allows for a stall, as far as the machines have lately been punctual.
+    #[inline]
+    pub fn shorten(&self, wait: Duration) -> Duration {
+        let Timers { failover, stall, .. } = self.timers;
+        wait.mul_f64((self.common_lateness * TIMES_LATENESS).clamp(failover, stall).div_duration_f64(stall))
+    }
+
     /// Whether the link to the node has for half a second been gravely slower than this node's others. Either end may be to blame.
     pub fn lags(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.lags)

@@ -97,6 +97,8 @@ pub struct Claims {
     /// that has died since, and after a fault a section may meet several of those in a row. A turn whose coordinator will say
     /// when the try ends lasts as long.
     unrenewed_lapse: Duration,
+    /// At most [`CLAIM_LAPSE`].
+    pub renewal_lasts: Duration,
     queues: FxHashMap<PageNo, Queue>,
     holders: BTreeMap<Age, Holder>,
     /// Compute nodes whose connection closed less than [`CLAIM_LAPSE`] ago, and when.
@@ -109,7 +111,7 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(timers: &Timers) -> Claims {
-        Claims { turn_lapse: timers.heartbeat, unrenewed_lapse: timers.stall / 2, ..Claims::default() }
+        Claims { turn_lapse: timers.heartbeat, unrenewed_lapse: timers.stall / 2, renewal_lasts: CLAIM_LAPSE, ..Claims::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -328,7 +330,7 @@ impl Claims {
 
     pub fn renew(&mut self, age: Age, now: Now) {
         if let Some(Holder { lapses_at: Some(at), .. }) = self.holders.get_mut(&age) {
-            *at = now + CLAIM_LAPSE;
+            *at = now + self.renewal_lasts;
         }
     }
 

@@ -37,7 +37,7 @@ pub struct Timing {
     /// Followers replace a leader that has been silent for this long, or longer where machines have been late. Most other
     /// waits follow from it; see [`Timers`].
     pub failover_ms: u64,
-    /// A home settles a prepared try that has had no decision for this long.
+    /// A home settles a prepared try that has had no decision for this long, or sooner where machines have been punctual.
     pub settle_ms: u64,
     /// The root fences a compute node that has been silent for this long.
     pub fence_ms: u64,

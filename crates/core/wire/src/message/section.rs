@@ -299,7 +299,7 @@ pub struct Renewal {
     pub bound_ms: u32,
 }
 
-/// How long a claim outlives its compute node's last word of it. Renew four times as often.
+/// How long a claim outlives its compute node's last word of it, at most. Renew at every beat.
 pub const CLAIM_LAPSE: std::time::Duration = std::time::Duration::from_millis(600);
 /// The unit of [`Prepare::settle_delay`]. A try gets one for each MiB.
 pub const SETTLE_DELAY_STEP: std::time::Duration = std::time::Duration::from_millis(25);

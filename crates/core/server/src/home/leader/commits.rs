@@ -245,9 +245,12 @@ impl Leader {
         let yes = Yes { key, proposal, participants, witness, report, returns, ops };
         // The witness settles first, so that usually only one participant does.
         let deference = if witness.is_some() { Duration::ZERO } else { cx.timers.retry };
+        // A coordinator that asks for more time knows that commits are slow, however punctual the machines are.
+        let timeout = cx.shared.config.layout.timing.settle();
+        let timeout = if settle_delay == 0 { cx.estimates.shorten(timeout) } else { timeout };
         let settle_at = cx.clock.now
             + deference
-            + cx.shared.config.layout.timing.settle()
+            + timeout
             + SETTLE_DELAY_STEP * u32::from(settle_delay);
         self.tries.open(&yes, new_pages, from, settle_at, |access| {
             self.interests.note_lock(access, proposal, session);

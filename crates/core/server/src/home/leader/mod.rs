@@ -36,6 +36,7 @@ use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use holdfast_replication::Leadership;
 use holdfast_wire::ids::{HomeId, NodeId, Peer, Term, TryId};
+use holdfast_wire::message::CLAIM_LAPSE;
 use holdfast_wire::message::{
     Decision, FromCaller, Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse, Refusal, SlotPart, Way,
 };
@@ -215,6 +216,7 @@ impl Leader {
             }
             HomeRequest::Release(age) => self.interests.release(age),
             HomeRequest::Renew(renewals) => {
+                self.interests.claims.renewal_lasts = cx.estimates.shorten(CLAIM_LAPSE);
                 for renewal in renewals {
                     self.interests.claims.renew(renewal.age, cx.clock.now);
                     self.statistics.look_for_holdup(renewal, &self.interests.claims, cx.clock.now);
