@@ -39,6 +39,12 @@ fn seeds_full_of_upheavals_pass() {
 }
 
 #[test]
+fn seeds_with_limping_machines_pass() {
+    let summary = run_all(0..SEEDS / 5, threads(), 3, Options { limps: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--limps`: {:#?}", summary.failures);
+}
+
+#[test]
 fn wide_seeds_pass() {
     let summary = run_all(0..SEEDS, threads(), 3, Options { wide: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--wide`: {:#?}", summary.failures);
