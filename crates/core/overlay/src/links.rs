@@ -48,17 +48,13 @@ impl Link {
 #[derive(Debug)]
 pub struct Links {
     links: FxHashMap<Peer, Link>,
-    heartbeat: Duration,
+    timers: Timers,
     silence: Duration,
 }
 
 impl Links {
     pub fn new(timers: &Timers) -> Links {
-        Links {
-            links: FxHashMap::default(),
-            heartbeat: timers.heartbeat * 3 / 2,
-            silence: timers.link_silence(),
-        }
+        Links { links: FxHashMap::default(), timers: *timers, silence: timers.link_silence() }
     }
 
     /// A link that is newly watched is given the benefit of the doubt.
@@ -138,7 +134,7 @@ impl Links {
     }
 
     pub fn has_stalled_lately(&self, node: NodeId, now: Now) -> bool {
-        self.receipts(node).is_some_and(|receipts| receipts.has_stalled_lately(now))
+        self.receipts(node).is_some_and(|receipts| receipts.has_stalled_lately(&self.timers, now))
     }
 
     /// From those of these links that have just stalled, takes the envelopes that may not have arrived or have yet to leave.
@@ -149,7 +145,7 @@ impl Links {
         for &node in nodes {
             if let Some(link) = self.links.get_mut(&Peer::Node(node))
                 && let Some(sent) =
-                    link.receipts.get_or_insert_default().take_overdue(listened_at, self.heartbeat)
+                    link.receipts.get_or_insert_default().take_overdue(listened_at, &self.timers)
             {
                 link.close_message_batch();
                 overdue.extend(sent.into_iter().chain(link.closed.drain(..)));
@@ -167,7 +163,7 @@ impl Links {
                 link.closed.push(Bytes::new());
             }
             for envelopes in link.closed.drain(..) {
-                link.heartbeat_at = now + self.heartbeat;
+                link.heartbeat_at = now + self.timers.heartbeat * 3 / 2;
                 let receipts = link.receipts.as_mut().filter(|_| !envelopes.is_empty());
                 let message_batch = MessageBatch {
                     heard_ms_ago: link

@@ -9,16 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 
-/// A link with longer gaps between its message batches asks for no echo, which would need a packet of its own. It waits for a heartbeat's.
-const BUSY_GAP: Duration = Duration::from_millis(5);
-/// How long an echo that was asked for waits for envelopes to travel with.
+/// How long an echo that was asked for waits for envelopes to travel with. A link with longer gaps between its message batches asks
+/// for none, which would need a packet of its own. So this goes by what a packet costs, and not by failures.
 pub const ECHO_DELAY: Duration = Duration::from_millis(5);
-const LEAST_TIMEOUT: Duration = Duration::from_millis(20);
 const TIMEOUT_IN_WAITS: u32 = 4;
-const LONGEST_TIMEOUT: Duration = Duration::from_millis(320);
-/// Lost packets come in spells.
-const DISTRUST_FOR: Duration = Duration::from_secs(1);
 /// A link with more on its way is full rather than stalled, and small envelopes must not overtake its large ones.
 const MAX_KEPT_BYTES: usize = 1 << 20;
 
@@ -48,7 +44,7 @@ impl Default for Receipts {
             unkept_at: Now::ZERO,
             echoed: Now::ZERO,
             unhurried_at: Now::ZERO,
-            mean_gap: BUSY_GAP * 2,
+            mean_gap: ECHO_DELAY * 2,
             mean_wait: Duration::ZERO,
             stalled_at: Now::ZERO,
         }
@@ -59,8 +55,8 @@ impl Receipts {
     /// Returns whether to ask for a prompt echo.
     pub fn note_sent(&mut self, envelopes: &Bytes, now: Now) -> bool {
         let gap = now.saturating_sub(std::mem::replace(&mut self.sent_at, now));
-        self.mean_gap = (self.mean_gap * 7 + gap.min(BUSY_GAP * 4)) / 8;
-        let is_busy = self.mean_gap < BUSY_GAP;
+        self.mean_gap = (self.mean_gap * 7 + gap.min(ECHO_DELAY * 4)) / 8;
+        let is_busy = self.mean_gap < ECHO_DELAY;
         if !is_busy {
             self.unhurried_at = now;
         }
@@ -92,16 +88,18 @@ impl Receipts {
         self.echoed < self.stalled_at
     }
 
-    pub fn has_stalled_lately(&self, now: Now) -> bool {
-        self.stalled_at > Now::ZERO && now < self.stalled_at + DISTRUST_FOR
+    /// Lost packets come in spells.
+    pub fn has_stalled_lately(&self, timers: &Timers, now: Now) -> bool {
+        self.stalled_at > Now::ZERO && now < self.stalled_at + timers.outage
     }
 
     /// If the link has just stalled, all the envelopes that may not have arrived. `listened_at` is when another link was
     /// last heard: this node may be the one that is late.
-    pub fn take_overdue(&mut self, listened_at: Now, heartbeat: Duration) -> Option<Vec<Bytes>> {
+    pub fn take_overdue(&mut self, listened_at: Now, timers: &Timers) -> Option<Vec<Bytes>> {
         let sent_at = self.kept.front()?.0;
-        let timeout = (self.mean_wait * TIMEOUT_IN_WAITS).clamp(LEAST_TIMEOUT, LONGEST_TIMEOUT);
-        let least = if sent_at <= self.unhurried_at { heartbeat * 2 } else { Duration::ZERO };
+        let timeout =
+            (self.mean_wait * TIMEOUT_IN_WAITS).clamp(ECHO_DELAY * TIMEOUT_IN_WAITS, timers.link_silence());
+        let least = if sent_at <= self.unhurried_at { timers.heartbeat * 3 } else { Duration::ZERO };
         if self.is_stalled() || self.echoed < self.unkept_at || listened_at < sent_at + timeout.max(least) {
             return None;
         }
@@ -117,7 +115,9 @@ impl Receipts {
 mod tests {
     use super::*;
 
-    const HEARTBEAT: Duration = Duration::from_millis(75);
+    fn timers() -> Timers {
+        holdfast_wire::layout::Timing::default().timers()
+    }
 
     /// A link that has sent a message batch of this size each millisecond up to the 100th, with echoes up to the 70th.
     fn behind(bytes: usize) -> Receipts {
@@ -134,9 +134,9 @@ mod tests {
     fn overdue_envelopes_come_back_once_and_their_echo_ends_the_stall() {
         let mut receipts = behind(100);
         let at = Now::from_millis;
-        assert_eq!(receipts.take_overdue(at(80), HEARTBEAT), None);
-        assert_eq!(receipts.take_overdue(at(100), HEARTBEAT).map(|envelopes| envelopes.len()), Some(30));
-        assert_eq!(receipts.take_overdue(at(200), HEARTBEAT), None);
+        assert_eq!(receipts.take_overdue(at(80), &timers()), None);
+        assert_eq!(receipts.take_overdue(at(100), &timers()).map(|envelopes| envelopes.len()), Some(30));
+        assert_eq!(receipts.take_overdue(at(200), &timers()), None);
         receipts.note_echo(at(99), at(300));
         assert!(receipts.is_stalled());
         receipts.note_echo(at(100), at(300));
@@ -145,6 +145,6 @@ mod tests {
 
     #[test]
     fn a_link_with_much_on_its_way_is_not_stalled() {
-        assert_eq!(behind(100_000).take_overdue(Now::from_secs(1), HEARTBEAT), None);
+        assert_eq!(behind(100_000).take_overdue(Now::from_secs(1), &timers()), None);
     }
 }

@@ -150,7 +150,7 @@ impl Router {
             }
             self.down_until.retain(|_, until| now < *until);
             let lag = |&node: &NodeId| Some((self.links.offer(Peer::Node(node), now)?.lag_us, node));
-            self.stragglers.review(self.neighbours.iter().filter_map(lag).collect(), now);
+            self.stragglers.review(self.neighbours.iter().filter_map(lag).collect(), &self.timers, now);
         }
     }
 

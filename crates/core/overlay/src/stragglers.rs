@@ -9,17 +9,12 @@ use std::time::Duration;
 
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::{CHORE_INTERVAL, Timers};
 
 /// No less than this is worth going round.
 const LEAST_LAG_US: u32 = 500;
 /// A straggler's rounds are this many times as long as the median's.
 const TIMES_MEDIAN: u32 = 2;
-/// Once spared it may not lag any more, and only time can show whether that is why.
-const SPARE_FOR: Duration = Duration::from_secs(30);
-/// A node's lag is a mean over about this long.
-const MEAN_OVER: Duration = Duration::from_secs(1);
-/// A longer round is a stall, which says nothing of the next.
-const LONGEST_ROUND: Duration = Duration::from_millis(20);
 
 /// How long a node's rounds are, each counted by the time that it took, as an envelope meets them.
 #[derive(Debug, Default)]
@@ -29,11 +24,11 @@ pub struct Lag {
 }
 
 impl Lag {
-    /// Adds a round to the mean, weighted by the time since the last.
-    pub fn note_round(&mut self, took: Duration, now: Now) {
+    /// Adds a round to the mean, weighted by the time since the last. A long one is a stall, which says nothing of the next.
+    pub fn note_round(&mut self, took: Duration, timers: &Timers, now: Now) {
         let since = now.saturating_sub(std::mem::replace(&mut self.noted_at, now));
-        self.mean_s += (took.min(LONGEST_ROUND).as_secs_f32() - self.mean_s)
-            * since.div_duration_f32(MEAN_OVER).min(1.0);
+        self.mean_s += (took.min(timers.tick).as_secs_f32() - self.mean_s)
+            * since.div_duration_f32(CHORE_INTERVAL).min(1.0);
     }
 
     /// The mean, as an [`Offer`](holdfast_wire::message::Offer) carries it.
@@ -49,12 +44,13 @@ pub struct Stragglers {
 
 impl Stragglers {
     /// Takes the lag of each neighbour that is up, in microseconds.
-    pub fn review(&mut self, mut lags: Vec<(u32, NodeId)>, now: Now) {
+    pub fn review(&mut self, mut lags: Vec<(u32, NodeId)>, timers: &Timers, now: Now) {
         lags.sort_unstable();
         let median = lags.get(lags.len() / 2).map_or(0, |&(lag, _)| lag);
         let bar = median.saturating_mul(TIMES_MEDIAN).max(LEAST_LAG_US);
         let lagging = lags.iter().filter(|&&(lag, _)| lag > bar);
-        self.spared_until.extend(lagging.map(|&(_, node)| (node, now + SPARE_FOR)));
+        // Once spared it may not lag any more, and only time can show whether that is why.
+        self.spared_until.extend(lagging.map(|&(_, node)| (node, now + timers.memory * 3 / 2)));
         self.spared_until.retain(|_, until| now < *until);
     }
 
@@ -70,14 +66,15 @@ mod tests {
     #[test]
     fn only_a_neighbour_far_behind_the_rest_is_spared_and_then_for_a_while() {
         let mut stragglers = Stragglers::default();
+        let timers = holdfast_wire::layout::Timing::default().timers();
         let at = Now::from_secs;
-        stragglers.review(vec![(5000, 1), (4000, 2), (6000, 3)], at(0));
-        stragglers.review(vec![(10, 1), (10, 2), (400, 3)], at(1));
+        stragglers.review(vec![(5000, 1), (4000, 2), (6000, 3)], &timers, at(0));
+        stragglers.review(vec![(10, 1), (10, 2), (400, 3)], &timers, at(1));
         assert!(!(1..=3).any(|node| stragglers.contains(node)));
-        stragglers.review(vec![(400, 1), (500, 2), (3000, 3)], at(2));
-        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], at(20));
+        stragglers.review(vec![(400, 1), (500, 2), (3000, 3)], &timers, at(2));
+        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], &timers, at(20));
         assert!(stragglers.contains(3) && !stragglers.contains(2));
-        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], at(40));
+        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], &timers, at(40));
         assert!(!stragglers.contains(3));
     }
 }

@@ -41,7 +41,7 @@ impl Node {
     /// How long the driver took over the last round, if it can tell.
     pub fn note_round(&mut self, took: Duration) {
         if let Some(Post { lag, .. }) = &mut self.post {
-            lag.note_round(took, self.cx.clock.now);
+            lag.note_round(took, &self.cx.timers, self.cx.clock.now);
         }
     }
 

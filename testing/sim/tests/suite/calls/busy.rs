@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use holdfast_client::{BusyAddresses, Port};
 use holdfast_sim::Setup;
-use holdfast_sim::world::Death;
+use holdfast_sim::world::{Death, Limp};
 use holdfast_wire::GroupId;
 
 use super::*;
@@ -294,4 +294,21 @@ fn thousands_of_large_calls_each_get_their_own_result() {
     start_executor(&mut world, a);
     let values = Vec::from_iter(jobs.into_iter().map(|job| world.finish(job)));
     assert_eq!(values, Vec::from_iter(1..=5000));
+}
+
+#[test]
+fn a_late_executor_loses_its_calls_and_the_others_keep_their_rate() {
+    let (mut world, ..) = stage();
+    let crowd = Crowd::new(&mut world, 4, 5);
+    world.run_for(3 * SECOND);
+    let (late, began) = (crowd.executor(&world), world.now());
+    world.limp(&[late], Limp::Late(120 * MILLI));
+    world.run_for(5 * SECOND);
+    world.cure(late);
+    let records = crowd.end(&mut world);
+    let others = || records.iter().filter(|record| record.process != late);
+    let in_second = |from: Micros| others().filter(|it| (from..from + SECOND).contains(&it.ended)).count();
+    let (before, after) = (in_second(began - SECOND), in_second(began + 3 * SECOND));
+    assert!(after * 100 >= before * 85, "{after} calls a second after {before}");
+    assert!(others().all(|record| record.ended - record.began <= P6_BOUND));
 }
