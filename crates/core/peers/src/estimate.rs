@@ -95,7 +95,8 @@ impl Estimate {
         let echoed = self.word.and_then(|(probe, _)| probe.echo).map_or(reading, |(sent_at, _)| sent_at);
         // The next probe left within a beat, and its echo may wait for another.
         let under_way = reading.saturating_sub(echoed + (BEAT_INTERVAL + timers.tick) * 2);
-        self.delay.note(self.overdue(timers, now).map_or(Duration::ZERO, |_| self.round_trip.max(under_way)));
+        let is_measured = self.is_probed(timers, now) && self.overdue(timers, now).is_some();
+        self.delay.note(if is_measured { self.round_trip.max(under_way) } else { Duration::ZERO });
     }
 
     fn word_within(&self, age: Duration, now: Now) -> Option<Probe> {
@@ -112,9 +113,10 @@ impl Estimate {
     }
 
     /// Whether the link is far slower than the other end's other links. None if it has no others, or is not heard.
-    pub fn is_late(&self, timers: &Timers, now: Now) -> Option<bool> {
+    /// A node that `limps` already has to come closer to those than that, or it would waver.
+    pub fn is_late(&self, limps: bool, timers: &Timers, now: Now) -> Option<bool> {
         self.overdue(timers, now)?;
-        let usual = self.word_within(timers.give_up, now)?.usual?;
+        let usual = self.word_within(timers.give_up, now)?.usual? / if limps { 2 } else { 1 };
         let is_accused = self.word_within(timers.stall, now).is_some_and(|it| it.lags);
         Some(is_accused || self.delay.stands_out(usual, timers))
     }

@@ -155,7 +155,9 @@ impl Estimates {
 
     /// One slow link may be the fault of either end.
     fn judge_delays(&mut self, now: Now) {
-        let links = Vec::from_iter(self.probed(now).filter_map(|(_, peer)| peer.is_late(&self.timers, now)));
+        let limps = self.record.limp(now) == Some(Limp::Late);
+        let links =
+            Vec::from_iter(self.probed(now).filter_map(|(_, peer)| peer.is_late(limps, &self.timers, now)));
         let late = links.iter().filter(|&&is_late| is_late).count();
         if late >= 2 && late * 2 > links.len() {
             self.record.convict(Limp::Late, now);

@@ -3,7 +3,7 @@
 //! A first suspicion keeps a node from taking work on, and only a conviction makes it give work up. When all nodes suffer alike,
 //! each has therefore heard that the others are no better before it wants to leave.
 //!
-//! Giving work up may be what cures a node, and taking it back what makes it limp again. So each relapse is remembered for longer.
+//! Giving work up may be what cures a node, and taking it back what makes it limp again. So relapses make it rest for longer.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use holdfast_wire::links::Limp;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
-const MOST_RELAPSES: usize = 2;
+/// How long a node rests after so many relapses, in times to give up.
+const RESTS: [u32; 4] = [1, 5, 5, 10];
 
 /// A node's verdicts on itself.
 #[derive(Debug)]
@@ -39,7 +40,7 @@ impl Record {
             self.relapses = match (is_within(self.rest()), is_within(self.rest() + self.timers.memory)) {
                 // Near the threshold, spells come and go. It has not been given any work since the last.
                 (true, _) => self.relapses.max(1),
-                (false, true) => MOST_RELAPSES.min(self.relapses + 1),
+                (false, true) => (self.relapses + 1).min(RESTS.len() - 1),
                 (false, false) => 0,
             };
         }
@@ -56,7 +57,7 @@ impl Record {
     }
 
     fn rest(&self) -> Duration {
-        [self.timers.give_up, self.timers.memory, self.timers.memory * 2][self.relapses]
+        self.timers.give_up * RESTS[self.relapses]
     }
 
     /// Longer than it wants to leave, so that the end of a loss that all suffered moves nothing. But short, or one fault would

@@ -111,7 +111,12 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(timers: &Timers) -> Claims {
-        Claims { turn_lapse: timers.heartbeat, unrenewed_lapse: timers.stall / 2, renewal_lasts: CLAIM_LAPSE, ..Claims::default() }
+        Claims {
+            turn_lapse: timers.heartbeat,
+            unrenewed_lapse: timers.stall / 2,
+            renewal_lasts: CLAIM_LAPSE,
+            ..Claims::default()
+        }
     }
 
     pub fn is_empty(&self) -> bool {
