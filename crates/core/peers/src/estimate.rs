@@ -39,14 +39,14 @@ impl Peak {
 
 #[derive(Debug, Default)]
 pub struct Estimate {
-    /// This node wants probes from it.
+    /// It is probed even while no packets are lost.
     pub is_watched: bool,
     /// When any byte last came.
     pub heard_at: Option<Now>,
     /// Its last probe, and when that came.
     word: Option<(Probe, Now)>,
-    /// The same moment, by the clock that runs through pauses.
-    word_read_at: Now,
+    /// When the last probe that it has answered was sent, by the clock that runs through pauses.
+    answered: Option<Now>,
     round_trip: Duration,
     pub delay: Delay,
     pub lateness: Peak,
@@ -74,28 +74,23 @@ impl Estimate {
     }
 
     pub fn handle_probe(&mut self, probe: Probe, timers: &Timers, now: Now, reading: Now) {
-        let last_echo = self.word.and_then(|(last, _)| last.echo);
-        // An echo from the future is of this node's last incarnation.
-        if let Some((sent_at, held)) = probe.echo
-            && last_echo.is_none_or(|(last, _)| last != sent_at)
-            && let Some(round_trip) = reading.checked_sub(sent_at).and_then(|took| took.checked_sub(held))
-        {
+        self.word = Some((probe, now));
+        // One from the future is of this node's last incarnation.
+        if let Some(round_trip) = reading.checked_sub(probe.sent_at).filter(|_| probe.is_answer) {
+            self.answered = Some(probe.sent_at);
             self.round_trip = round_trip;
             if round_trip < timers.outage {
                 self.lateness.note(round_trip);
             }
         }
-        self.word = Some((probe, now));
-        self.word_read_at = reading;
     }
 
     /// Call once a beat. A queue lets few probes through, so the last trip counts until there is another, and so does one that is
     /// still under way. A peer that is gone has no delay.
     pub fn sample_delay(&mut self, timers: &Timers, now: Now, reading: Now) {
-        let echoed = self.word.and_then(|(probe, _)| probe.echo).map_or(reading, |(sent_at, _)| sent_at);
-        // The next probe left within a beat, and its echo may wait for another.
-        let under_way = reading.saturating_sub(echoed + (BEAT_INTERVAL + timers.tick) * 2);
-        let is_measured = self.is_probed(timers, now) && self.overdue(timers, now).is_some();
+        let next_left_by = self.answered.map_or(reading, |sent_at| sent_at + BEAT_INTERVAL + timers.tick);
+        let under_way = reading.saturating_sub(next_left_by);
+        let is_measured = self.is_probed() && self.overdue(timers, now).is_some();
         self.delay.note(if is_measured { self.round_trip.max(under_way) } else { Duration::ZERO });
     }
 
@@ -103,13 +98,8 @@ impl Estimate {
         self.word.filter(|&(_, at)| now < at + age).map(|(probe, _)| probe)
     }
 
-    /// Whether either end has a reason to probe the other.
-    pub fn is_probed(&self, timers: &Timers, now: Now) -> bool {
-        self.is_watched || self.bad != 0 || self.word_within(timers.outage, now).is_some_and(|it| it.watches)
-    }
-
-    pub fn echo(&self, reading: Now) -> Option<(Now, Duration)> {
-        self.word.map(|(probe, _)| (probe.sent_at, reading - self.word_read_at))
+    pub fn is_probed(&self) -> bool {
+        self.is_watched || self.bad != 0
     }
 
     /// Whether the link is far slower than the other end's other links. None if it has no others, or is not heard.

@@ -59,7 +59,7 @@ impl Estimates {
         }
     }
 
-    /// The nodes to probe from now on. Those that probe this one are answered too.
+    /// The nodes to probe from now on.
     pub fn watch(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.peers.values_mut().for_each(|peer| peer.is_watched = false);
         nodes.into_iter().for_each(|node| self.peers.entry(node).or_default().is_watched = true);
@@ -80,9 +80,12 @@ impl Estimates {
         }
     }
 
-    /// Takes a round trip and the other end's word from a probe.
-    pub fn handle_probe(&mut self, node: NodeId, probe: Probe, now: Now) {
+    /// Takes a round trip and the other end's word from a probe. Returns the answer, unless it is one.
+    pub fn handle_probe(&mut self, node: NodeId, probe: Probe, now: Now) -> Option<Probe> {
         self.peers.entry(node).or_default().handle_probe(probe, &self.timers, now, self.reading);
+        let answer =
+            || Probe { sent_at: probe.sent_at, is_answer: true, ..self.probe(node, &self.peers[&node], now) };
+        (!probe.is_answer).then(answer)
     }
 
     /// Takes the kernel's counts for one [`LinkSample::INTERVAL`].
@@ -104,11 +107,11 @@ impl Estimates {
             self.period_ends_at = now + timers.memory;
             self.own_lateness.begin_period();
             self.peers.values_mut().for_each(|peer| peer.lateness.begin_period());
-            self.peers.retain(|_, peer| peer.is_probed(&timers, now) || peer.overdue(&timers, now).is_some());
+            self.peers.retain(|_, peer| peer.is_probed() || peer.overdue(&timers, now).is_some());
         }
         // Peers that fall silent together are more likely to be stalled than gone, or this node is.
         let lateness = |peer: &Estimate| Some(peer.overdue(&timers, now)?.max(peer.lateness.get()));
-        let shared = lower_median(self.probed(now).filter_map(|(_, peer)| lateness(peer)));
+        let shared = lower_median(self.probed().filter_map(|(_, peer)| lateness(peer)));
         self.common_lateness = shared.unwrap_or_default().max(self.own_lateness.get());
         if now >= self.sample_at {
             self.sample_at = now + BEAT_INTERVAL;
@@ -119,12 +122,12 @@ impl Estimates {
         }
         if now >= self.probe_at {
             self.probe_at = Now::MAX;
-            self.probed(now).for_each(|(node, peer)| send(node, self.probe(node, peer, now)));
+            self.probed().for_each(|(node, peer)| send(node, self.probe(node, peer, now)));
         }
     }
 
-    fn probed(&self, now: Now) -> impl Iterator<Item = (NodeId, &Estimate)> {
-        let probed = self.peers.iter().filter(move |(_, peer)| peer.is_probed(&self.timers, now));
+    fn probed(&self) -> impl Iterator<Item = (NodeId, &Estimate)> {
+        let probed = self.peers.iter().filter(|(_, peer)| peer.is_probed());
         probed.map(|(&node, peer)| (node, peer))
     }
 
@@ -132,8 +135,7 @@ impl Estimates {
         let others = self.heard(now).filter(|&(node, _)| node != to);
         Probe {
             sent_at: self.reading,
-            echo: peer.echo(self.reading),
-            watches: peer.is_watched,
+            is_answer: false,
             usual: lower_median(others.map(|(_, it)| it.delay.generous())),
             lags: peer.lags,
             bad_samples: peer.own_bad_samples() as u8,
@@ -141,7 +143,7 @@ impl Estimates {
     }
 
     fn heard(&self, now: Now) -> impl Iterator<Item = (NodeId, &Estimate)> {
-        self.probed(now).filter(move |(_, peer)| peer.overdue(&self.timers, now).is_some())
+        self.probed().filter(move |(_, peer)| peer.overdue(&self.timers, now).is_some())
     }
 
     fn compare_peers(&mut self, now: Now) {
@@ -157,7 +159,7 @@ impl Estimates {
     fn judge_delays(&mut self, now: Now) {
         let limps = self.record.limp(now) == Some(Limp::Late);
         let links =
-            Vec::from_iter(self.probed(now).filter_map(|(_, peer)| peer.is_late(limps, &self.timers, now)));
+            Vec::from_iter(self.probed().filter_map(|(_, peer)| peer.is_late(limps, &self.timers, now)));
         let late = links.iter().filter(|&&is_late| is_late).count();
         if late >= 2 && late * 2 > links.len() {
             self.record.convict(Limp::Late, now);

@@ -26,12 +26,10 @@ impl LinkSample {
 /// Sent once a beat between nodes that depend on each other. It measures their link, and says how the sender sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
-    /// By the sender's clock.
+    /// When the probe was sent, by the clock of the node that sent it. Only that clock is used, since two may run at different rates.
     pub sent_at: Now,
-    /// The `sent_at` of the receiver's last probe, and how long ago that came.
-    pub echo: Option<(Now, Duration)>,
-    /// The sender wants probes back.
-    pub watches: bool,
+    /// This is the answer to one, and was sent at once.
+    pub is_answer: bool,
     /// The usual round trip on the sender's other links, if it has any.
     pub usual: Option<Duration>,
     /// This link has just been gravely slower than those.

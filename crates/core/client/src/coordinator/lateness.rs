@@ -43,6 +43,10 @@ impl Lateness {
         self.sampled_at.filter(|&at| now < at + self.timers.outage).map(|_| self.delay.generous())
     }
 
+    pub fn is_stale(&self, now: Now) -> bool {
+        self.sampled_at.is_none_or(|at| now >= at + self.timers.stall)
+    }
+
     /// Its own sections pay dearly for a verdict, so that takes a far longer delay than a node's does.
     ///
     /// If it limps, how long it must wait between two sections that claim.

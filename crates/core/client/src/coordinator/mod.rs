@@ -718,8 +718,9 @@ impl<T> Coordinator<T> {
             self.tries.stand_all_aside(&self.clock, &mut self.router);
             self.rounds.give_up_claims();
         }
-        if self.shared.limps() {
-            // Its sections may all be waiting, and only stamps can show that it is well again.
+        // Only stamps measure the delay. A process needs none while all its sections wait for the right to claim, or while it only
+        // sends calls away, and then its delay is what their executor's is compared with.
+        if self.shared.limps() || (!self.calls.is_idle() && self.lateness.is_stale(self.clock.now())) {
             self.stamper.want();
         }
         let open_tries = || {

@@ -95,9 +95,10 @@ impl Mesh {
             self.now += MS;
             let now = self.now;
             self.nodes.iter_mut().for_each(|node| node.note_own_step(MS));
-            for (_, from, to, probe) in self.probes.extract_if(.., |it| it.0 <= now) {
+            for (_, from, to, probe) in Vec::from_iter(self.probes.extract_if(.., |it| it.0 <= now)) {
                 self.nodes[to as usize].hear(from, now);
-                self.nodes[to as usize].handle_probe(from, probe, now);
+                let answer = self.nodes[to as usize].handle_probe(from, probe, now);
+                self.probes.extend(answer.map(|it| (now + MS * takes_ms(to, from), to, from, it)));
             }
             for (me, node) in (0..).zip(&mut self.nodes).filter(|_| step % 25 == 0) {
                 node.tick(now, |to, probe| self.probes.push((now + MS * takes_ms(me, to), me, to, probe)));

@@ -151,7 +151,9 @@ impl Node {
             }
             (_, Message::MessageBatch(message_batch)) => self.handle_message_batch(from, &message_batch),
             (Peer::Node(node), Message::Probe(probe)) => {
-                self.cx.estimates.handle_probe(node, probe, self.cx.clock.now)
+                if let Some(answer) = self.cx.estimates.handle_probe(node, probe, self.cx.clock.now) {
+                    self.cx.outbox.send(from, Message::Probe(answer));
+                }
             }
             (_, Message::AskStatus { with_view }) => {
                 self.cx.outbox.send(from, Message::Status(Box::new(self.status(with_view))));
