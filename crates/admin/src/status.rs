@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use holdfast_wire::disk::Scrub;
 use holdfast_wire::layout::NodeInfo;
-use holdfast_wire::room::Fullness;
 use holdfast_wire::links::Limp;
+use holdfast_wire::room::Fullness;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
 use holdfast_wire::view::GroupView;

@@ -248,10 +248,7 @@ impl Leader {
         // A coordinator that asks for more time knows that commits are slow, however punctual the machines are.
         let timeout = cx.shared.config.layout.timing.settle();
         let timeout = if settle_delay == 0 { cx.estimates.shorten(timeout) } else { timeout };
-        let settle_at = cx.clock.now
-            + deference
-            + timeout
-            + SETTLE_DELAY_STEP * u32::from(settle_delay);
+        let settle_at = cx.clock.now + deference + timeout + SETTLE_DELAY_STEP * u32::from(settle_delay);
         self.tries.open(&yes, new_pages, from, settle_at, |access| {
             self.interests.note_lock(access, proposal, session);
             if let Access::Lines { lines, .. } = access {
