@@ -45,7 +45,8 @@ fn gist(message: &Message) -> Option<String> {
 
 #[test]
 fn one_commit_follows_the_golden_trace() {
-    let setup = Setup { latency: STEP, disk_latency: STEP, jitter: false, ..Setup::new(5, 2, 3) };
+    // A flush ends a little before its step, or chance would decide whether it takes along what arrives then.
+    let setup = Setup { latency: STEP, disk_latency: STEP - 100, jitter: false, ..Setup::new(5, 2, 3) };
     let (mut world, a, _) = stage_with(setup);
     // The commit falls between two reports to the root, which would add entries of their own.
     world.run_for(200 * MILLI);
