@@ -141,7 +141,9 @@ impl<T> Voting<T> {
         let participants: Participants =
             shares.iter().map(|&(home, _)| Participant { home, term: router.term(home) }).collect();
         let size_mib = ((ops.len() + result_bytes) >> 20) as u8;
-        let lag_steps = clock.timeouts.steps_before_settling(self.settle_after);
+        // Slow commits earn more time where all are slow. One that alone is late would only keep the others waiting for its locks.
+        let lag_steps =
+            if self.shared.limps() { 0 } else { clock.timeouts.steps_before_settling(self.settle_after) };
         let direct = match self.direct {
             // Through cells, followers seldom know the way to a compute node.
             Direct::WhenLight => router.outbox.uplink.is_none() && self.is_light(),
