@@ -744,9 +744,8 @@ fn a_mark_that_has_lost_its_header_still_shows_that_the_last_frame_was_flushed()
     assert_eq!(open(&disk).1.remains[&GROUP].outline.last.index, 39);
 }
 
-/// A power loss keeps only the end of a long frame. The short one that takes its place loses its entry and both its manifests.
-#[test]
-fn the_manifest_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place() {
+/// A power loss keeps only the end of a long frame, and a short one with entries 51 and 52 takes its place. Returns where that is.
+fn with_a_short_frame_over_a_torn_one() -> (MemoryDisk, String, usize) {
     let disk = MemoryDisk::new(0);
     let (mut storage, _) = open(&disk);
     queue_base(&mut storage, 1);
@@ -765,6 +764,13 @@ fn the_manifest_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place
         .log
         .append(1, [51, 52].map(|index| Record::Entry { group: GROUP, entry: entry(3, index) }).into());
     storage.run(Default::default()).unwrap();
+    (disk, segment, place)
+}
+
+/// The short one loses its entry and both its manifests.
+#[test]
+fn the_manifest_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place() {
+    let (disk, segment, place) = with_a_short_frame_over_a_torn_one();
     disk.tamper(&segment, |bytes| {
         let starts = |tag: &[u8]| (place..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
         let [manifests, cells]: [Vec<usize>; 2] = [starts(b"MFST"), starts(b"CELL")];
@@ -799,4 +805,53 @@ fn a_log_that_is_refused_altogether_may_hide_any_entry_also_once_it_is_trimmed()
     assert!(doubts(&disk).may_hide_entries);
     disk.read_well();
     assert!(!doubts(&disk).may_hide_entries);
+}
+
+#[test]
+fn the_manifest_of_a_torn_frame_does_not_speak_for_a_refused_one() {
+    let (disk, segment, place) = with_a_short_frame_over_a_torn_one();
+    let last = disk.peek(&segment).windows(6).rposition(|it| it == b"<3/52>").unwrap();
+    (place..last + 100).for_each(|at| disk.refuse_block(&segment, at));
+    assert!(doubts(&disk).set_aside >= Some(entry(3, 52).at));
+}
+
+#[test]
+fn the_manifest_of_a_torn_frame_does_not_speak_for_one_that_has_lost_its_header_too() {
+    let (disk, segment, place) = with_a_short_frame_over_a_torn_one();
+    disk.tamper(&segment, |bytes| {
+        let starts = |tag: &[u8]| (place..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
+        let [manifests, cells]: [Vec<usize>; 2] = [starts(b"MFST"), starts(b"CELL")];
+        [place, manifests[0], cells[1], manifests[1]].into_iter().for_each(|part| bytes[part + 10] ^= 1);
+    });
+    assert!(doubts(&disk).torn >= Some(entry(3, 52).at));
+}
+
+/// One start cannot read the mark, and begins a new log. The next reads the mark, and only the first few blocks of that log.
+#[test]
+fn the_end_of_an_earlier_log_does_not_hide_a_later_one_that_is_refused() {
+    for (is_marked, given_blocks) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let disk = MemoryDisk::new(0);
+        let (mut storage, _) = open(&disk);
+        queue_base(&mut storage, 1);
+        storage.run(Default::default()).unwrap();
+        let earlier = names(&disk, "log");
+        if is_marked {
+            storage.log.mark_end().unwrap();
+        }
+        disk.fail_reads_after(0);
+        let (mut storage, _) = open(&disk);
+        disk.read_well();
+        queue_base(&mut storage, 2);
+        let record = Record::Entry { group: GROUP, entry: entry(3, 52) };
+        storage.log.append(3, vec![record.clone()]);
+        storage.run(Default::default()).unwrap();
+
+        for name in names(&disk, "log").into_iter().filter(|name| !earlier.contains(name)) {
+            let refused = given_blocks * disk.block_bytes() as usize..disk.peek(&name).len();
+            refused.for_each(|at| disk.refuse_block(&name, at));
+        }
+        assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY), "{is_marked}, {given_blocks}");
+        disk.read_well();
+        assert_eq!(open(&disk).1.contents[&GROUP].records.last(), Some(&record));
+    }
 }

@@ -1518,3 +1518,47 @@ fn a_disk_that_refuses_its_whole_log_may_have_what_a_last_frame_has_lost() {
         scene.assert_all_served();
     }
 }
+
+/// Node 0 still has its earlier log, which ends with a mark, when it refuses the later one. The commit is intact there, and node 1 has lost it.
+#[test]
+fn an_earlier_log_does_not_pass_for_the_last_while_the_disk_refuses_that() {
+    for is_emptied in [true, false] {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        scene.world.kill(Peer::Node(0), Death::Killed);
+        let logs = |world: &World| {
+            world.disk(0).list().unwrap().into_iter().filter(|(name, _)| name.starts_with("log"))
+        };
+        let earlier: Vec<String> = logs(&scene.world).map(|(name, _)| name).collect();
+        scene.hide_log_end(0);
+        // Its replica of the root stays damaged, so it keeps the earlier log.
+        scene.world.intercept(|envelope| {
+            envelope.to == Peer::Node(0)
+                && matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Root)
+        });
+        scene.world.start(0);
+        scene.world.run_for(3 * SECOND);
+        assert_eq!(scene.replica(0).repair, None);
+        scene.world.intercept(|envelope| {
+            matches!(&envelope.message, Message::Replica(it)
+                if envelope.to == Peer::Node(if it.group == HOME { 2 } else { 0 }))
+        });
+        let commit = scene.commit(2);
+        scene.kill_all_in_a_lull();
+        scene.world.stop_intercepting();
+
+        scene.world.disk(0).read_well();
+        for (name, bytes) in logs(&scene.world).filter(|(name, _)| !earlier.contains(name)) {
+            (0..bytes as usize).for_each(|at| scene.world.disk(0).refuse_block(&name, at));
+        }
+        match is_emptied {
+            true => scene.world.drive(1).disk = MemoryDisk::new(0),
+            false => scene.flip(1, "log", commit),
+        }
+        scene.restart_all();
+        scene.world.run_for(5 * SECOND);
+        assert_ne!(scene.has_page(2), Ok(false));
+        scene.world.disk(0).read_well();
+        scene.assert_all_served();
+    }
+}
