@@ -61,6 +61,11 @@ impl Listing {
         listing.others.sort();
         Ok(listing)
     }
+
+    /// The first number after `segment` that no file has. A log's spares follow it without a gap, and a new log begins behind one.
+    pub fn gap_after(&self, segment: SegmentNumber) -> SegmentNumber {
+        (segment + 1..).find(|number| !self.segments.contains_key(number)).expect("the files are few")
+    }
 }
 
 /// One node's disk.

@@ -1,7 +1,7 @@
 //! What is left in a stretch of the log that cannot be replayed, and what that proves about the rest of it.
 //!
 //! There is one rule. The stretch is **accounted for** if frames of known content follow each other from its start, to beyond the last
-//! intact header in it, and the disk gives the block behind them. Then it held no entry but those that these frames name.
+//! intact header in it, and the disk gives the block behind them and all of any later log. Then it held no entry but those that these frames name.
 //! Otherwise it may have held any.
 //!
 //! A frame's content is known from either of its [manifests](crate::manifest), or from its header if all its records are intact.
@@ -49,6 +49,9 @@ impl Remnants {
     pub fn find(directory: &Directory, listing: &Listing, stretch: Range<Spot>) -> Result<Remnants> {
         let Range { start, end } = stretch;
         let mut remnants = Remnants::default();
+        let gap = listing.gap_after(start.segment);
+        let mut is_marked = false;
+        let mut may_hide_a_log = false;
         for (&segment, &bytes) in
             listing.segments.range(start.segment..).take_while(|(segment, _)| **segment <= end.segment)
         {
@@ -56,11 +59,14 @@ impl Remnants {
             let to = if segment == end.segment { end.offset } else { bytes };
             let mut reader = Reader::open(directory, Name::Segment(segment), bytes)?;
             // A frame that had been flushed would have overwritten it.
-            if segment == start.segment && reader.has_mark(from) {
-                break;
+            is_marked |= segment == start.segment && reader.has_mark(from);
+            if is_marked && segment < gap {
+                continue;
             }
             remnants.search(&mut reader, segment, from..to, directory.block_bytes())?;
-            remnants.has_refused_blocks |= from < to && reader.was_refused(from..to);
+            let is_refused = from < to && reader.was_refused(from..to);
+            remnants.has_refused_blocks |= is_refused;
+            may_hide_a_log |= is_refused && segment > gap;
         }
         let mut unknown = start;
         while let Some(&next) = remnants.known_frames.get(&unknown) {
@@ -70,7 +76,8 @@ impl Remnants {
             Some(&bytes) => is_refused(directory, unknown, bytes)?,
             None => unknown != NOWHERE && remnants.has_refused_blocks,
         };
-        remnants.is_accounted_for = remnants.last_header < Some(unknown) && !may_hide_a_frame;
+        remnants.is_accounted_for =
+            remnants.last_header < Some(unknown) && !may_hide_a_frame && !may_hide_a_log;
         Ok(remnants)
     }
 

@@ -200,7 +200,8 @@ fn find_ending(
     match tail {
         Tail::Unknown(from) => {
             let last = listing.segments.range(..end).next_back().map_or(0, |(&number, _)| number);
-            catalogue.doubt = Some(Doubt { before: last.max(from.segment) + 1, renewed: BTreeSet::new() });
+            // The gap shows that the new log's segments are no spares of this one, even if they cannot be read.
+            catalogue.doubt = Some(Doubt { before: last.max(from.segment) + 2, renewed: BTreeSet::new() });
             let remnants = behind(from)?;
             for &group in catalogue.bases.keys() {
                 raise(&mut outdated, group, remnants.may_have_held(group));

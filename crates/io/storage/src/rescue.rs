@@ -8,18 +8,20 @@
 //!
 //! The log also records the last entry of each group that the frame may have held, since another disk may have lost the same.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use holdfast_wire::disk::Record;
 use parking_lot::Mutex;
 
+use crate::buffer::Buffer;
 use crate::catalogue::{Catalogue, Spot};
-use crate::error::Result;
+use crate::error::{Doing, Result, unless_full};
+use crate::frame::{Kind, Reader};
 use crate::ledger::{Ledger, Segment};
 use crate::log::{Head, Log};
 use crate::manifest::Lasts;
-use crate::names::{Directory, Listing};
+use crate::names::{Directory, Listing, Name};
 use crate::remnants::Remnants;
 
 pub(crate) enum Rescue {
@@ -55,6 +57,32 @@ pub(crate) fn rescue(
     log.back_up(&records, remnants.end_in(end.segment))?;
     log.append(0, records);
     Ok(if log.flush()?.is_some() { Rescue::Written } else { Rescue::NoRoom })
+}
+
+/// Erases the manifests that torn frames and a rescue's copy have left behind the log's `end`, which has been rescued and marked.
+/// One could otherwise speak for a later frame in the same place, and would name the wrong entries.
+pub(crate) fn erase_leftovers(directory: &Directory, listing: &Listing, end: Spot) -> Result<()> {
+    let name = Name::Segment(end.segment);
+    let block_bytes = directory.block_bytes();
+    let mut reader = Reader::open(directory, name, listing.segments[&end.segment])?;
+    let mut blocks = BTreeSet::new();
+    let mut offset = end.offset;
+    while let Some((start, header)) = reader.next_header(offset) {
+        offset = start + 1;
+        if header.kind == Kind::Manifest {
+            blocks.insert(start - start % block_bytes);
+        }
+    }
+    if blocks.is_empty() {
+        return Ok(());
+    }
+    let mut zeros = Buffer::default();
+    zeros.resize(block_bytes as usize);
+    let mut file = directory.open(name)?;
+    for block in blocks {
+        unless_full(file.write(block, &zeros).doing("write", name))?;
+    }
+    file.flush().doing("flush", name)
 }
 
 /// The entries that are ahead of their group's log, and then what each log may still lack.

@@ -181,6 +181,10 @@ pub(crate) fn walk(
         if expected.segment <= segment && marked != Some(expected) && reader.was_refused(later) {
             seen = None;
         }
+        // A mark ends only its own log. A start that could not read it has begun another.
+        if segment > listing.gap_after(expected.segment) && reader.was_refused(0..bytes) {
+            seen = None;
+        }
     }
     Ok(if seen == Some(expected) { Tail::At(expected) } else { Tail::Unknown(expected) })
 }

@@ -18,7 +18,7 @@ use crate::log::{Head, Log};
 use crate::names::{Listing, Name, SegmentNumber};
 use crate::recall::Recall;
 use crate::replay::{Replayed, replay};
-use crate::rescue::{Rescue, rescue};
+use crate::rescue::{Rescue, erase_leftovers, rescue};
 use crate::scan::{Tail, last_catalogue, may_end_with_beginning};
 use crate::scrub::Scrubber;
 
@@ -108,6 +108,9 @@ impl Storage {
         let mut log = Log::new(directory.clone(), ledger.clone(), head.filter(|_| !begins_anew), begins_anew);
         // This overwrites the header of a torn frame, which could name an orphan.
         log.mark_end()?;
+        if let Tail::At(end) = tail {
+            erase_leftovers(&directory, &listing, end)?;
+        }
 
         // The spares have no frame of this log, but may have some of an earlier one.
         for (&number, _) in listing.segments.range(next_number..) {

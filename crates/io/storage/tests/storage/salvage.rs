@@ -744,8 +744,9 @@ fn a_mark_that_has_lost_its_header_still_shows_that_the_last_frame_was_flushed()
     assert_eq!(open(&disk).1.remains[&GROUP].outline.last.index, 39);
 }
 
-/// A power loss keeps only the end of a long frame, and a short one with entries 51 and 52 takes its place. Returns where that is.
-fn with_a_short_frame_over_a_torn_one() -> (MemoryDisk, String, usize) {
+/// A power loss keeps only the end of a long frame, and a short one with entries 51 and 52 takes its place. Returns where that is,
+/// and the segment as the power loss left it.
+fn with_a_short_frame_over_a_torn_one() -> (MemoryDisk, String, usize, Vec<u8>) {
     let disk = MemoryDisk::new(0);
     let (mut storage, _) = open(&disk);
     queue_base(&mut storage, 1);
@@ -758,20 +759,23 @@ fn with_a_short_frame_over_a_torn_one() -> (MemoryDisk, String, usize) {
     storage.log.append(2, vec![Record::Entry { group: GROUP, entry: long }]);
     storage.run(Default::default()).unwrap();
     disk.tamper(&segment, |bytes| bytes[place..][..512].copy_from_slice(&marked[place..][..512]));
+    let torn = disk.peek(&segment);
 
     let (mut storage, _) = open(&disk);
     storage
         .log
         .append(1, [51, 52].map(|index| Record::Entry { group: GROUP, entry: entry(3, index) }).into());
     storage.run(Default::default()).unwrap();
-    (disk, segment, place)
+    (disk, segment, place, torn)
 }
 
-/// The short one loses its entry and both its manifests.
+/// The start could not erase the torn frame's manifest, and the short one loses its entry and both of its own.
 #[test]
 fn the_manifest_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place() {
-    let (disk, segment, place) = with_a_short_frame_over_a_torn_one();
+    let (disk, segment, place, torn) = with_a_short_frame_over_a_torn_one();
     disk.tamper(&segment, |bytes| {
+        let leftover = torn.windows(4).rposition(|tag| tag == b"MFST").unwrap();
+        bytes[leftover..torn.len()].copy_from_slice(&torn[leftover..]);
         let starts = |tag: &[u8]| (place..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
         let [manifests, cells]: [Vec<usize>; 2] = [starts(b"MFST"), starts(b"CELL")];
         assert_eq!(manifests.len(), 3, "the torn frame's last manifest is left");
@@ -809,7 +813,7 @@ fn a_log_that_is_refused_altogether_may_hide_any_entry_also_once_it_is_trimmed()
 
 #[test]
 fn the_manifest_of_a_torn_frame_does_not_speak_for_a_refused_one() {
-    let (disk, segment, place) = with_a_short_frame_over_a_torn_one();
+    let (disk, segment, place, _) = with_a_short_frame_over_a_torn_one();
     let last = disk.peek(&segment).windows(6).rposition(|it| it == b"<3/52>").unwrap();
     (place..last + 100).for_each(|at| disk.refuse_block(&segment, at));
     assert!(doubts(&disk).set_aside >= Some(entry(3, 52).at));
@@ -817,7 +821,7 @@ fn the_manifest_of_a_torn_frame_does_not_speak_for_a_refused_one() {
 
 #[test]
 fn the_manifest_of_a_torn_frame_does_not_speak_for_one_that_has_lost_its_header_too() {
-    let (disk, segment, place) = with_a_short_frame_over_a_torn_one();
+    let (disk, segment, place, _) = with_a_short_frame_over_a_torn_one();
     disk.tamper(&segment, |bytes| {
         let starts = |tag: &[u8]| (place..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
         let [manifests, cells]: [Vec<usize>; 2] = [starts(b"MFST"), starts(b"CELL")];
