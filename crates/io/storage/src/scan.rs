@@ -65,7 +65,10 @@ pub(crate) fn last_catalogue(
     let Some(encoded) = encoded else {
         // A log's first frame is written before any checkpoint is, and before any other segment is used.
         let start = Spot { segment: 1, offset: 0 };
-        let is_bare = listing.segments.get(&1).is_none_or(|&bytes| bytes < 2 * directory.block_bytes());
+        let is_bare = listing
+            .segments
+            .iter()
+            .all(|(&number, &bytes)| number == 1 && bytes < 2 * directory.block_bytes());
         let is_unwritten = lowest == 1 && open_hole.is_none() && (is_bare || tail == Tail::At(start));
         let is_unused = is_unwritten && listing.checkpoints.is_empty() && end == SegmentNumber::MAX;
         return Ok((None, if is_unused { Tail::Unused } else { Tail::Unknown(start) }));

@@ -859,3 +859,13 @@ fn the_end_of_an_earlier_log_does_not_hide_a_later_one_that_is_refused() {
         assert_eq!(open(&disk).1.contents[&GROUP].records.last(), Some(&record));
     }
 }
+
+#[test]
+fn a_log_that_is_refused_behind_an_emptied_first_segment_does_not_pass_for_unused() {
+    let (disk, entries) = logged();
+    disk.tamper(&names(&disk, "log")[0], Vec::clear);
+    disk.fail_reads_after(0);
+    assert!(doubts(&disk).may_hide_entries);
+    disk.read_well();
+    assert_eq!(recall(&mut open(&disk).0, 39).first(), entries.last());
+}
