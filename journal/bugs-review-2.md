@@ -729,6 +729,27 @@ take a page's last usable copy, if one disk has checkpointed beyond the end of a
 
 We found nothing in the scrubber's new reads, or in how the keeper gives up a bad spare.
 
+## Damaged disks: a tenth reading
+It read the ninth one's fixes, and the loading of a copy from its file. The tests are in the same two places.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A start deleted a whole log that the disk refused, and counted as whole with the log before it.** An earlier start had not been able to read that one's mark, and had begun anew. Now the mark could be read, and the new segments passed for spares. Beside an empty or damaged disk, a commit was lost in silence though it had been intact. | No test had read errors at two starts, in different places, while the old log was still kept. | A new log skips a number. A refused block behind a gap makes the end unknown, and may hide any entry. |
+| **A torn frame's last manifest spoke for the frame that took its place,** which the ninth reading had left. It needs no bad bit: it is enough that the disk refuses the later frame. The replica then denied an entry that it had intact. | Tests refused blocks only in logs that had never been torn. | A start erases the manifests behind the log's end, once that is rescued and marked. |
+| **A log passed for unused, and was deleted,** if its first segment had been emptied, the others were refused, and no checkpoint had been written yet. | No test had both faults. | Only a directory with no other segment is judged by the first one's length. |
+
+Each needs a fault on a second disk to lose a commit. Only the first was staged as far as the lost commit; the others were staged in storage alone.
+
+For the first we weighed doubting a mark whenever a later segment's first block is refused. One bad block in a spare would then set every group aside after a clean stop. The gap needs no new format.
+For the second we weighed distrusting a last manifest that has no header before it. That would block groups whose frame has only lost its first block.
+
+Left, and not staged:
+- On a full disk a rescue may have room for its frame and none for the copy. It then writes over the only intact entries, and a power loss at that moment loses them.
+- A manifest is not erased if the disk refuses its block at that start, or has no room to overwrite it.
+- A start that had no room for a rescue leaves its groups set aside. Nothing makes it read the log again when there is room, short of a restart.
+
+We found nothing by reading how drafts and loose entries count as logs, what a replica does while it loads a copy, or what the keeper deletes.
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 
