@@ -128,9 +128,9 @@ fn warn_of_two_sides(layout: &Layout, survey: &Survey) -> anyhow::Result<()> {
     for group in (0..layout.homes).map(GroupId::Home) {
         if let Some([earlier, later]) = survey.view.sides_of(group, survey.statuses()) {
             crate::print(&format!(
-                "{group}: was once ordered to go on from the log of nodes {later:?}, and the root has forgotten whether it \
-                 did. Nodes {earlier:?} have another. One side's commits since that order will be LOST, most likely those \
-                 of nodes {earlier:?}. To choose, first empty the directories of the side that did not go on.\n"
+                "{group}: was once forced on from the log of nodes {later:?}, and the root has forgotten \
+                 that. Nodes {earlier:?} have another. Whichever side answers first is kept, and the other's commits since then \
+                 will be LOST. To choose, first empty the directories of the side that did not go on.\n"
             ))?;
         }
     }
@@ -188,8 +188,8 @@ impl fmt::Display for Remains {
                 f,
                 "{group}: goes on from node {node}, at log entry {entry}. It learns from the homes where the data is, and \
                  NOTHING IS SERVED until every home has answered or has been forced on. It may forget orders and restores \
-                 that none of the answering nodes heard of. No home's data is touched, unless that home was once ordered to \
-                 be forced on, and replicas of both sides remain. If the root forgets what came of that order, either side \
+                 that none of the answering nodes heard of. No home's data is touched, unless that home was once \
+                 forced on, and the replicas which that discarded remain. If the root forgets that order, either side \
                  may be kept, and what the other has committed since is LOST."
             )?,
             (_, 0) => write!(

@@ -27,6 +27,7 @@ pub mod commit;
 pub mod fences;
 pub mod lines;
 pub mod moves;
+pub mod orders;
 pub mod reads;
 pub mod recovery;
 pub mod stamps;

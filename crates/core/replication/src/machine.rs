@@ -161,6 +161,8 @@ pub struct Leadership {
     pub reconfiguring: bool,
     /// That change is of the voters.
     pub changing_voters: bool,
+    /// The group was forced on, and [must serve nobody](holdfast_wire::disk::Members::forced_from) yet.
+    pub is_provisional: bool,
     /// Leadership is being handed over, so new work would only be lost.
     pub handing_over: bool,
     /// No majority has room on its disks.

@@ -31,6 +31,9 @@ pub struct Members {
     pub history: History,
     /// The view of the leader that logged them. It had registered every process that they admit.
     pub view_version: u64,
+    /// Set while a home's log is *provisional*: an order has forced it on, and it has served nobody since, because it has yet to
+    /// hear that the order took effect. This is where the log ended before.
+    pub forced_from: Option<Position>,
 }
 
 impl Members {

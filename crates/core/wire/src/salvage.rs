@@ -24,10 +24,15 @@ impl View {
         let all = statuses.flat_map(|status| status.replicas.iter().map(move |replica| (status, replica)));
         let replicas =
             all.filter(|(node, it)| it.group == group && (it.last.index > 0 || hosts.contains(&node.node)));
-        replicas.max_by_key(|(_, it)| (!self.is_withdrawn(group, generation(it.term)), it.last, it.applied))
+        replicas.max_by_key(|(_, it)| {
+            // An orphan's generation says nothing about its data.
+            let forced_from = it.members.forced_from.filter(|_| self.is_orphan(group, &it.members));
+            let is_void = self.is_withdrawn(group, generation(it.term));
+            (!is_void, forced_from.unwrap_or(it.last), forced_from.is_none(), it.applied)
+        })
     }
 
-    /// If this view cannot tell what came of an order to force the group on: the nodes that have the log from before the order,
+    /// If this view does not know that an order to force the group on took effect: the nodes that have the log from before it,
     /// and those that have its survivor's. A forced root keeps only one side, and either may have commits that the other lacks.
     pub fn sides_of<'a>(
         &self,
@@ -36,6 +41,7 @@ impl View {
     ) -> Option<[Vec<NodeId>; 2]> {
         let all = statuses.flat_map(|status| status.replicas.iter().map(move |it| (status.node, it)));
         let logs = all.filter(|(_, it)| it.group == group && it.last.index > 0);
+        let logs = logs.filter(|(_, it)| it.members.forced_from.is_none());
         let logs = logs.map(|(node, it)| (node, generation(it.term)));
         let logs = Vec::from_iter(
             logs.filter(|&(_, it)| it >= self.generation_of(group) && !self.is_withdrawn(group, it)),
@@ -53,6 +59,7 @@ impl View {
         let statuses: Vec<_> = statuses.collect();
         // Judged by this view's own history: to a later one, every order that it has not seen in effect would look void.
         let replicas = statuses.iter().flat_map(|status| &status.replicas);
+        let replicas = replicas.filter(|it| it.members.forced_from.is_none());
         let replicas =
             Vec::from_iter(replicas.filter(|it| !self.is_withdrawn(it.group, generation(it.term))));
         for status in &statuses {

@@ -7,6 +7,7 @@ mod commit;
 mod fences;
 mod lines;
 mod moves;
+mod orders;
 mod reads;
 mod recovery;
 mod stamps;

@@ -444,8 +444,8 @@ fn a_home_that_was_forced_on_just_before_the_root_serves_no_slot_that_may_be_els
         lose_all_power(&mut world);
         force_root_from_node_2(&mut world, 6);
         force_home_0(&mut world);
-        if replica_generation(&world) == 0 {
-            // The order had not reached the disk.
+        if world.leader(GroupId::Home(1)).is_none() {
+            // The order had not taken effect, and has died with its root.
             force_home_from(&mut world, 1, 5);
             world.run_for(SECOND);
         }
@@ -916,6 +916,12 @@ fn a_try_that_a_forced_home_has_in_doubt_again_overwrites_nothing_in_a_slot_that
 
 /// Home 1's last node obeys an order to force it on, and dies before the root hears of that. The others go on, so the order is withdrawn.
 fn stage_a_withdrawn_order(world: &mut World) {
+    let survivor = stage_an_unheard_order(world);
+    withdraw_the_order(world, survivor);
+}
+
+/// Returns the survivor.
+fn stage_an_unheard_order(world: &mut World) -> NodeId {
     let [first, second, survivor] = world.view().unwrap().homes[1].members[..] else { unreachable!() };
     [first, second].into_iter().for_each(|node| world.pause(Peer::Node(node)));
     world.intercept(move |it| {
@@ -926,9 +932,14 @@ fn stage_a_withdrawn_order(world: &mut World) {
     force_home_from(world, 1, survivor);
     world.run_for(SECOND);
     assert!(world.intercepted().iter().any(|it| led_of(it, 1).is_some()));
+    survivor
+}
+
+fn withdraw_the_order(world: &mut World, survivor: NodeId) {
     world.kill(Peer::Node(survivor), Death::Killed);
     world.stop_intercepting();
-    [first, second].into_iter().for_each(|node| world.resume(Peer::Node(node)));
+    let members = world.view().unwrap().homes[1].members.clone();
+    members.into_iter().filter(|&node| node != survivor).for_each(|node| world.resume(Peer::Node(node)));
     let is_withdrawn = |world: &World| world.view().is_some_and(|it| it.is_withdrawn(GroupId::Home(1), 1));
     assert!(world.run_until(5 * SECOND, is_withdrawn));
     write_y(world);
@@ -953,13 +964,67 @@ fn a_forced_root_does_not_put_a_home_where_a_withdrawn_order_left_a_replica() {
     assert_eq!(fresh_read(&mut world, Y), 20);
 }
 
-/// The root's copy has missed the order and its withdrawal, so node 5's replica would displace the others. `force` says so beforehand.
+/// The root's copy has missed the withdrawal, or the order too. Node 5's replica has the later generation, and needs no other's vote.
 #[test]
-fn the_operator_can_choose_the_side_of_an_order_that_the_root_has_forgotten() {
+fn a_survivor_that_never_served_displaces_no_replica_once_the_root_has_forgotten_why() {
+    for knows_of_the_order in [false, true] {
+        let (mut world, _) = stage_three_homes();
+        let mut old_disk = world.disk(2).copy();
+        stage_an_unheard_order(&mut world);
+        if knows_of_the_order {
+            old_disk = world.disk(2).copy();
+        }
+        withdraw_the_order(&mut world, 5);
+        lose_all_power(&mut world);
+        world.drive(2).disk = old_disk;
+        force_root_from_node_2(&mut world, 9);
+        force_home_0(&mut world);
+        assert_eq!(fresh_read(&mut world, Y), 20, "knows of the order: {knows_of_the_order}");
+        await_whole(&mut world);
+    }
+}
+
+/// Node 5 has led all along, by the former root's view, and its report is the first thing that the new root hears of home 1.
+#[test]
+fn a_forced_root_does_not_believe_a_survivor_that_has_yet_to_hear_of_it() {
     let (mut world, _) = stage_three_homes();
     world.kill(Peer::Node(2), Death::Killed);
-    stage_a_withdrawn_order(&mut world);
-    let informed = world.view().unwrap().clone();
+    stage_an_unheard_order(&mut world);
+    let report = world.intercepted().iter().rfind(|it| led_of(it, 1).is_some()).cloned().unwrap();
+    withdraw_the_order(&mut world, 5);
+    lose_all_power(&mut world);
+    force_root_from_node_2(&mut world, 3);
+    world.run_for(SECOND);
+    let Message::ToRoot(request) = report.message else { unreachable!() };
+    tell_root(&mut world, report.from, request);
+    start_all(&mut world, 3..9);
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// Too few of the other replicas are left for an election. The home waits for another order, which goes by what the logs hold.
+#[test]
+fn a_survivor_that_never_served_is_kept_for_another_order_and_gets_it_only_if_it_is_the_best_copy() {
+    for (wiped, value) in [(&[3][..], 20), (&[3, 4], 1)] {
+        let (mut world, _) = stage_three_homes();
+        world.kill(Peer::Node(2), Death::Killed);
+        stage_a_withdrawn_order(&mut world);
+        lose_all_power(&mut world);
+        wiped.iter().for_each(|&node| world.drive(node).disk = MemoryDisk::new(1));
+        force_root_from_node_2(&mut world, 9);
+        force_home_0(&mut world);
+        assert_eq!(world.leader(GroupId::Home(1)), None);
+        world.force(GroupId::Home(1));
+        world.run_for(3 * SECOND);
+        assert_eq!(fresh_read(&mut world, Y), value, "{wiped:?} wiped");
+    }
+}
+
+/// Node 5 has served by an order that the root's copy has missed, and nodes 3 and 4 never heard of it. `force` says so beforehand.
+#[test]
+fn the_operator_is_told_of_both_sides_of_an_order_that_took_effect() {
+    let (mut world, _) = stage_three_homes();
+    let informed = stage_an_order_in_effect(&mut world);
     lose_all_power(&mut world);
     (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
     start_all(&mut world, 0..9);
@@ -970,11 +1035,23 @@ fn the_operator_can_choose_the_side_of_an_order_that_the_root_has_forgotten() {
     assert_eq!(sides(forgetful, 1), Some([vec![3, 4], vec![5]]));
     assert_eq!([sides(forgetful, 2), sides(&informed, 1)], [None, None]);
 
-    world.kill(Peer::Node(5), Death::Killed);
-    world.drive(5).disk = MemoryDisk::new(1);
     force_root_from_node_2(&mut world, 9);
     force_home_0(&mut world);
+    // Node 5 has taken the others as learners, so neither side can elect a leader without the other.
+    world.force(GroupId::Home(1));
+    world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// Node 2 is down and nodes 3 and 4 sleep, while home 1 is forced on from node 5 and [`Y`] is written there. Returns the view then.
+fn stage_an_order_in_effect(world: &mut World) -> View {
+    world.kill(Peer::Node(2), Death::Killed);
+    [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
+    world.run_for(2 * SECOND);
+    force_home_from(world, 1, 5);
+    world.run_for(SECOND);
+    write_y(world);
+    world.view().unwrap().clone()
 }
 
 /// The operator sees node 5's replica, which then goes away. The root has forgotten the order that made it, and hears from the others.

@@ -619,7 +619,11 @@ fn a_force_that_failed_does_not_undo_what_the_home_has_done_since() {
 fn a_forced_root_wants_as_many_replicas_of_a_home_as_ever() {
     let world = stage_an_unheard_force();
     let mut view = world.view().unwrap().clone();
-    view.salvage([world.node(5).unwrap().status(false)].iter());
+    let mut status = world.node(5).unwrap().status(false);
+    view.salvage([&status].into_iter());
+    assert_eq!(view.homes[1].members, [5, 6, 7], "a provisional replica's members count for nothing");
+    status.replicas.iter_mut().for_each(|replica| replica.members.forced_from = None);
+    view.salvage([&status].into_iter());
     assert_eq!(view.homes[1].members, [5]);
     assert_eq!(view.homes[1].wanted, [5, 6, 7]);
 }

@@ -3,6 +3,9 @@
 //! Forcing forks the log: replicas that were away may come back with entries that the survivor never had. So the survivor jumps to
 //! the first term of a new *generation*, and logs of different generations are never mixed. A replica that meets a later generation
 //! is obsolete, and rejoins empty.
+//!
+//! A home's survivor is provisional at first, and serves nobody. Once the view shows that the order took effect, it logs that.
+//! So its log tells a root that has forgotten the order whether anything can have been written since.
 
 use bytes::Bytes;
 use holdfast_wire::View;
@@ -78,6 +81,16 @@ pub(super) fn refute<S>(core: &mut Core, cx: &Host<S>) {
     }
 }
 
+/// From a leader: ends its being provisional, once the root has seen the order take effect.
+pub(super) fn confirm<S>(core: &mut Core, cx: &Host<S>) {
+    if core.members().forced_from.is_some()
+        && cx.view.generation_of(core.group) == generation(core.term())
+        && core.may_change_members()
+    {
+        core.append_members(Members { forced_from: None, ..core.members().clone() }, cx);
+    }
+}
+
 /// Logs the new generation's first entries, which make this replica the only member, and starts Raft again with them committed.
 pub(super) fn begin_generation<S>(core: &mut Core, generation: u64, command: Bytes, cx: &mut Host<S>) {
     let term = first_term_of(generation);
@@ -88,6 +101,8 @@ pub(super) fn begin_generation<S>(core: &mut Core, generation: u64, command: Byt
     core.admission.note_rejoined();
 
     let at = Position { term, index: core.last().index + 1 };
+    // One that is provisional already has gained nothing since its last order.
+    let forced_from = core.latest_members().forced_from.unwrap_or(core.last());
     let members = Members {
         voters: vec![cx.me()],
         learners: Vec::new(),
@@ -95,6 +110,7 @@ pub(super) fn begin_generation<S>(core: &mut Core, generation: u64, command: Byt
         admitted: vec![Admission { node: cx.me(), incarnation: core.admission.incarnation(), at }],
         history: cx.identity.note.history.clone(),
         view_version: cx.view.version,
+        forced_from: (!core.policy.makes_views).then_some(forced_from),
     };
     let last = Position { term, index: at.index + 1 };
     let mut log = core.log().clone();

@@ -218,7 +218,13 @@ impl<M: StateMachine> Replica<M> {
 
     /// Whether the group has no leader, and too few whole disks to elect one. It then waits for a disk or for the operator.
     fn is_lost(&self, cx: &Host<M::Shared>) -> bool {
-        self.recovery.is_lost() && !self.election.has_live_leader(&self.core, cx)
+        self.is_orphan(cx) || (self.recovery.is_lost() && !self.election.has_live_leader(&self.core, cx))
+    }
+
+    /// See [`View::is_orphan`](holdfast_wire::View::is_orphan).
+    #[inline]
+    fn is_orphan(&self, cx: &Host<M::Shared>) -> bool {
+        cx.view.is_orphan(self.core.group, self.core.latest_members())
     }
 
     /// Whether its files are damaged, and no good copy is durable yet.
@@ -268,6 +274,7 @@ impl<M: StateMachine> Replica<M> {
             voters: self.core.admitted_voters().collect(),
             reconfiguring: self.core.raft.is_reconfiguring(),
             changing_voters: self.core.latest_members().voters != *voters,
+            is_provisional: self.core.members().forced_from.is_some(),
             handing_over: self.core.raft.is_handing_over(),
             out_of_room: cx.health.disk_low
                 || voters.iter().filter(is_low).count() >= voters.len().div_ceil(2),
@@ -316,6 +323,10 @@ impl<M: StateMachine> Replica<M> {
 impl<M: StateMachine> Replica<M> {
     /// Takes a message from the group's replica on the node `from`.
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, cx: &mut Host<M::Shared>) {
+        if self.is_orphan(cx) {
+            answer_as_absent(from, &message, cx);
+            return offer_nothing(from, &message, cx);
+        }
         let is_for_this_incarnation = message.to == self.core.admission.incarnation();
         if is_for_this_incarnation && message.seen_batch > cx.disk.batch() && !planted(Bug::OldDiskVotes) {
             cx.identity.ending = Some(Ending::RolledBack);
@@ -474,6 +485,9 @@ impl<M: StateMachine> Replica<M> {
         if self.core.loader.is_some() {
             return self.process_ready(cx);
         }
+        if self.is_orphan(cx) {
+            return self.stand_aside(cx);
+        }
         self.advance_repair(tick, cx);
         if tick {
             let verdict = self.comparison.advance(&self.core, &self.machine, self.leading.is_some(), cx);
@@ -483,6 +497,9 @@ impl<M: StateMachine> Replica<M> {
             self.advance_recovery(cx);
         }
         self.advance_election(tick, cx);
+        if self.leading.is_some() {
+            force::confirm(&mut self.core, cx);
+        }
         if tick && self.leading.is_some() {
             self.advance_membership(cx);
             force::refute(&mut self.core, cx);
@@ -510,7 +527,8 @@ impl<M: StateMachine> Replica<M> {
     /// When it needs a round even if nothing happens, apart from the ticks.
     pub fn next_wake(&self, cx: &Host<M::Shared>) -> Option<Now> {
         let ready = self.core.raft.has_ready().then_some(cx.clock.now);
-        let stands_at = self.election.stands_at(&self.core, cx).filter(|_| self.core.loader.is_none());
+        let may_stand = self.core.loader.is_none() && !self.is_orphan(cx);
+        let stands_at = self.election.stands_at(&self.core, cx).filter(|_| may_stand);
         [self.sender.next_wake(), self.checkpointer.next_wake(), ready, self.machine.next_wake(), stands_at]
             .into_iter()
             .flatten()
@@ -1005,6 +1023,16 @@ impl<M: StateMachine> Replica<M> {
             return self.start_over_if_any(draft, cx);
         }
         self.go_on_alone(generation, command, cx);
+    }
+
+    /// An orphan's round. It only finishes what it had begun on its disk.
+    fn stand_aside(&mut self, cx: &mut Host<M::Shared>) {
+        if self.core.is_leader() {
+            self.core.raft.step_down();
+            self.sync_role(cx);
+        }
+        self.process_ready(cx);
+        self.advance_checkpoint(cx);
     }
 
     fn go_on_alone(&mut self, generation: u64, command: Bytes, cx: &mut Host<M::Shared>) {

@@ -439,6 +439,7 @@ impl Node {
                 members,
                 changed_at: replica.members().changed_at,
                 committed_under: replica.members().view_version,
+                is_provisional: replica.members().forced_from.is_some(),
                 behind: replica.behind(&self.cx),
                 settled_below: Promised::NOTHING,
                 load: Vec::new(),

@@ -177,6 +177,7 @@ impl Leader {
             members,
             changed_at,
             committed_under,
+            is_provisional,
             behind,
             settled_below,
             load,
@@ -185,7 +186,9 @@ impl Leader {
             given,
             holdings,
         } = led;
-        if state.view.is_withdrawn(group, generation(term)) {
+        // An orphan leads until its node hears of this root.
+        let is_orphan = is_provisional && state.view.is_forgotten(group, generation(term));
+        if is_orphan || state.view.is_withdrawn(group, generation(term)) {
             return;
         }
         let settled_below = settled_below.time();

@@ -203,6 +203,8 @@ pub struct Led {
     pub changed_at: Position,
     /// The group has committed an entry that was logged under this version of the view.
     pub committed_under: u64,
+    /// The home was forced on, and has [served nobody](crate::disk::Members::forced_from) since.
+    pub is_provisional: bool,
     /// The members that are not fit voters in step with the log.
     pub behind: Vec<NodeId>,
     /// Every try that this home has prepared, or will, with a lower proposal is durably decided here.

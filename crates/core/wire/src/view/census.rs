@@ -2,7 +2,7 @@
 //!
 //! Its copy may have missed any number of moves, so it believes nothing of its own about slots:
 //!
-//! 1. It drops its moves, under way or done. Until step 4 it begins none, and admits no program.
+//! 1. It drops its moves, under way or done, and its orders to force homes on. Until step 4 it begins none, and admits no program.
 //! 2. Each home stops serving and logs a *seal*. From then on only the new map changes which slots it has.
 //! 3. Each sealed home answers with its [`Holdings`]. The root waits for all of them, however long that takes.
 //! 4. The root logs the map that the answers [yield](map_of), with a new entry for every slot.
@@ -71,6 +71,7 @@ impl View {
     /// Step 1. What is left in `slots` means nothing until the census ends.
     pub fn begin_census(&mut self) {
         self.forcing.is_in_census = true;
+        self.forcing.pending.clear();
         self.moves.clear();
         self.moved.clear();
     }

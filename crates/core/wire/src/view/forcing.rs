@@ -6,7 +6,10 @@
 //!
 //! A home's order takes effect when the root hears from the forced replica. If the home first shows that it has a majority after
 //! all, the order is withdrawn. Otherwise a survivor that fell silent could come back days later, and undo all that was done since.
-//! For the same reason, an order that a forced root has forgotten is void unless the [census](super::census) finds it in effect.
+//!
+//! A forced root may have forgotten either end of an order. So an order dies with the root that gave it, unless the survivor's own
+//! log says that it took effect. A survivor without that mark is an [orphan](View::is_orphan). One with it is void all the same if
+//! other replicas answer the [census](super::census) for the home first.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::orders::{Order, Step};
 use super::{Moved, View};
+use crate::disk::Members;
 use crate::identity::{ProcessId, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, Term};
 use crate::layout::NodeInfo;
@@ -91,6 +95,13 @@ impl View {
         ordered <= self.history.generation() << ORDER_BITS
             && group != GroupId::Root
             && self.generation_of(group) < ordered
+    }
+
+    /// Whether a replica with these members was forced on by a former root's order that never took effect, for all that anybody
+    /// knows. The others may have gone on without it, so it counts as an empty disk. But it may be the best copy, so it is kept
+    /// until the home has answered the census, and the operator can force the home on from it again.
+    pub fn is_orphan(&self, group: GroupId, members: &Members) -> bool {
+        members.forced_from.is_some() && self.is_forgotten(group, generation(members.changed_at.term))
     }
 
     /// Whether an order of at least this generation still asks that process to force the group on.
@@ -178,7 +189,6 @@ impl View {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Members;
     use crate::identity::first_term_of;
     use crate::layout::Layout;
     use crate::note::RestoreMark;
