@@ -12,6 +12,7 @@
 //! | [`calls`] | a call takes effect once, and every run of a procedure sees one state | `commit`, `fences` |
 //! | [`recovery`] | a group has one leader in a term and keeps what it committed, through old, empty and twin disks | |
 //! | [`census`] | forcing the root on loses no write, among moves and forced homes | `moves`, `recovery` |
+//! | [`orders`] | an order to force a home on that failed costs nothing, whatever a forced root forgets | `recovery` |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
 //! the homes of [`cluster`]. The rules on which safety rests can be left out one by one, and the tests demand a

@@ -136,7 +136,9 @@ impl Scope {
             Step::DropOthers => world.are_others_dropped |= world.root.fate == Fate::InEffect,
             Step::DropSurvivor => {
                 let is_orphan = is_forgotten(world.survivors_view) && !world.is_marked;
-                only_if(world.survivors_view.fate == Fate::Void || is_orphan && !self.has(Rule::OrphanIsKept))?;
+                only_if(
+                    world.survivors_view.fate == Fate::Void || is_orphan && !self.has(Rule::OrphanIsKept),
+                )?;
                 world.is_survivor_dropped = world.has_obeyed;
             }
             Step::ForceRoot(fate) => {

@@ -1,6 +1,8 @@
 //! An order to force a home on, under roots that forget it.
 
-use holdfast_model::orders::{A_COPY_IS_KEPT, FAILED_ORDER_COSTS_NOTHING, Rule, SURVIVORS_WRITE_STAYS, Scope};
+use holdfast_model::orders::{
+    A_COPY_IS_KEPT, FAILED_ORDER_COSTS_NOTHING, Rule, SURVIVORS_WRITE_STAYS, Scope,
+};
 
 use crate::{fails, holds};
 

@@ -158,7 +158,10 @@ impl Home {
             // Nothing is acknowledged before the root knows that this home may hold data, or that it has given some up.
             let known = cx.view.group(GroupId::Home(self.id)).and_then(|group| group.leader);
             let is_known = known.is_some_and(|(_, known)| generation(known) == generation(*term));
-            if is_known && !leadership.is_provisional && cx.view.history.generation() >= self.state.get().books.sealed_in {
+            if is_known
+                && !leadership.is_provisional
+                && cx.view.history.generation() >= self.state.get().books.sealed_in
+            {
                 self.role = Role::Leader(Box::new(Leader::new(self.id, *term, stamp, self.state.get(), cx)));
             } else {
                 cx.awaiting_view = true;
