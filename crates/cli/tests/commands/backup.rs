@@ -207,6 +207,33 @@ fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out(
     walk(&attach(&folder));
 }
 
+/// A forced root may say that a restore is unfinished, long after programs have begun to write. The home that has the restore's
+/// first note is forced on too, and without it.
+#[test]
+fn a_restore_that_opened_the_cluster_is_not_written_again_when_a_home_has_lost_its_note() {
+    let source = Cluster::start(1, 2);
+    build(&attach(source.folder()));
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    let file = source.folder().join("a.backup");
+    let mut target = Cluster::start_with(3, 2, |layout| layout.replicas = 1);
+    let folder = target.folder().to_owned();
+    succeeds(&folder, &restore_words(&file));
+
+    // The note is in the last run below a power of two, which is the second home's.
+    let node = target.leader_of(1);
+    target.wipe(node);
+    target.start_node(node);
+    target.wait_for("the loss", |it| it.homes[1].state == GroupState::Lost && it.root.leader.is_some());
+    succeeds(&folder, "force --cluster cluster.toml --homes 1 --accept-loss");
+    target.wait_healthy();
+
+    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
+    let view = operator.await_view(|view| view.forcing.losses > 0).unwrap();
+    let turn = Turn::take(target.cluster_file(), view.restorer).unwrap();
+    let restore = Backup::check(&file, &|_, _| {}).unwrap().fit(target.layout()).unwrap();
+    assert!(!restore.write(&turn, true, &|_, _| {}).unwrap(), "home 0 was erased");
+}
+
 /// The first restore's note that all is written outlives the pages of a home that is lost afterwards.
 #[test]
 fn a_restore_that_never_opened_the_cluster_makes_good_what_a_forced_home_has_lost() {

@@ -14,6 +14,7 @@ use std::sync::mpsc::channel;
 use std::thread;
 
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::view::SLOTS_PER_HOME;
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, Layout};
 
@@ -41,6 +42,7 @@ pub struct Backup {
 pub struct Restore {
     backup: Backup,
     books: Transcript,
+    slots: u64,
 }
 
 impl Backup {
@@ -78,7 +80,8 @@ impl Backup {
             return Err(BackupError::TooLarge(self.space_bytes()));
         }
         self.file.rewind().map_err(|_| BackupError::NotSeekable)?;
-        Ok(Restore { books: Transcript::of(&self.contents, layout)?, backup: self })
+        let slots = u64::from(layout.homes * SLOTS_PER_HOME);
+        Ok(Restore { books: Transcript::of(&self.contents, layout)?, slots, backup: self })
     }
 }
 
@@ -154,6 +157,40 @@ impl Stage {
     }
 }
 
+/// Where a restore that has written everything says so, once in each slot. `force` may give up any slot, but none keeps a
+/// program's commit and loses the receipt, which came before it.
+fn receipts(slots: u64) -> Vec<u64> {
+    (1..=slots).map(|nth| RESTORE_PAGE - nth * RUN_BYTES).collect()
+}
+
+/// Whether the job holds for any of the offsets. It is done for each, several at a time.
+fn for_any(offsets: &[u64], job: impl Fn(u64) -> Result<bool, Error> + Sync) -> Result<bool, Error> {
+    let job = &job;
+    thread::scope(|scope| {
+        let shares = offsets.chunks(offsets.len().div_ceil(WRITERS));
+        let workers = Vec::from_iter(shares.map(|share| {
+            scope.spawn(move || share.iter().try_fold(false, |any, &at| Ok::<_, Error>(job(at)? || any)))
+        }));
+        workers.into_iter().try_fold(false, |any, it| Ok(it.join().expect("no worker panics")? || any))
+    })
+}
+
+fn has_receipt(space: &Space, slots: u64) -> Result<bool, Error> {
+    for_any(&receipts(slots), |at| {
+        let mut byte = [0];
+        space.run(|section| block_on(section.as_async().read_at(at, &mut byte)))?;
+        Ok(byte != [0])
+    })
+}
+
+/// Each is a section of its own, so that no other home's loss can undo it.
+fn write_receipts(space: &Space, slots: u64) -> Result<(), Error> {
+    for_any(&receipts(slots), |at| {
+        space.run(|section| section.as_async().write_at(at, &[1])).map(|()| true)
+    })?;
+    Ok(())
+}
+
 fn explain(error: BackupError) -> BackupError {
     match error {
         BackupError::Cluster(Error::Fenced) => BackupError::LostTurn,
@@ -172,8 +209,11 @@ impl Restore {
         may_have_opened: bool,
         progress: Progress<'_>,
     ) -> Result<bool, BackupError> {
-        self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, may_have_opened, progress)
-            .map_err(explain)
+        let slots = self.slots;
+        let stage = Stage { epoch: turn.epoch, pass: 0 };
+        let has_written = self.fill(&turn.space, stage, may_have_opened, progress).map_err(explain)?;
+        write_receipts(&turn.space, slots).map_err(|error| explain(error.into()))?;
+        Ok(has_written)
     }
 
     fn fill(
@@ -183,6 +223,7 @@ impl Restore {
         may_have_opened: bool,
         progress: Progress<'_>,
     ) -> Result<bool, BackupError> {
+        let is_receipted = may_have_opened && has_receipt(space, self.slots)?;
         // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
         let is_written = space.run(|section| {
             let found = Stage::read(section)?;
@@ -190,7 +231,7 @@ impl Restore {
                 return Err(BackupError::LostTurn);
             }
             // Otherwise it is all written again, since a home may have been forced on without some of it.
-            if found.pass == WRITTEN && may_have_opened {
+            if is_receipted || (found.pass == WRITTEN && may_have_opened) {
                 return Ok(true);
             }
             section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
