@@ -96,7 +96,7 @@ impl Trial<'_, '_> {
     }
 
     /// Shuffled. The home shares as few nodes with the root as any, so that the root is not what blocks it.
-    fn replicas_of_a_home(&mut self) -> Vec<usize> {
+    pub(super) fn replicas_of_a_home(&mut self) -> Vec<usize> {
         let mut homes = self.status.homes.clone();
         homes.shuffle(&mut self.rng);
         homes.sort_by_key(|home| {

@@ -12,6 +12,7 @@ mod networks;
 mod orders;
 mod processes;
 mod programs;
+mod room;
 mod trial;
 
 use std::fmt;
@@ -165,6 +166,12 @@ pub enum Scenario {
     NarrowLeader,
     /// The packets of the process that executes the calls are 120 ms late
     LateExecutor,
+    /// Scattered writes fill every node's memory, and a node that was away catches up within its own
+    FullMemory,
+    /// On small disks, large sections outrun the checkpoints. Then the data fills the disks, and is freed
+    CrowdedDisks,
+    /// A section stays in doubt at a lost home, while its other homes commit all that they can in little memory
+    LongDoubt,
 }
 
 impl Scenario {
@@ -201,7 +208,7 @@ impl Scenario {
             // Some node must hold no replica of the root.
             Scenario::UnmountedRoot => 6,
             Scenario::LateOrder => 4,
-            Scenario::LoseMajority => 5,
+            Scenario::LoseMajority | Scenario::LongDoubt => 5,
             _ => 3,
         };
         ensure!(args.nodes >= least_nodes, "{self} needs --nodes {least_nodes}");
@@ -214,7 +221,8 @@ impl Scenario {
             "{self} needs {}",
             tunnel::DEVICE
         );
-        let counts_on_placement = matches!(self, Scenario::NewestAway | Scenario::LoseMajority);
+        let counts_on_placement =
+            matches!(self, Scenario::NewestAway | Scenario::LoseMajority | Scenario::LongDoubt);
         ensure!(
             !counts_on_placement || args.repair_after() >= Duration::from_secs(20),
             "{self} needs the replicas to stay where they are: --repair-after-s 20 or more"
@@ -267,6 +275,9 @@ impl Trial<'_, '_> {
             Scenario::DiskHiccup => self.disk_hiccup(),
             Scenario::FailedFlush => self.fail_flushes(any_leader),
             Scenario::FullDisk => self.full_disk(any_leader),
+            Scenario::FullMemory => self.full_memory(leader),
+            Scenario::CrowdedDisks => self.crowded_disks(),
+            Scenario::LongDoubt => self.long_doubt(),
             Scenario::ClockJump => self.jump_clocks(),
             Scenario::TimerJump => self.jump_timer(&[leader, root, compute]),
             Scenario::EmptyDisk => self.empty_disk(any_leader),
