@@ -43,6 +43,10 @@ Waiting is by the leader's own log alone. By the fullest, one follower with a sl
 Dropping the old state first would have been simplest, but the replica would be blank meanwhile, and one more bad disk would then block its group. Going through the file keeps the disk whole at every moment.
 It costs one read of the copy, during which the replica takes no entries.
 
+## Starts
+Chaos filled some disks, freed the data, and restarted the nodes with less memory. One aborted: its start had passed through the size from before the frees. The limit was lowered there, but the same happens under one limit if a home
+shrinks and another grows, since their checkpoints are of different ages. A staged test had a node with room for 200 pages about to load 353. Each replica's peak since its checkpoint is now tracked, and asks for a new one.
+
 ## Weighing instead of listing
 Checking each table against its constant would only repeat the code, and miss the tables that nobody thought of. So the simulator weighs whole processes after a short outage and a long one. Its first run found one that was on no list:
 while a disk hangs, Raft and we each kept a record of every heartbeat's answer, 4 KB a second for a node. Such messages now go round Raft's queue.

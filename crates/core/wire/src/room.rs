@@ -25,6 +25,8 @@ pub struct Demand {
     pub groups: BTreeMap<GroupId, Size>,
     /// The most room that any write is waiting for.
     pub wanted_bytes: u64,
+    /// This group should be checkpointed, since a start would load far more of it than it now holds.
+    pub shrunken: Option<GroupId>,
     /// The data of all the entries that the node had logged by then, since it started.
     pub logged_bytes: u64,
 }

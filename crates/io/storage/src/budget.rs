@@ -323,13 +323,17 @@ impl Budget {
         self.takes_turns && bytes > self.slack_bytes / 16
     }
 
-    /// The group to checkpoint now, if any: one that is damaged on the disk, or else the one with the oldest base.
+    /// The group to checkpoint now, if any: one that is damaged on the disk or has shrunk, or else the one with the oldest base.
     ///
     /// Each base is due when three quarters of the limit lie after it, which leaves time to write the
     /// checkpoint, or half if it must wait for its turn. Bases that would fall due together are brought forward, one even step apart.
     pub fn checkpoint_due(&self, ledger: &Ledger, log_is_stuck: bool) -> Option<GroupId> {
         let rotten = ledger.catalogue.bases.iter().find(|(_, base)| base.is_rotten);
         if let Some((&group, _)) = rotten.filter(|(group, _)| self.has_room_for(ledger, **group)) {
+            return Some(group);
+        }
+        let shrunken = ledger.demand.shrunken.filter(|group| ledger.catalogue.bases.contains_key(group));
+        if let Some(group) = shrunken.filter(|&group| !log_is_stuck && self.has_room_for(ledger, group)) {
             return Some(group);
         }
         let (group, base) = ledger.catalogue.oldest()?;

@@ -110,6 +110,12 @@ impl Trial<'_, '_> {
         self.start_within(absent, MEMORY_BYTES, &[])?;
         self.lab.await_whole(|_| true)?;
         free(&space, &blocks)?;
+
+        // What was freed must be of use again, though other threads now write the pages.
+        self.hold(A_WHILE)?;
+        let again = fill(&space)?;
+        ensure!(2 * again.len() > blocks.len(), "only {} MiB fit the second time", again.len());
+        free(&space, &again)?;
         self.restart_each(|trial, node| trial.restart(&[node]))
     }
 

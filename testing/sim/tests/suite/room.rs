@@ -103,6 +103,34 @@ fn at_the_memory_limit_only_new_pages_are_refused() {
     assert_full_and_serving(&mut world, a, end);
 }
 
+/// A start loads every checkpoint at once. With one from before the free, that would be twice the limit.
+#[test]
+fn what_a_start_must_load_fits_in_memory_after_one_home_has_shrunk_and_another_grown() {
+    let mut setup = with_memory_for(200, Setup::new(3, 2, 3));
+    setup.storage.log_limit_bytes = Some(64 << 20);
+    let (mut world, a, _) = stage_with(setup);
+    let runs_of = |home: u64| {
+        (0..11).map(move |nth| (2 * nth + home) * PAGES_PER_RUN).map(|first| first..first + PAGES_PER_RUN)
+    };
+    let fill_home = |world: &mut World, home: u32| {
+        runs_of(home.into()).for_each(|run| assert_eq!(scatter(world, a, run, 1), Ok(())));
+        world.nodes().for_each(|node| world.ask_for_checkpoint(node, GroupId::Home(home)));
+        world.run_for(2 * SECOND);
+    };
+    fill_home(&mut world, 0);
+    runs_of(0).for_each(|run| assert_eq!(free(&mut world, a, run), Ok(())));
+    // This one has to learn of the peak from its disk.
+    world.kill(Peer::Node(2), Death::Killed);
+    world.start(2);
+    world.run_for(3 * SECOND);
+    fill_home(&mut world, 1);
+    for node in world.nodes() {
+        let groups = holdfast_storage::inspect(world.disk(node).copy()).unwrap().groups;
+        let bytes: u64 = groups.iter().map(|group| group.checkpoint_bytes).sum();
+        assert!(bytes <= 200 * PAGE, "n{node} would load {} pages", bytes / PAGE);
+    }
+}
+
 /// Each home's part would fit by itself, and no replica has said that it is full.
 #[test]
 fn one_try_takes_all_the_memory_that_is_left_and_no_more() {

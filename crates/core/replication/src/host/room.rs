@@ -65,9 +65,18 @@ struct Need {
     /// As far as this node has room for it.
     claim: Claim,
     is_unhoused: bool,
+    /// The most that it has held since its present checkpoint began. A start passes through that.
+    peak_pages: u64,
+    /// The same for the checkpoint that is under way.
+    next_peak_pages: Option<u64>,
 }
 
 impl Need {
+    fn note_pages(&mut self, pages: u64) {
+        self.peak_pages = self.peak_pages.max(pages);
+        self.next_peak_pages = self.next_peak_pages.map(|peak| peak.max(pages));
+    }
+
     fn pages(&self) -> u64 {
         self.bulk.pages.max(self.claim.pages)
     }
@@ -97,6 +106,7 @@ pub struct Room {
     disk: Option<DiskRoom>,
     /// Taken on in this round, and so in no batch yet.
     taken_bytes: u64,
+    has_new_base: bool,
     /// The most that a write has lately waited for, and until when it is taken to go on waiting.
     wanted: Option<(u64, Now)>,
 }
@@ -109,6 +119,7 @@ impl Room {
             totals: Totals::default(),
             disk: None,
             taken_bytes: 0,
+            has_new_base: false,
             wanted: None,
         }
     }
@@ -119,10 +130,11 @@ impl Room {
         self.disk = disk;
     }
 
-    /// What was taken on is in a batch now.
+    /// What was taken on is in a batch now. Returns whether that has a base, which makes the last demand out of date.
     #[inline]
-    pub fn end_round(&mut self) {
+    pub fn end_round(&mut self) -> bool {
         self.taken_bytes = 0;
+        std::mem::take(&mut self.has_new_base)
     }
 
     /// Takes the present sizes of all the node's large replicas. Any other is gone.
@@ -131,8 +143,35 @@ impl Room {
         self.needs = replicas
             .map(|(group, bulk)| (group, Need { bulk, ..before.remove(&group).unwrap_or_default() }))
             .collect();
+        self.needs.values_mut().for_each(|need| need.note_pages(need.bulk.pages));
         self.wanted.take_if(|(_, until)| now >= *until);
         self.sum_up();
+    }
+
+    /// While the group's log is replayed.
+    pub(crate) fn note_replayed(&mut self, group: GroupId, pages: u64) {
+        self.needs.entry(group).or_default().note_pages(pages);
+    }
+
+    pub(crate) fn note_checkpoint_begun(&mut self, group: GroupId, pages: u64) {
+        self.needs.entry(group).and_modify(|need| need.next_peak_pages = Some(pages));
+    }
+
+    /// The base names the checkpoint that was last begun, or a copy.
+    pub(crate) fn note_base(&mut self, group: GroupId) {
+        self.needs.entry(group).and_modify(|need| need.peak_pages = need.next_peak_pages.take().unwrap_or(0));
+        self.has_new_base = true;
+    }
+
+    /// A start loads all the checkpoints, each from another time. So room that one group has freed is not safely another's until the
+    /// first is written again. That is done once it is cheap beside what was freed, or as soon as the peaks together would not fit.
+    fn shrunken(&self, least_pages: u64) -> Option<GroupId> {
+        let freed = |need: &Need| need.peak_pages.saturating_sub(need.pages());
+        let (&group, need) = self.needs.iter().max_by_key(|(_, need)| freed(need))?;
+        let most_pages = self.data_memory_bytes / PAGE_MEMORY_BYTES;
+        let all_freed: u64 = self.needs.values().map(freed).sum();
+        let is_in_the_way = self.totals.pages + all_freed > most_pages && all_freed > most_pages / 16;
+        (is_in_the_way || freed(need) > need.pages().max(least_pages)).then_some(group)
     }
 
     fn sum_up(&mut self) {
@@ -155,7 +194,7 @@ impl Room {
         }
     }
 
-    fn demand(&self, logged_bytes: u64) -> Demand {
+    fn demand(&self, logged_bytes: u64, shrunken: Option<GroupId>) -> Demand {
         let size = |Need { bulk, .. }: &Need| {
             bulk.pages * PAGE_DISK_BYTES + bulk.books_disk_bytes + bulk.passing_disk_bytes
         };
@@ -166,6 +205,7 @@ impl Room {
         Demand {
             groups: groups.collect(),
             wanted_bytes: self.wanted.map_or(0, |(bytes, _)| bytes),
+            shrunken,
             logged_bytes,
         }
     }
@@ -227,7 +267,8 @@ fn entry_cost_bytes(bytes: u64, disk: &DiskRoom) -> i64 {
 impl<S> Host<S> {
     /// What storage must know, by the last [measurement](Room::measure).
     pub fn demand(&self) -> Demand {
-        self.room.demand(self.disk.logged_bytes())
+        let least_pages = (self.budget.doubled_bytes / PAGE_BYTES) as u64;
+        self.room.demand(self.disk.logged_bytes(), self.room.shrunken(least_pages))
     }
 
     /// How many bytes of undecided tries one group may have.

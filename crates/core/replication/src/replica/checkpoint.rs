@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members};
-use holdfast_wire::ids::Position;
+use holdfast_wire::ids::{GroupId, Position};
 use holdfast_wire::time::Now;
 
 use super::core::Core;
@@ -102,10 +102,17 @@ impl Checkpointer {
         self.running.as_ref()?.end.as_ref().map(|(at, _)| at.index)
     }
 
-    pub fn begin<M: StateMachine>(&mut self, machine: &mut M, is_urgent: bool, cx: &mut Host<M::Shared>) {
+    pub fn begin<M: StateMachine>(
+        &mut self,
+        group: GroupId,
+        machine: &mut M,
+        is_urgent: bool,
+        cx: &mut Host<M::Shared>,
+    ) {
         let checkpoint = self.running.get_or_insert_with(|| {
             let file = cx.random();
             machine.open_stream(file);
+            cx.room.note_checkpoint_begun(group, machine.pages());
             let pace = Pace { next_at: cx.clock.now };
             let began = (cx.clock.now, cx.disk.logged_bytes());
             Checkpoint { file, chunks_in_flight: 0, pace, is_urgent, began, end: None, sealed: false }

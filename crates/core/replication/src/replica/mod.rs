@@ -454,7 +454,7 @@ impl<M: StateMachine> Replica<M> {
                     && !self.durability.needs_base()
                     && self.core.loader.is_none() =>
             {
-                self.checkpointer.begin(&mut self.machine, is_urgent, cx)
+                self.checkpointer.begin(self.core.group, &mut self.machine, is_urgent, cx)
             }
             DiskEvent::Read { group, from, ref outline, ref entries } if group == self.core.group => {
                 let read = Read { from, outline, entries };
@@ -918,6 +918,7 @@ impl<M: StateMachine> Replica<M> {
         }
         let makes_whole = self.repair.end_damage(&cx.disk);
         self.durability.note_base(makes_whole);
+        cx.room.note_base(group);
         cx.disk.log(Record::Base { group, file, at, members });
         for entry in self.core.log().after(at.index) {
             cx.disk.log(Record::Entry { group, entry: entry.clone() });
@@ -979,7 +980,7 @@ impl<M: StateMachine> Replica<M> {
             self.start_over_if_any(remains, cx);
         }
         if tick && self.repair.is_worth_saving(&self.core) && !cx.health.disk_low {
-            self.checkpointer.begin(&mut self.machine, true, cx);
+            self.checkpointer.begin(self.core.group, &mut self.machine, true, cx);
         }
     }
 

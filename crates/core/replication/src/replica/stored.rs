@@ -134,6 +134,7 @@ impl<M: StateMachine> Stored<M> {
         if commit > self.log.last().index {
             return false;
         }
+        cx.room.note_replayed(self.group, self.machine.pages());
         for entry in self.log.after(self.applied).take_while(|entry| entry.at.index <= commit) {
             if entry.reconfigures {
                 self.members = membership::decode(&entry.data);

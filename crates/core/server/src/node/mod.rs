@@ -350,7 +350,9 @@ impl Node {
         if let Some((batch, bytes)) = self.cx.disk.cut_batch() {
             self.health.note_batch(batch, bytes, self.cx.clock.now);
         }
-        self.cx.room.end_round();
+        if self.cx.room.end_round() {
+            self.measure_replicas();
+        }
         self.end_doubt_once_healed();
         self.send_message_batches();
         if self.cx.identity.ending.is_some() {
