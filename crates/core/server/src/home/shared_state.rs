@@ -31,6 +31,7 @@ pub struct SharedState {
     /// Stacked since the last task was offered.
     unoffered_bytes: usize,
     unoffered_chunks: usize,
+    has_new_entries: bool,
 }
 
 #[derive(Default)]
@@ -108,6 +109,7 @@ impl SharedState {
             backlog: Arc::default(),
             unoffered_bytes: 0,
             unoffered_chunks: 0,
+            has_new_entries: false,
         }
     }
 
@@ -157,9 +159,17 @@ impl SharedState {
             *lock(&self.backlog.state) = Some(state);
         }
         self.unoffered_bytes += entry.len();
+        self.has_new_entries = true;
         let behind_bytes = self.backlog.entry_bytes.fetch_add(entry.len(), Relaxed);
         lock(&self.backlog.entries).push_back(entry);
         if behind_bytes > MAX_TASKS_BEHIND * task_bytes {
+            self.get();
+        }
+    }
+
+    /// Applies the backlog if nothing has joined it since the last call. A free in it would otherwise give no room until more was written.
+    pub fn catch_up_if_idle(&mut self) {
+        if !std::mem::take(&mut self.has_new_entries) && self.unoffered_bytes > 0 {
             self.get();
         }
     }

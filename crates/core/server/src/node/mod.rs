@@ -370,6 +370,7 @@ impl Node {
                 // Entries that wait in the backlog count as undecided.
                 state.get();
             }
+            state.catch_up_if_idle();
             Some((group, state.bulk(unapplied_bytes)))
         });
         self.cx.room.measure(homes, self.cx.clock.now);
