@@ -4,13 +4,15 @@ use std::ops::Range;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
-use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_sim::{MILLI, SECOND, Setup, World, load, spread};
 use holdfast_storage::Disk;
 use holdfast_wire::message::{HomeRequest, ReplicaBody, RootRequest};
 use holdfast_wire::room::Fullness;
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use holdfast_wire::status::Standing;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::stage::*;
 
@@ -296,6 +298,69 @@ fn a_backlog_never_takes_the_room_that_trimming_needs() {
         await_whole(&mut world);
         assert_eq!(scatter(&mut world, a, 0..6 * PAGES_PER_RUN, 2), Ok(()));
     }
+}
+
+/// Programs write and free at random, twice what fits, while nodes restart. No seed may end where an operator is needed.
+#[test]
+fn a_cluster_that_is_kept_at_its_limits_always_comes_through() {
+    (0..16).for_each(churn_at_the_limits);
+}
+
+fn churn_at_the_limits(seed: u64) {
+    const PAGES: u64 = 400;
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut setup = Setup::new(3, rng.random_range(1..=6), 3);
+    setup.disk_latency = spread(&mut rng, 100, 10 * MILLI);
+    setup.stream_bytes_per_s = spread(&mut rng, 1 << 20, 20 << 20);
+    setup.memory_budget_bytes = spread(&mut rng, 64 << 10, 4 << 20) as usize;
+    let most_pages = spread(&mut rng, PAGES / 4, 2 * PAGES);
+    let mut world = World::new(with_memory_for(most_pages, setup), seed);
+    world.oracle = None;
+    let disk_bytes = spread(&mut rng, 1 << 20, 4 << 20);
+    world.nodes().for_each(|node| world.disk(node).set_capacity(disk_bytes));
+    await_whole(&mut world);
+
+    let until = world.now() + 4 * SECOND;
+    let churn = |_| {
+        let mut rng = SmallRng::from_rng(&mut rng);
+        let peer = world.attach();
+        world.spawn(peer, async move |program| {
+            while program.true_time() < until {
+                let first = rng.random_range(0..PAGES);
+                let count = spread(&mut rng, 1, 64).min(PAGES - first);
+                let bytes = vec![1; spread(&mut rng, 8, PAGE) as usize];
+                let frees = rng.random_ratio(1, 6);
+                let body = async |it: &mut Try<Program>| match frees {
+                    true => it.zero(first, count),
+                    false => (first..first + count).try_for_each(|page| it.write(page * PAGE, &bytes)),
+                };
+                let _ = run(&program, Mode::Writing, body).await;
+                program.sleep(spread(&mut rng, 100, 50 * MILLI)).await;
+            }
+        })
+    };
+    let jobs: Vec<_> = (0..4).map(churn).collect();
+    while world.now() < until {
+        let node = rng.random_range(world.nodes());
+        let dies = rng.random_ratio(1, 3) && world.is_whole();
+        if dies {
+            world.kill(Peer::Node(node), Death::PowerLoss);
+        }
+        world.run_for(spread(&mut rng, 20 * MILLI, 1500 * MILLI));
+        if dies {
+            world.start(node);
+        }
+        let pages = world.nodes().map(|node| pages_at(&world, node)).max().unwrap();
+        assert!(pages <= most_pages * 5 / 4, "seed {seed}: {pages} pages, with room for {most_pages}");
+    }
+    let is_over = |world: &World| world.is_whole() && jobs.iter().all(|job| job.is_done());
+    assert!(world.run_until(60 * SECOND, is_over), "seed {seed}\n{}", world.describe());
+    let peer = world.attach();
+    world.perform(peer, async |program| load::join(&program).await);
+    assert_eq!(free(&mut world, peer, 0..PAGES), Ok(()), "seed {seed}");
+    world.run_for(6 * SECOND);
+    assert_eq!(scatter(&mut world, peer, 0..PAGES / 10, 1), Ok(()), "seed {seed}");
+    world.demand_agreement(5 * SECOND);
 }
 
 /// Node 2 has an old state that is too large to keep beside a copy, and needs one.
