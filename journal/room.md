@@ -31,6 +31,14 @@ the reserve must hold it twice more. And it stays so until it is *decided*. That
 
 Waiting is by the leader's own log alone. By the fullest, one follower with a slow checkpoint would stall its home.
 
+**Then we kept clusters at their limits,** with random sizes, frees and power losses. Of 200 seeds, 37 ended stuck, though every staged test passed:
+
+- The spare checkpoint was kept on a *full* disk. "Roomy" compared the room with the log's limit, which had shrunk to its least. That mistake was an old one.
+- A follower that was behind was sent 256 KiB at a time, waited for room for all of it, and was let off only when no checkpoint was due. Other writes kept one due. It now takes the entries that fit, and the log
+  counts as trimmed once all is gone that was there when the wait began.
+
+A staged test also showed, by chance, that a free gave no room at an idle follower: it stayed in the backlog until more was written.
+
 ## Commits
 | option | verdict |
 |---|---|

@@ -29,7 +29,7 @@ pub const MILLI: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
 
 /// Draws from `least..=most` so that each doubling is about as likely as the next.
-fn spread(rng: &mut impl Rng, least: u64, most: u64) -> u64 {
+pub fn spread(rng: &mut impl Rng, least: u64, most: u64) -> u64 {
     let low = least << rng.random_range(0..=(most / least).ilog2());
     rng.random_range(low..=most.min(2 * low))
 }

@@ -195,7 +195,7 @@ impl Budget {
             least_log_bytes,
             note,
             takes_turns,
-            capacity_bytes: capacity,
+            capacity_bytes: capacity + ledger.spare_checkpoint.map_or(0, |(_, bytes)| bytes),
             error_bytes: reserve_bytes,
             unclaimed_bytes: room_bytes as i64
                 - (reserve_bytes + growth_bytes + theirs(|note| note.growth_bytes)) as i64,
@@ -252,7 +252,7 @@ impl Budget {
     }
 
     /// What the node is told.
-    pub fn room(&self, ledger: &Ledger, capacity_bytes: u64, is_trimming: bool) -> DiskRoom {
+    pub fn room(&self, ledger: &Ledger, capacity_bytes: u64, is_trimmed: bool) -> DiskRoom {
         let claims = ledger.demand.groups.values().map(|size| size.claimed_bytes);
         let own = claims.fold(Footprint::default(), Footprint::with);
         let unlisted_bytes = self.note.footprint.all_bytes - own.all_bytes;
@@ -266,7 +266,7 @@ impl Budget {
             log_bytes: self.left_bytes(ledger),
             unwritten_bytes: ledger.head_room_bytes() + kept_spares.sum::<u64>(),
             slack_bytes: self.slack_bytes,
-            is_trimmed: ledger.demand.wanted_bytes > 0 && !is_trimming,
+            is_trimmed: ledger.demand.wanted_bytes > 0 && is_trimmed,
         }
     }
 
@@ -308,7 +308,7 @@ impl Budget {
     }
 
     fn is_roomy(&self) -> bool {
-        self.most_log_bytes / 2 >= self.limit_bytes && !self.takes_turns
+        self.most_log_bytes / 2 >= self.note.wished_log_bytes.max(self.limit_bytes) && !self.takes_turns
     }
 
     /// Whether a file is too long to free in passing, is of use to the next checkpoint, and takes nobody's room.

@@ -37,6 +37,8 @@ pub struct Keeper {
     low: bool,
     gauge: Gauge,
     asked: Option<Request>,
+    /// The room that a write waits for, and the head segment when it began to.
+    wanted: Option<(u64, SegmentNumber)>,
     /// The groups that were written again only because they had shrunk, since room was last plenty, and what they took then.
     compacted: BTreeMap<GroupId, u64>,
     sharing: Sharing,
@@ -82,6 +84,7 @@ impl Keeper {
             low: false,
             gauge: Gauge::default(),
             asked: None,
+            wanted: None,
             compacted: BTreeMap::new(),
             sharing: Sharing::default(),
             takes_turns: false,
@@ -280,6 +283,17 @@ impl Keeper {
             || self.gauge.is_settling(now)
     }
 
+    /// Whether all the log has gone that was there when a write began to wait. Other writes may go on, so it is never trimmed for good.
+    fn has_made_way(&mut self, ledger: &Ledger) -> bool {
+        let wanted_bytes = ledger.demand.wanted_bytes;
+        let (Some(oldest), Some(head)) = (ledger.written.front(), ledger.written.back()) else {
+            return false;
+        };
+        let earlier = self.wanted.filter(|&(bytes, _)| bytes == wanted_bytes);
+        self.wanted = (wanted_bytes > 0).then(|| earlier.unwrap_or((wanted_bytes, head.number)));
+        self.wanted.is_some_and(|(_, segment)| oldest.number > segment)
+    }
+
     /// The group to checkpoint now. When room is short and the log is trimmed, that is one whose data has shrunk.
     fn checkpoint_due(&mut self, ledger: &Ledger, budget: &Budget, is_short: bool) -> Option<GroupId> {
         let oldest = budget.checkpoint_due(ledger, is_short);
@@ -300,7 +314,8 @@ impl Keeper {
         let mut events = Vec::new();
         let stuck = ledger.spare.is_empty() || ledger.waiting == Some(Waiting::ForRoom);
         let is_out_of_room = stuck || budget.is_low(ledger, self.low);
-        let is_short = is_out_of_room || budget.is_in_the_way(ledger);
+        let has_made_way = self.has_made_way(ledger);
+        let is_short = is_out_of_room || (budget.is_in_the_way(ledger) && !has_made_way);
         ledger.has_failed_checkpoint &= is_short;
         let due = self.checkpoint_due(ledger, budget, is_short);
         let fitting = due.filter(|&group| budget.has_room_for(ledger, group));
@@ -316,7 +331,7 @@ impl Keeper {
         let capacity_bytes = self.gauge.capacity_bytes(budget.capacity_bytes, budget.error_bytes, now);
         let will_pass = is_trimming && budget.fits_a_log(capacity_bytes) && !self.low;
         let low = is_out_of_room && !will_pass;
-        ledger.room = Some(budget.room(ledger, capacity_bytes, is_trimming));
+        ledger.room = Some(budget.room(ledger, capacity_bytes, has_made_way || !is_trimming));
         if std::mem::replace(&mut self.low, low) != low {
             let free_bytes = ledger.usage.free_bytes;
             match low {

@@ -303,10 +303,12 @@ fn a_backlog_never_takes_the_room_that_trimming_needs() {
 /// Programs write and free at random, twice what fits, while nodes restart. No seed may end where an operator is needed.
 #[test]
 fn a_cluster_that_is_kept_at_its_limits_always_comes_through() {
-    (0..16).for_each(churn_at_the_limits);
+    let refusals: Vec<u32> = (0..16).map(churn_at_the_limits).collect();
+    assert!(refusals.iter().filter(|&&count| count > 0).count() > 10, "{refusals:?}");
 }
 
-fn churn_at_the_limits(seed: u64) {
+/// Returns how many sections were refused for room.
+fn churn_at_the_limits(seed: u64) -> u32 {
     const PAGES: u64 = 400;
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut setup = Setup::new(3, rng.random_range(1..=6), 3);
@@ -325,6 +327,7 @@ fn churn_at_the_limits(seed: u64) {
         let mut rng = SmallRng::from_rng(&mut rng);
         let peer = world.attach();
         world.spawn(peer, async move |program| {
+            let mut refusals = 0;
             while program.true_time() < until {
                 let first = rng.random_range(0..PAGES);
                 let count = spread(&mut rng, 1, 64).min(PAGES - first);
@@ -334,9 +337,10 @@ fn churn_at_the_limits(seed: u64) {
                     true => it.zero(first, count),
                     false => (first..first + count).try_for_each(|page| it.write(page * PAGE, &bytes)),
                 };
-                let _ = run(&program, Mode::Writing, body).await;
+                refusals += u32::from(run(&program, Mode::Writing, body).await == Err(Failure::NoSpace));
                 program.sleep(spread(&mut rng, 100, 50 * MILLI)).await;
             }
+            refusals
         })
     };
     let jobs: Vec<_> = (0..4).map(churn).collect();
@@ -361,6 +365,7 @@ fn churn_at_the_limits(seed: u64) {
     world.run_for(6 * SECOND);
     assert_eq!(scatter(&mut world, peer, 0..PAGES / 10, 1), Ok(()), "seed {seed}");
     world.demand_agreement(5 * SECOND);
+    jobs.into_iter().map(|job| world.finish(job)).sum()
 }
 
 /// Node 2 has an old state that is too large to keep beside a copy, and needs one.

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 
+use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::room::{Claim, Demand, DiskRoom, Footprint, Fullness, Quota, RoomNote, Size};
 use holdfast_wire::space::PAGE_BYTES;
@@ -389,6 +390,17 @@ impl<S> Host<S> {
             self.room.wanted = Some((cost_bytes as u64, self.clock.now + self.timers.give_up));
         }
         Err(Shortage::Passing)
+    }
+
+    /// How many of these entries a follower should ask room for: those that fit now, and one at least.
+    pub(crate) fn entries_that_fit(&self, entries: &[Entry]) -> usize {
+        let Some(disk) = &self.room.disk else { return entries.len() };
+        let mut left_bytes = self.log_room_bytes(disk) - disk.slack_bytes as i64;
+        let fits = |entry: &&Entry| {
+            left_bytes -= entry_cost_bytes(entry.data.len() as u64, disk);
+            left_bytes >= 0
+        };
+        entries.iter().take_while(fits).count().max(1)
     }
 
     /// Whether a follower has room for what its leader sends.

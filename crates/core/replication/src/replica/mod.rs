@@ -390,7 +390,13 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, room: RoomNote, cx: &mut Host<M::Shared>) {
+    fn handle_raft(
+        &mut self,
+        from: NodeId,
+        mut message: RaftMessage,
+        room: RoomNote,
+        cx: &mut Host<M::Shared>,
+    ) {
         let Some(kind) = Kind::of(&message) else { return };
         let RaftMessage { term, all_hold, .. } = message;
         if !self.lineage.shares_history_in(&self.core, term, &cx.view) || !self.core.heeds(from, kind) {
@@ -420,8 +426,11 @@ impl<M: StateMachine> Replica<M> {
             return;
         }
         if matches!(kind, Kind::Append | Kind::Heartbeat) && term >= self.core.term() {
+            if room != RoomNote::Nothing {
+                message.entries.truncate(cx.entries_that_fit(&message.entries));
+            }
             let entry_bytes = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
-            // The leader sends them again, like any that were lost.
+            // The leader sends again what is not taken, like any that was lost.
             if !cx.follow_claim(self.core.group, room, entry_bytes) && !message.entries.is_empty() {
                 return;
             }
