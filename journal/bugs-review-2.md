@@ -734,7 +734,7 @@ It read the ninth one's fixes, and the loading of a copy from its file. The test
 
 | what | why it was missed | fix |
 |---|---|---|
-| **A start deleted a whole log that the disk refused, and counted as whole with the log before it.** An earlier start had not been able to read that one's mark, and had begun anew. Now the mark could be read, and the new segments passed for spares. Beside an empty or damaged disk, a commit was lost in silence though it had been intact. | No test had read errors at two starts, in different places, while the old log was still kept. | A new log skips a number. A refused block behind a gap makes the end unknown, and may hide any entry. |
+| **A start deleted a whole log that the disk refused, and counted as whole with the log before it.** An earlier start had not been able to read that one's mark, and had begun anew. Now the mark could be read, and the new segments passed for spares. Beside an empty disk, a commit was lost in silence though it had been intact. Beside a disk with a bad copy of it, the cluster did not become whole again. | No test had read errors at two starts, in different places, while the old log was still kept. | A new log skips a number. A refused block behind a gap makes the end unknown, and may hide any entry. |
 | **A torn frame's last manifest spoke for the frame that took its place,** which the ninth reading had left. It needs no bad bit: it is enough that the disk refuses the later frame. The replica then denied an entry that it had intact. | Tests refused blocks only in logs that had never been torn. | A start erases the manifests behind the log's end, once that is rescued and marked. |
 | **A log passed for unused, and was deleted,** if its first segment had been emptied, the others were refused, and no checkpoint had been written yet. | No test had both faults. | Only a directory with no other segment is judged by the first one's length. |
 
