@@ -821,6 +821,22 @@ blocks that are reused after an undone free; a batch's stamp; the ledger across 
 
 Left as it is: a run that is dropped may see a state from before its call began, as a writing try may, or come after its caller has been told of a failure. Only a round trip before each run could prevent that.
 
+## Calls: a third reading
+This read the second's fixes, extras, leads, admission and the new rules for recalls. It found no wrong answer, and three ways to wait for nothing. None needs `force`. The tests are in `calls/gathering.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A call that gathered for over 600 ms was starved by younger sections.** The home ended each hold that long after its recall, so the call lost its first lines before it had its last. With 24 lines and a writer on each, it ended only when its caller gave up. | The executor's limit on the whole had been removed, and the home's was overlooked. The test's call gathers in 400 ms, and its rival only reads. | The executor renews the holds for as long as the call gets on (`Order::Keep`). |
+| **A try waited for a line that it had never named,** for as long as that was locked. Extras that could not be confirmed counted as dropped prefetches, and the next miss fetched them all as its own. | The test of extras has no move up. | Only what the try asked for is fetched again. |
+| **A postponed call kept its lines,** so each younger section took 650 ms. | Every stop counted as getting on, and a postponed call is run every 5 ms. | Being stopped by the same thing again does not count. |
+
+Fetching a call's lost lines together was the other cure for the first. They fall due one after another, so there need never be a moment at which it has them all.
+
+Followed on paper, with no result: the spans of extras under a deposed leader, a move and an old map; leads that arrive while a batch's line is lost; cancelling a call that has not been admitted;
+recalls that outlive their line; a dismissed read of a held line; and the oracle's check of reruns.
+
+Left as it is: a call that waits longer than the failover time for one line counts as stuck, and yields the others. If each of its lines takes that long, younger sections still starve it: the first test fails at round trips of 60 ms, with the default failover time.
+
 ## The interfaces, with calls: a second reading
 This closed the two cases that were left open above, and found two more wrong answers beside them. None needs a fault or `force`.
 

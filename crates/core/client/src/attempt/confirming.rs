@@ -89,8 +89,13 @@ impl<P: Port> Try<P> {
                 _ => None,
             };
             if question.optional {
-                lines.iter().for_each(|&lines| self.this.reads.confirm_unread(lines, until));
-                self.this.dropped.extend(lines.into_iter().filter(|_| until.is_none()));
+                for lines in lines {
+                    // To fetch extras again would be to wait for lines, and recall them, that the program has never named.
+                    if until.is_none() && lines.mask & self.this.reads.extras(lines.page) == 0 {
+                        self.this.dropped.push(lines);
+                    }
+                    self.this.reads.confirm_unread(lines, until);
+                }
             } else {
                 self.this.reads.confirm_read(&lines, until.ok_or(GARBLED)?);
             }

@@ -380,7 +380,7 @@ impl<P: Port> Try<P> {
         }
         for (lines, bytes, span) in data.extras.iter().flat_map(|extras| extras.each()) {
             if !self.history.has_lost_on(lines) && !self.history.was_queued_for(lines) {
-                self.this.reads.insert_lines(lines, bytes, span);
+                self.this.reads.insert_extras(lines, bytes, span);
             }
         }
         Ok(())

@@ -48,6 +48,15 @@ struct Piece {
     start: u16,
     held: Held,
     span: Span,
+    source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Home,
+    Cache,
+    /// A home has sent it unasked, so the program may never want it.
+    Guess,
 }
 
 /// Where a [`ReadSet`] holds some bytes.
@@ -153,7 +162,7 @@ impl ReadSet {
 
     /// `extent` is whole lines.
     pub fn insert(&mut self, extent: Extent, held: Held, span: Span) {
-        self.insert_piece(extent, held, span, 1);
+        self.insert_piece(extent, held, span, Source::Home);
     }
 
     /// Has `copy` append the bytes of `extent`, which is whole lines, and keeps them if it returns their span.
@@ -162,18 +171,18 @@ impl ReadSet {
         let held = Held { large: None, at: self.gathered.len() as u32 };
         let Some(span) = copy(&mut self.gathered) else { return false };
         self.held_bytes += usize::from(extent.len);
-        self.insert_piece(extent, held, span, 0);
+        self.insert_piece(extent, held, span, Source::Cache);
         true
     }
 
-    /// `bytes` has the lines one after another.
-    pub fn insert_lines(&mut self, lines: Lines, mut bytes: &[u8], span: Span) {
+    /// Keeps lines that were not asked for. `bytes` has them one after another.
+    pub fn insert_extras(&mut self, lines: Lines, mut bytes: &[u8], span: Span) {
         for extent in lines.extents() {
             let its = bytes.split_off(..usize::from(extent.len)).expect("each line has its bytes");
-            self.insert_copy(extent, |into| {
-                into.extend_from_slice(its);
-                Some(span)
-            });
+            let held = Held { large: None, at: self.gathered.len() as u32 };
+            self.gathered.extend_from_slice(its);
+            self.held_bytes += its.len();
+            self.insert_piece(extent, held, span, Source::Guess);
         }
     }
 
@@ -182,15 +191,15 @@ impl ReadSet {
         &bytes[held.at as usize..][..len]
     }
 
-    fn insert_piece(&mut self, extent: Extent, held: Held, span: Span, fetches: u8) {
+    fn insert_piece(&mut self, extent: Extent, held: Held, span: Span, source: Source) {
         let new = || Page { read: 0, until: Time::MAX, fetches: 0, pieces: SmallVec::new() };
         let page = self.pages.get_or_insert_with(extent.page, new);
         let lines = extent.lines() & !page.fetched();
-        page.fetches = page.fetches.saturating_add(fetches);
+        page.fetches = page.fetches.saturating_add(u8::from(source == Source::Home));
         if lines != 0 {
             self.held_bytes += size_of::<Page>();
             self.newest = self.newest.max(span.from);
-            page.pieces.push(Piece { lines, joined: 0, start: extent.start, held, span });
+            page.pieces.push(Piece { lines, joined: 0, start: extent.start, held, span, source });
         }
     }
 
@@ -258,6 +267,12 @@ impl ReadSet {
 
     pub fn widen(&mut self) {
         self.span.until = self.pages.iter().map(|(_, page)| page.until).min().unwrap_or(Time::MAX);
+    }
+
+    /// The page's lines that are at hand only as extras.
+    pub fn extras(&self, page: PageNo) -> LineMask {
+        let pieces = self.pages.get(page).into_iter().flat_map(|page| &page.pieces);
+        pieces.filter(|piece| piece.source == Source::Guess).fold(0, |mask, piece| mask | piece.lines)
     }
 
     /// A home has confirmed that these unread lines hold until `until`, or has not, and they are dropped.

@@ -217,7 +217,9 @@ impl Executor {
                     self.notes.push(Note(News::Misrouted));
                 }
             }
-            Event::Recall { lines, by, is_busy } => self.supply.note_recall(home, lines, by, is_busy),
+            Event::Recall { lines, by, is_busy } => {
+                self.supply.note_recall(home, lines, by, is_busy, self.now)
+            }
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
             Event::Synced { round, until } => {
                 self.sessions.note_synced(home, round, until.time(), self.now);
@@ -486,7 +488,7 @@ impl Executor {
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
         queued.stops += u32::from(self.workspace.accesses_of_run() <= queued.farthest);
-        queued.stopped_at = self.now;
+        queued.note_stop(stop, self.now);
         queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;

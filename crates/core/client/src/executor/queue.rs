@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::store::{LineNo, Ticket};
+use super::workspace::Stop;
 use crate::SlowLog;
 use crate::slow_log::{Step, Timeline};
 
@@ -33,7 +34,9 @@ pub struct Queued {
     pub losses: u32,
     /// The most accesses that a run of it has made before it was stopped.
     pub farthest: u32,
-    pub stopped_at: Now,
+    /// What stopped its last run, and when it was first stopped by that.
+    last_stop: Option<Stop>,
+    got_on_at: Now,
     pub is_in_batch: bool,
     /// If the process has a slow log.
     trace: Option<Box<Trace>>,
@@ -46,6 +49,13 @@ struct Trace {
 }
 
 impl Queued {
+    /// A call that is stopped by the same thing again is not getting on, however often it runs.
+    pub fn note_stop(&mut self, stop: Option<Stop>, now: Now) {
+        if std::mem::replace(&mut self.last_stop, stop) != stop {
+            self.got_on_at = now;
+        }
+    }
+
     fn begin(&mut self, next: Step, now: Now) {
         if let Some(Trace { timeline, step }) = self.trace.as_deref_mut() {
             let (last, since) = std::mem::replace(step, (next, now));
@@ -128,7 +138,8 @@ impl Queue {
                 age,
                 stops: 0,
                 farthest: 0,
-                stopped_at: self.now,
+                last_stop: None,
+                got_on_at: self.now,
                 losses: 0,
                 is_in_batch: false,
                 trace,
@@ -209,7 +220,7 @@ impl Queue {
     /// Whether the call is here, is getting on, has not yet run to its end, and is older than `rival`.
     pub fn is_gathering(&self, ticket: Ticket, rival: Age) -> bool {
         self.calls.get(&ticket).is_some_and(|queued| {
-            !queued.is_in_batch && queued.age < rival && self.now < queued.stopped_at + self.patience
+            !queued.is_in_batch && queued.age < rival && self.now < queued.got_on_at + self.patience
         })
     }
 
@@ -236,6 +247,7 @@ impl Queue {
     pub fn note_in_batch(&mut self, ticket: Ticket) {
         if let Some(queued) = self.calls.get_mut(&ticket) {
             queued.is_in_batch = true;
+            queued.last_stop = None;
             queued.begin(Step::Batch, self.now);
         }
     }

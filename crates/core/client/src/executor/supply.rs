@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use holdfast_wire::ids::{Age, HomeId};
-use holdfast_wire::message::{Call, Order};
+use holdfast_wire::message::{CLAIM_LAPSE, Call, Order};
 use holdfast_wire::space::{LINE_BYTES, Lines, MAX_SPACE_BYTES, OFFSET_LIMIT, PAGES_PER_RUN};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
@@ -32,6 +32,7 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// How many lines go back with one that is recalled: those of a quiet structure, and those of one that has cooled.
 const MAX_QUIET_FOLLOWERS: usize = 32;
 const MAX_COOLED_FOLLOWERS: usize = 4096;
+const RENEWALS_PER_LAPSE: u32 = 3;
 const TROUBLED_PAGES_FOR_RUN: u32 = 5;
 /// Neighbours may as well belong to others, who then have to recall them. So each that a call uses pays for so many more.
 const NEIGHBOURS_PER_USE: u64 = 16;
@@ -71,6 +72,8 @@ struct Recall {
     is_busy: bool,
     /// The section that waits. None if the line is only to be fetched again, and held this time.
     by: Option<Age>,
+    /// When it came, or when the home was last asked to let the hold go on.
+    renewed_at: Now,
 }
 
 /// What the supply works on.
@@ -115,7 +118,8 @@ impl Supply {
             Some(line) if line.state == State::Shared => {
                 line.state = State::Leaving;
                 line.usage = Usage::Written;
-                self.recalls.push(Recall { home: line.home, line: number, is_busy: true, by: None });
+                let (home, renewed_at) = (line.home, Now::ZERO);
+                self.recalls.push(Recall { home, line: number, is_busy: true, by: None, renewed_at });
             }
             Some(_) => {}
             None if !parts.workspace.is_connected[home as usize] => return Err(home),
@@ -308,20 +312,21 @@ impl Supply {
         self.crawler.wishes.extend(self.lost.remove(&home).into_iter().flatten());
     }
 
-    pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool) {
-        self.recalls.extend(numbers(lines).map(|line| Recall { home, line, is_busy, by: Some(by) }));
+    pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool, now: Now) {
+        let recall = |line| Recall { home, line, is_busy, by: Some(by), renewed_at: now };
+        self.recalls.extend(numbers(lines).map(recall));
     }
 
     /// Call after the ready calls have run, so that a line is of some use before it goes back.
     ///
     /// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. So it keeps
     /// them from younger sections, for as long as it gets on. With a limit on the whole, the two would take the lines from each
-    /// other for ever whenever gathering took longer than that.
+    /// other for ever whenever gathering took longer than that. The home's limit on a hold would be one, so it is renewed.
     pub fn answer_recalls(&mut self, queue: &Queue, parts: &mut Parts) {
         if std::mem::replace(&mut self.deferred_at, parts.first_undecided) != parts.first_undecided {
             self.recalls.append(&mut self.deferred_recalls);
         }
-        for recall in std::mem::take(&mut self.recalls) {
+        for mut recall in std::mem::take(&mut self.recalls) {
             // One that is leaving has to go before the call can have it again.
             let is_awaited = |line: &Line| {
                 line.state != State::Leaving
@@ -329,6 +334,10 @@ impl Supply {
                     && recall.by.is_some_and(|rival| queue.is_gathering(line.needed_by, rival))
             };
             let may_wait = parts.workspace.store.get(recall.line).is_some_and(is_awaited);
+            if may_wait && queue.now >= recall.renewed_at + CLAIM_LAPSE / RENEWALS_PER_LAPSE {
+                recall.renewed_at = queue.now;
+                parts.sessions.order(recall.home, Order::Keep(as_lines(recall.line)));
+            }
             if may_wait || !self.answer_recall(recall, queue, parts) {
                 self.deferred_recalls.push(recall);
             }

@@ -23,6 +23,11 @@ pub fn walk(workspace: &mut Workspace) -> Result<u64, Failure> {
     Ok(u64::from_le_bytes(word) + 1)
 }
 
+pub fn dither(workspace: &mut Workspace) -> Result<u64, Failure> {
+    workspace.read(Z, &mut [0; 8])?;
+    Err(workspace.postpone())
+}
+
 fn far_apart() -> (World, Peer, Peer) {
     let (mut world, executor, other) = stage_with(Setup { latency: LATENCY, ..Setup::new(5, 2, 3) });
     start_executor(&mut world, executor);
@@ -122,4 +127,71 @@ fn a_try_that_walks_through_a_page_does_not_wait_for_its_other_lines() {
     });
     assert!(world.run_until(100 * MILLI, |_| walk.is_done()));
     assert!(world.finish(walk) <= 4);
+}
+
+#[test]
+fn nor_does_a_try_wait_for_a_line_that_was_sent_ahead_and_has_been_locked_since() {
+    let (mut world, a, b) = stage();
+    let elsewhere = Y + LINE_BYTES as u64;
+    write(&mut world, a, nth_line(0), SPACE_BASE + nth_line(1));
+    write(&mut world, a, nth_line(1), SPACE_BASE + X);
+    let (mut attempt, _) = open_and_get(&mut world, b, Mode::Writing, nth_line(0));
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
+    let mut blocker = write_both(&mut world, a);
+    world.spawn(a, async move |_| blocker.commit().await);
+    world.run_for(100 * MILLI);
+    write(&mut world, a, elsewhere, 1);
+    let walk = world.spawn(b, async move |_| {
+        assert_eq!(get(&mut attempt, elsewhere).await, Ok(1));
+        get(&mut attempt, nth_line(1)).await
+    });
+    assert!(world.run_until(SECOND, |_| walk.is_done()));
+    assert_eq!(world.finish(walk), Ok(SPACE_BASE + X));
+}
+
+/// Each line gets a thread that raises its first word, until the returned flag is set.
+fn keep_raising(world: &mut World, peer: Peer) -> Rc<Cell<bool>> {
+    let is_over = Rc::new(Cell::new(false));
+    for at in (0..LINES).map(nth_line) {
+        let is_over = is_over.clone();
+        world.spawn(peer, async move |program| {
+            while !is_over.get() {
+                let body = async |attempt: &mut Try<Program>| {
+                    let value = get(attempt, at).await?;
+                    attempt.write(at, &(value + 1).to_le_bytes())
+                };
+                run(&program, Mode::Writing, body).await.unwrap();
+            }
+        });
+    }
+    is_over
+}
+
+/// Each line has to be taken from its writer, so gathering them all takes some 3 s.
+#[test]
+fn a_call_that_gathers_for_longer_than_a_hold_lasts_is_not_starved_by_younger_sections() {
+    let (mut world, executor, other) = stage_with(Setup { latency: 20 * MILLI, ..Setup::new(5, 2, 3) });
+    let bumper = start_executor(&mut world, executor);
+    let call = send_walk(&mut world, executor);
+    world.run_for(200 * MILLI);
+    let is_over = keep_raising(&mut world, other);
+    assert_eq!(world.finish(call), Ok(Some(1)));
+    is_over.set(true);
+    assert!(bumper.stops.get() < LINES * 3 / 2, "it has missed {} times", bumper.stops.get());
+}
+
+#[test]
+fn a_call_that_is_postponed_again_and_again_does_not_keep_its_lines() {
+    let (mut world, executor, other) = stage();
+    start_executor(&mut world, executor);
+    world.spawn(executor, async |mut program| {
+        let shared = program.shared();
+        send_call(&mut program, &shared, DITHER, X, Bytes::new(), Vec::new(), || {}).await.map(value_of)
+    });
+    world.run_for(300 * MILLI);
+    // Having met a later time, the process makes sections that are younger than the call.
+    write(&mut world, other, Y, 1);
+    let began = world.now();
+    write(&mut world, other, Z, 1);
+    assert!(world.now() - began < 100 * MILLI, "it took {} µs", world.now() - began);
 }

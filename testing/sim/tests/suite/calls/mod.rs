@@ -33,6 +33,8 @@ const BUMP_Y: ProcedureId = ProcedureId(2);
 const RAISE_Y: ProcedureId = ProcedureId(3);
 /// Raises many lines of [`Z`]'s page, one after another.
 const WALK: ProcedureId = ProcedureId(4);
+/// Reads [`Z`], and then waits for something that never comes, as for room in a heap whose home is away.
+const DITHER: ProcedureId = ProcedureId(5);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -59,6 +61,8 @@ struct Bumper {
     runs: Rc<Cell<u64>>,
     /// The greatest value that any of those wrote.
     highest: Rc<Cell<u64>>,
+    /// The other runs.
+    stops: Rc<Cell<u64>>,
     declines: Rc<Cell<bool>>,
     /// Its runs get nowhere, as if somebody kept taking its lines.
     is_stuck: Rc<Cell<bool>>,
@@ -84,7 +88,7 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y, WALK]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -100,9 +104,13 @@ impl Procedures for Bumper {
         let procedure = match call.procedure {
             RAISE_Y => raise_y,
             WALK => gathering::walk,
+            DITHER => gathering::dither,
             _ => bump,
         };
-        let Ok(value) = procedure(workspace) else { return Ran::Failed(Bytes::new()) };
+        let Ok(value) = procedure(workspace) else {
+            self.stops.set(self.stops.get() + 1);
+            return Ran::Failed(Bytes::new());
+        };
         self.highest.set(self.highest.get().max(value));
         self.runs.set(self.runs.get() + 1);
         Ran::Succeeded([&value.to_le_bytes()[..], &call.input].concat().into())

@@ -22,7 +22,7 @@ pub struct Holding {
 #[derive(Debug, Default)]
 pub struct Holdings {
     pages: FxHashMap<PageNo, Holding>,
-    /// For each recalled line, the oldest section that waits for it, and since when the executor knows of the recall.
+    /// For each recalled line, the oldest section that waits for it, and when the recall was sent or the hold last renewed.
     recallers: FxHashMap<(PageNo, usize), (Age, Option<Now>)>,
 }
 
@@ -81,6 +81,15 @@ impl Holdings {
             self.recallers
                 .entry((lines.page, line))
                 .and_modify(|(_, sent_at)| _ = sent_at.get_or_insert(now));
+        }
+    }
+
+    /// The executor's time for answering the recalls of these lines begins anew.
+    pub fn renew(&mut self, lines: Lines, now: Now) {
+        for line in each_line(lines.mask) {
+            if let Some((_, Some(since))) = self.recallers.get_mut(&(lines.page, line)) {
+                *since = now;
+            }
         }
     }
 

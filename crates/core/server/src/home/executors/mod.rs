@@ -146,7 +146,7 @@ impl Executors {
                     return Some(ToExecutor::Closed(id));
                 };
                 for order in session.channel.receive(now, segment) {
-                    session.obey(order, &mut self.notices);
+                    session.obey(order, &mut self.notices, now);
                 }
                 None
             }
@@ -395,13 +395,14 @@ impl Executors {
 }
 
 impl Session {
-    fn obey(&mut self, order: Order, notices: &mut Vec<Notice>) {
+    fn obey(&mut self, order: Order, notices: &mut Vec<Notice>, now: Now) {
         match order {
             Order::Offer(procedures) => self.procedures = procedures,
             Order::Fetch { lines, needed } if is_valid(lines) => self.fetches.push_back((lines, needed)),
             Order::Fetch { lines, .. } => self.channel.push(Event::Withheld(lines)),
             Order::Reach(reach) => self.reach = reach,
             Order::Urge(lines, age) => self.urge(lines, age),
+            Order::Keep(lines) => self.lines.renew(lines, now),
             Order::Share(lines) => self.share(lines, notices),
             Order::Release(lines) => _ = self.release(lines, notices),
             Order::Sync { round, at } => self.sync = Some((round, at)),
@@ -501,7 +502,9 @@ mod tests {
             vec![(younger, fetch(0b10, 2)), (younger, Order::Release(lines(0b01)))],
         ];
         for orders in rounds {
-            orders.into_iter().for_each(|(id, order)| executors.session(id).obey(order, &mut Vec::new()));
+            orders
+                .into_iter()
+                .for_each(|(id, order)| executors.session(id).obey(order, &mut Vec::new(), Now::ZERO));
             executors.serve(&mut Unclaimed, Now::ZERO);
         }
         assert_eq!([older, younger].map(|id| executors.session(id).lines.of(0).held), [0b11, 0]);
