@@ -105,16 +105,16 @@ impl World {
         self.follow(scope, asker, term);
         self[asker].has_voted = true;
         self[asker].floor = floor;
-        self.reach_floor(asker);
+        self.reach_floor(scope, asker);
     }
 
-    pub fn reach_floor(&mut self, id: Id) {
+    pub fn reach_floor(&mut self, scope: &Scope, id: Id) {
         if matches!(self[id].floor, Floor::Known { at, .. } if self[id].last >= at) {
             self[id].floor = Floor::Reached;
             self[id].blank = false;
             // The fault is over only if the floor was right.
             if self.tree.holds(self[id].last, self.committed) {
-                self.end_fault(id);
+                self.end_fault(scope, id);
             }
         }
     }

@@ -89,14 +89,29 @@ impl World {
         }
     }
 
-    /// Whether somebody can win a recovery election if one process of each node is present. The winner's entry must reach the
-    /// others, and they must be able to commit even if it steps down before it knows that.
-    pub fn recovers(&self, scope: &Scope) -> bool {
+    /// The last process of each node.
+    pub fn present(&self, scope: &Scope) -> Set {
         let last_of = |node| {
             let machines = self.ids().filter(|&id| self[id].node == node);
             machines.max_by_key(|&id| (self[id].started, self[id].condition != Condition::Replaced))
         };
-        let present: Set = (0..scope.nodes).filter_map(last_of).collect();
+        (0..scope.nodes).filter_map(last_of).collect()
+    }
+
+    fn can_spare(&self, nodes: Set) -> bool {
+        self.tree.entries().iter().all(|entry| entry.members.has_quorum_without(nodes))
+    }
+
+    /// Whether somebody can win a recovery election if one process of each node is present. The winner's entry must reach the
+    /// others, and they must be able to commit even if it steps down before it knows that.
+    pub fn recovers(&self, scope: &Scope) -> bool {
+        let mut present = self.present(scope);
+        // The word is there so that the others can do without those nodes, as long as their own disks are whole.
+        let stay: Set = present.iter().filter(|&id| !self.word.gone.has(self[id].node)).collect();
+        let is_trusted = |id| self.heeds_word(scope, id, stay) && self.is_member(id) && !self[id].blank;
+        if stay.iter().all(is_trusted) && self.can_spare(self.word.gone) {
+            present = stay;
+        }
         let mut candidates: Vec<Id> = present.iter().collect();
         candidates.sort_by_key(|&id| std::cmp::Reverse(self[id].last));
         let recovers_under = |leader| {

@@ -1,7 +1,8 @@
 //! Ordinary elections, and recovery elections.
 
+use super::absentees::Absentees;
 use super::faults::Condition;
-use super::log::{Admission, Incarnation, Kind, MAX_NODES, ORIGIN, Set, Start, Term};
+use super::log::{Incarnation, Kind, MAX_NODES, Members, ORIGIN, Set, Start, Term};
 use super::world::{Id, World};
 use super::{Design, Group, Rule, Scope};
 
@@ -84,7 +85,9 @@ impl World {
             self[candidate].term >= self[id].term
         };
         let is_up_to_date = self[candidate].last >= self[id].last || !scope.obeys(Rule::VoterComparesLogs);
-        self.electorate(scope, candidate, recovery).has(self[id].node)
+        let (electorate, absentees) = self.electorate(scope, candidate, recovery);
+        let answers_after_all = absentees.is_by_word && self.word.gone.has(self[id].node);
+        (electorate.has(self[id].node) || answers_after_all)
             && (recovery.asked.has(id) || !scope.obeys(Rule::ElectionNamesItsVoters))
             && (self.votes_as_outsider(scope, id) || (is_new_term && is_up_to_date))
             && !self.knows_of_later_members(scope, id, candidate)
@@ -117,8 +120,8 @@ impl World {
         last_change > self[candidate].last && scope.obeys(Rule::VoterComparesTheLastChange)
     }
 
-    /// Who must vote in a recovery election.
-    fn electorate(&self, scope: &Scope, candidate: Id, recovery: Recovery) -> Set {
+    /// Who must vote in a recovery election, and whom it goes on without.
+    fn electorate(&self, scope: &Scope, candidate: Id, recovery: Recovery) -> (Set, Absentees) {
         let applied = self.members(candidate);
         let pending = self.tree[self[candidate].last].members;
         let mut electorate = Set::default();
@@ -137,7 +140,8 @@ impl World {
                 scope.founders
             });
         }
-        electorate
+        let absentees = self.absentees(scope, candidate, electorate, recovery.machines);
+        (electorate.minus(absentees.excused), absentees)
     }
 
     pub fn vote(&mut self, scope: &Scope, id: Id, candidate: Id) {
@@ -185,18 +189,26 @@ impl World {
     }
 
     fn has_won(&self, scope: &Scope, candidate: Id, campaign: Campaign) -> bool {
-        let voters = self.members(candidate).voters;
-        let Some(recovery) = campaign.recovery else { return campaign.votes.is_quorum_of(voters) };
-        let electorate = self.electorate(scope, candidate, recovery);
+        let applied = self.members(candidate);
+        let Some(recovery) = campaign.recovery else { return applied.has_quorum_in(campaign.votes) };
+        let (electorate, absentees) = self.electorate(scope, candidate, recovery);
+        if absentees.left_out.has(self[candidate].node) {
+            return false;
+        }
         let has_the_votes = if scope.obeys(Rule::EveryVoterVotes) {
             campaign.votes.covers(electorate)
         } else {
             campaign.votes.is_quorum_of(electorate)
         };
-        let pending = self.tree[self[candidate].last].members.voters;
-        let are_whole = |voters, rule| recovery.whole.overlaps_every_quorum_of(voters) || !scope.obeys(rule);
-        let has_the_disks = are_whole(voters, Rule::EnoughDisksAreWhole)
-            && (pending == voters || are_whole(pending, Rule::EnoughPendingDisksAreWhole));
+        let pending = self.tree[self[candidate].last].members;
+        let are_whole = |members: Members, rule| {
+            let overlaps_every_quorum = !members.has_quorum_without(recovery.whole.union(members.dismissed));
+            let are_all_whole = recovery.whole.covers(members.voters.minus(absentees.excused));
+            overlaps_every_quorum && (are_all_whole || !absentees.is_by_word) || !scope.obeys(rule)
+        };
+        let is_as_applied = (pending.voters, pending.dismissed) == (applied.voters, applied.dismissed);
+        let has_the_disks = are_whole(applied, Rule::EnoughDisksAreWhole)
+            && (is_as_applied || are_whole(pending, Rule::EnoughPendingDisksAreWhole));
         let has_replaced_voter = scope.group == Group::Home
             && scope.obeys(Rule::ViewRefusesReplacedVoters)
             && recovery.first_replacement.is_some_and(|start| start <= recovery.newest_view);
@@ -215,14 +227,15 @@ impl World {
         }
         let kind = if campaign.recovery.is_some() { Kind::AdmitsVoters } else { Kind::Empty };
         let members = self.members(id).all().union(self.tree[winner.last].members.all());
+        let left_out = campaign.recovery.map(|recovery| self.electorate(scope, id, recovery).1.left_out);
         let entry = self.tree.append(winner.last, winner.term, kind, winner.applied);
-        if let Some(recovery) = campaign.recovery {
-            for node in members.iter().map(usize::from) {
-                entry.admitted[node] = recovery.to_admit[node].map(|(incarnation, started)| Admission {
-                    incarnation,
-                    started,
-                    at: entry.at,
-                });
+        if let Some((recovery, left_out)) = campaign.recovery.zip(left_out) {
+            for node in members.iter() {
+                match recovery.to_admit[usize::from(node)] {
+                    _ if left_out.has(node) && entry.members.all().has(node) => entry.dismiss(node),
+                    Some((incarnation, started)) => entry.admit(node, incarnation, started),
+                    None => entry.admitted[usize::from(node)] = None,
+                }
             }
         }
         self[id].last = entry.at;

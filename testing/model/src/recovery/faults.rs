@@ -2,7 +2,7 @@
 
 use super::accounts::Floor;
 use super::election::Recovery;
-use super::log::{Entry, ORIGIN, Position, Set};
+use super::log::{Entry, NOBODY, ORIGIN, Position, Set};
 use super::world::{Id, Process, World};
 use super::{Design, Faults, Group, Rule, Scope};
 
@@ -54,7 +54,7 @@ impl World {
     }
 
     /// Whether the group must bear it if these nodes' disks are spoiled, beside those that already are.
-    fn bears(&self, more: Set) -> bool {
+    pub fn bears(&self, more: Set) -> bool {
         let voters = self.tree[self.committed].members.voters;
         let knows_five = |id| self[id].condition != Condition::Sound || self.members(id).voters.len() >= 5;
         let all_know_five = self.ids().filter(|&id| voters.has(self[id].node)).all(knows_five);
@@ -69,8 +69,12 @@ impl World {
         scope.faults == Faults::AnyNumberEmpty || self.spoiled().len() <= tolerance(voters)
     }
 
-    pub fn end_fault(&mut self, id: Id) {
+    pub fn end_fault(&mut self, scope: &Scope, id: Id) {
         let Process { node, started, .. } = self[id];
+        // The view has this process for replaced, so a home's election would go on without it whatever it has acknowledged.
+        if scope.group == Group::Home && self.word.gone.has(node) && !self.is_outside(id) {
+            return;
+        }
         for twin in self.ids().filter(|&twin| twin != id) {
             if self[twin].node != node {
                 continue;
@@ -169,6 +173,7 @@ impl World {
     }
 
     fn start(&mut self, scope: &Scope, id: Id, disk: Disk) {
+        self.outdate_word(scope, id);
         let before = self[id];
         let spoiled = Process {
             node: before.node,
@@ -181,7 +186,10 @@ impl World {
             Disk::Intact | Disk::Unflushed => self.as_flushed(scope, id),
             Disk::Empty => Process { blank: true, ..spoiled },
             Disk::Old { last, applied } => {
-                let was_admitted = self.tree[last].admitted[usize::from(before.node)].is_some();
+                let was_admitted = self.tree.prefixes(last).any(|at| {
+                    self.tree[at].admitted[usize::from(before.node)]
+                        .is_some_and(|it| it.incarnation != NOBODY)
+                }) && self.tree[last].admitted[usize::from(before.node)].is_some();
                 let blank = scope.design == Design::Admissions && !was_admitted;
                 Process { term: last.term, last, applied, blank, ..spoiled }
             }
@@ -237,7 +245,7 @@ impl World {
         scope.group == Group::Root && self.have_joined && scope.founders != Set::first(scope.nodes)
     }
 
-    fn is_outside(&self, id: Id) -> bool {
+    pub fn is_outside(&self, id: Id) -> bool {
         self.latest_entries().all(|entry| !entry.members.all().has(self[id].node))
     }
 
@@ -276,7 +284,7 @@ impl World {
         self[id].knows_newcomers = self.has_newcomers(scope);
         self[id].heard = (scope.group == Group::Root || news != ORIGIN).then_some(news);
         if self[id].condition == Condition::Spoiled && self.is_outside(id) {
-            self.end_fault(id);
+            self.end_fault(scope, id);
         }
     }
 }

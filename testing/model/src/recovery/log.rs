@@ -11,6 +11,9 @@ pub type Incarnation = u8;
 /// A place in the order in which the root registered processes. Always 0 in a scope without the registry.
 pub type Start = u8;
 
+/// What a dismissal admits in a member's place.
+pub const NOBODY: Incarnation = Incarnation::MAX;
+
 /// A set of nodes, or of processes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Set(pub(super) u16);
@@ -67,6 +70,10 @@ impl Set {
         Set(self.0 & voters.0).len() > voters.len() / 2
     }
 
+    pub(super) fn meets(self, other: Set) -> bool {
+        self.0 & other.0 != 0
+    }
+
     pub(super) fn overlaps_every_quorum_of(self, voters: Set) -> bool {
         !voters.minus(self).is_quorum_of(voters)
     }
@@ -107,6 +114,10 @@ pub struct Members {
     pub voters: Set,
     pub learners: Set,
     pub removed: Set,
+    /// The members for which nobody is admitted, because they fell silent.
+    pub dismissed: Set,
+    /// Joint consensus: a voter that leaves and the one that takes its place, who count as one if both agree.
+    pub swap: Option<(Node, Node)>,
     /// The entry that made these the members.
     pub at: Position,
     /// Which of the scope's moves that entry was a step of.
@@ -116,6 +127,20 @@ pub struct Members {
 impl Members {
     pub fn all(&self) -> Set {
         self.voters.union(self.learners)
+    }
+
+    pub fn has_quorum_in(&self, nodes: Set) -> bool {
+        match self.swap {
+            None => nodes.is_quorum_of(self.voters),
+            Some((leaver, heir)) => {
+                nodes.is_quorum_of(self.voters.without(heir))
+                    && nodes.is_quorum_of(self.voters.without(leaver))
+            }
+        }
+    }
+
+    pub fn has_quorum_without(&self, nodes: Set) -> bool {
+        self.has_quorum_in(self.voters.minus(nodes))
     }
 }
 
@@ -155,6 +180,16 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn admit(&mut self, node: Node, incarnation: Incarnation, started: Start) {
+        self.admitted[usize::from(node)] = Some(Admission { incarnation, started, at: self.at });
+        self.members.dismissed = self.members.dismissed.without(node);
+    }
+
+    pub fn dismiss(&mut self, node: Node) {
+        self.admit(node, NOBODY, self.admitted[usize::from(node)].map_or(0, |former| former.started));
+        self.members.dismissed = self.members.dismissed.with(node);
+    }
+
     pub fn previous(&self) -> Position {
         let index = self.at.index.saturating_sub(1);
         if index == self.base.index { self.base } else { Position { index, ..self.at } }

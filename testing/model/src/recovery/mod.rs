@@ -16,6 +16,7 @@
 //!
 //! [`Design::Accounts`] is the design that came before, kept to show that the model finds its three known faults.
 
+mod absentees;
 mod accounts;
 mod calm;
 mod election;
@@ -102,6 +103,27 @@ pub enum Rule {
     /// Without it, a group counts as having served once any log has an entry.
     ServingMeansCommitting,
 
+    /// A recovery election goes on without a member only if the candidate knows its dismissal to be committed.
+    OnlyACommittedDismissalExcuses,
+    /// It needs the member again as soon as a later entry admits it, committed or not.
+    LoggedReturnEndsTheExcuse,
+    /// The winner admits no member that any of its configurations dismisses. The others must commit that by themselves.
+    WinnerKeepsDismissals,
+    /// A lone voter can admit a learner and promote it by itself, so its learners vote even if they are dismissed.
+    LoneVoterExcusesNobody,
+    /// No dismissal or change leaves the voters that are not dismissed without a quorum.
+    QuorumRemains,
+    /// The operator's word to the root holds only for the processes that ran when it was given.
+    WordNamesItsVoters,
+    /// Nor does it hold once anybody has been admitted since.
+    WordEndsWithAnAdmission,
+    /// If those who count are too few without the node that was given up, the dismissed vote and are admitted.
+    WordRecallsTheDismissed,
+    /// If such a recall is cut short, the next winner finishes it. To keep both dismissals would leave no quorum.
+    RecallOutlastsTheWord,
+    /// A voter and its heir share a seat for a while. Without it, one entry puts the heir in the voter's place.
+    SwapIsJoint,
+
     /// A home's leader changes its members again only when the view shows the last change.
     StepWaitsForTheView,
     /// A node that starts hears from the root before its replicas of homes take part.
@@ -168,6 +190,10 @@ pub struct Budget {
     pub admissions: u8,
     /// Entries that change the members.
     pub changes: u8,
+    /// Entries that dismiss a member.
+    pub dismissals: u8,
+    /// Times that the operator gives a node up. That node counts as a spoiled disk, and runs on.
+    pub words: u8,
     /// With the disk intact.
     pub restarts: u8,
     /// Restarts with an old or empty disk.

@@ -1,6 +1,6 @@
 //! What a leader does: it sends its log, commits, admits incarnations and changes the members.
 
-use super::log::{Admission, Entry, Kind, MAX_NODES, Members, Node, Position, Set, Term};
+use super::log::{Entry, Kind, MAX_NODES, Members, Node, Position, Set, Term};
 use super::world::{Id, Process, World};
 use super::{Design, Group, Rule, Scope};
 
@@ -132,7 +132,7 @@ impl World {
     /// Draws the consequences of a longer log.
     pub fn notice_progress(&mut self, scope: &Scope, id: Id) {
         if scope.design == Design::Accounts {
-            return self.reach_floor(id);
+            return self.reach_floor(scope, id);
         }
         self[id].blank &= scope.obeys(Rule::BlankLastsUntilAdmission);
         let Some(at) = self.admitted_by(id) else { return };
@@ -142,17 +142,17 @@ impl World {
         let is_overtaken = |entry: &Entry| entry.kind == Kind::AdmitsVoters && entry.at > at;
         if at > self.caught_up[node] && !self.tree.entries().iter().any(is_overtaken) {
             self.caught_up[node] = at;
-            self.end_fault(id);
+            self.end_fault(scope, id);
         }
     }
 
     pub fn committable(&self, leader: Id) -> Option<Position> {
         let reign = self.reign(leader)?;
-        let voters = self.members(leader).voters;
+        let members = self.members(leader);
         let has_quorum = |at: &Position| {
             let holders: Set =
-                voters.iter().filter(|&node| reign.matched[usize::from(node)] >= at.index).collect();
-            holders.with(reign.node).is_quorum_of(voters)
+                members.voters.iter().filter(|&node| reign.matched[usize::from(node)] >= at.index).collect();
+            members.has_quorum_in(holders.with(reign.node))
         };
         let own =
             self.tree.prefixes(reign.last).take_while(|at| at.term == reign.last.term && *at > reign.commit);
@@ -177,7 +177,7 @@ impl World {
         let write = &self.tree[at];
         let leader = self.reign_of(at.term).filter(|reign| reign.leader.is_some());
         let holders = leader.map_or(write.holders, |reign| write.holders.with(reign.node));
-        !self.tree.holds(self.committed, at) && holders.is_quorum_of(self.tree[write.applied].members.voters)
+        !self.tree.holds(self.committed, at) && self.tree[write.applied].members.has_quorum_in(holders)
     }
 
     pub fn confirm(&mut self, at: Position) {
@@ -205,7 +205,7 @@ impl World {
         self.tree.append(process.last, process.term, kind, process.applied)
     }
 
-    fn has_pending_change(&self, reign: &Reign) -> bool {
+    pub fn has_pending_change(&self, reign: &Reign) -> bool {
         self.tree[reign.last].last_change > reign.commit
     }
 
@@ -227,13 +227,11 @@ impl World {
     }
 
     pub fn admit(&mut self, scope: &Scope, leader: Id, id: Id) {
-        let node = usize::from(self[id].node);
-        let Process { incarnation, started, .. } = self[id];
+        let Process { node, incarnation, started, .. } = self[id];
         self.wake(scope, id);
-        let entry = self.propose(leader, Kind::Admits);
-        entry.admitted[node] = Some(Admission { incarnation, started, at: entry.at });
+        self.propose(leader, Kind::Admits).admit(node, incarnation, started);
         if scope.obeys(Rule::AdmissionTakesEffectWhenLogged) {
-            self.reign_mut(leader).expect("it leads").matched[node] = 0;
+            self.reign_mut(leader).expect("it leads").matched[usize::from(node)] = 0;
         }
     }
 
@@ -243,7 +241,8 @@ impl World {
         moves.find(|&(_, wanted)| wanted != members.voters || wanted != members.all())
     }
 
-    /// A newcomer is a learner until it keeps up, nobody leaves before every newcomer votes, and a voter leaves as a learner.
+    /// A newcomer is a learner until it keeps up, and a voter leaves as a learner. Among an odd number of voters, a newcomer first
+    /// shares a leaver's seat. Otherwise nobody leaves before every newcomer votes.
     pub fn next_members(&self, scope: &Scope, leader: Id) -> Option<Members> {
         let reign = self.serving(leader).filter(|reign| !self.has_pending_change(reign))?;
         let mut members = self.members(leader);
@@ -257,8 +256,12 @@ impl World {
             let admission = self.tree[reign.last].admitted[usize::from(node)];
             matched(node) >= admission.map_or(members.at, |admission| admission.at).index
         };
-        if let Some(unwanted) = members.learners.minus(wanted).iter().next() {
+        if let Some((leaver, _)) = members.swap.take() {
+            members.voters = members.voters.without(leaver);
+            members.learners = members.learners.with(leaver);
+        } else if let Some(unwanted) = members.learners.minus(wanted).iter().next() {
             members.learners = members.learners.without(unwanted);
+            members.dismissed = members.dismissed.without(unwanted);
             members.removed = members.removed.with(unwanted);
         } else if let Some(new) = wanted.minus(members.all()).iter().next() {
             if !self.have_joined || self.waits_for_notes(scope, members) {
@@ -268,7 +271,17 @@ impl World {
         } else if members.learners != Set::default() {
             let ready = members.learners.iter().find(is_ready)?;
             members.learners = members.learners.without(ready);
+            let seats = members.voters.len();
+            let leaver = members.voters.minus(wanted).iter().min_by_key(|&node| node == reign.node);
             members.voters = members.voters.with(ready);
+            match leaver.filter(|_| scope.design == Design::Admissions && seats > 1 && seats % 2 == 1) {
+                Some(leaver) if scope.obeys(Rule::SwapIsJoint) => members.swap = Some((leaver, ready)),
+                Some(leaver) => {
+                    members.voters = members.voters.without(leaver);
+                    members.learners = members.learners.with(leaver);
+                }
+                None => {}
+            }
         } else {
             let news = members.at.index.max(self.tree[reign.last].base.index) + 1;
             let all_know = wanted.without(reign.node).iter().all(|node| matched(node) >= news);
@@ -279,7 +292,8 @@ impl World {
             members.voters = members.voters.without(leaver);
             members.learners = members.learners.with(leaver);
         }
-        self.bears_faults_with(scope, members.voters).then_some(members)
+        let keeps_quorum = members.has_quorum_without(members.dismissed) || !scope.obeys(Rule::QuorumRemains);
+        (keeps_quorum && self.bears_faults_with(scope, members.voters)).then_some(members)
     }
 
     fn waits_for_notes(&self, scope: &Scope, members: Members) -> bool {
@@ -320,7 +334,7 @@ impl World {
                 counts && self[id].term <= reign.last.term
             };
             let tally: Set = self.ids().filter(may_report).map(|id| self[id].node).collect();
-            !tally.is_quorum_of(self.tree[reign.commit].members.voters)
+            !self.tree[reign.commit].members.has_quorum_in(tally)
         })
     }
 }

@@ -27,8 +27,8 @@ struct Spell {
     rng: StdRng,
     steps_left: u32,
     cut_off: Set,
-    /// For elections, recoveries, writes, admissions, changes, news, restarts, twins and late messages.
-    weights: [f64; 9],
+    /// For elections, recoveries, writes, admissions, changes, news, restarts, twins, late messages and dismissals.
+    weights: [f64; 10],
 }
 
 impl Spell {
@@ -42,7 +42,8 @@ impl Spell {
     }
 
     fn weight(&self, world: &World, step: Step) -> f64 {
-        let [elections, recoveries, writes, admissions, changes, news, restarts, twins, late] = self.weights;
+        let [elections, recoveries, writes, admissions, changes, news, restarts, twins, late, dismissals] =
+            self.weights;
         let reach = |id| if self.cut_off.has(id) { 1e-4 } else { 1.0 };
         match step {
             Step::Stand { id, .. } => reach(id) * elections * 0.05,
@@ -56,6 +57,8 @@ impl Spell {
             Step::Commit { .. } | Step::Confirm { .. } | Step::Publish | Step::Join => 1.0,
             Step::Write { .. } => writes * 0.1,
             Step::Admit { id, .. } => reach(id) * admissions.sqrt(),
+            Step::Dismiss { node, .. } => dismissals * if self.cut_off.has(node) { 1.0 } else { 0.02 },
+            Step::GiveUp { .. } => dismissals * 0.003,
             Step::Reconfigure { .. } => changes.sqrt(),
             Step::Hear { id } => reach(id) * news,
             Step::Restart { .. } => restarts * 0.003,
@@ -69,7 +72,7 @@ impl Chooser<Scope> for Spells {
     type State = Spell;
 
     fn new_state(&self, seed: u64) -> Spell {
-        Spell { rng: StdRng::seed_from_u64(seed), steps_left: 0, cut_off: Set::default(), weights: [0.0; 9] }
+        Spell { rng: StdRng::seed_from_u64(seed), steps_left: 0, cut_off: Set::default(), weights: [0.0; 10] }
     }
 
     fn choose_initial_state(&self, _: &mut Spell, _: &[World]) -> usize {

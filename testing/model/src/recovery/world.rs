@@ -2,6 +2,7 @@
 
 use stateright::{Model, Property};
 
+use super::absentees::Word;
 use super::accounts::Floor;
 use super::election::Campaign;
 use super::faults::{Condition, Disk};
@@ -65,6 +66,18 @@ pub enum Step {
         /// The leader's machine.
         leader: Id,
         /// The member's machine.
+        id: Id,
+    },
+    /// A leader logs that nobody is admitted for a member.
+    Dismiss {
+        /// The leader's machine.
+        leader: Id,
+        /// The member, which may be alive and well.
+        node: Node,
+    },
+    /// The operator says that a node is gone for good, rightly or not.
+    GiveUp {
+        /// The node's machine.
         id: Id,
     },
     /// A leader logs the next change on the way to the wanted voters.
@@ -139,6 +152,7 @@ pub struct World {
     /// The last change of a home's members that the view shows.
     pub view: Position,
     pub have_joined: bool,
+    pub word: Word,
     pub left: Budget,
 
     // The rest is known only to the model.
@@ -183,6 +197,7 @@ impl World {
             view: ORIGIN,
             // Only the root's rules ask which nodes there are.
             have_joined: scope.group == Group::Home || scope.founders == Set::first(scope.nodes),
+            word: Word::default(),
             left: scope.budget,
             incarnations: [0; MAX_NODES],
             caught_up: [ORIGIN; MAX_NODES],
@@ -257,6 +272,8 @@ impl World {
             Step::Write { leader } => self.may_write(scope, leader),
             Step::Confirm { at } => self.may_confirm(at),
             Step::Admit { leader, id } => self.may_admit(scope, leader, id),
+            Step::Dismiss { leader, node } => self.may_dismiss(scope, leader, node),
+            Step::GiveUp { id } => self.may_give_up(scope, id),
             Step::Reconfigure { leader } => self.next_members(scope, leader).is_some(),
             Step::Publish => self.may_publish(scope),
             Step::Join => !self.have_joined && self.committed != ORIGIN,
@@ -277,6 +294,8 @@ impl World {
             Step::Write { leader } => _ = self.propose(leader, Kind::Write),
             Step::Confirm { at } => self.confirm(at),
             Step::Admit { leader, id } => self.admit(scope, leader, id),
+            Step::Dismiss { leader, node } => self.dismiss(leader, node),
+            Step::GiveUp { id } => self.give_up(scope, id),
             Step::Reconfigure { leader } => self.reconfigure(scope, leader),
             Step::Publish => self.view = self.tree[self.committed].members.at,
             Step::Join => self.have_joined = true,
@@ -304,6 +323,7 @@ impl World {
         }
         for id in self.ids() {
             offer(Step::Hear { id });
+            offer(Step::GiveUp { id });
             for term in self[id].term + 1..=self.highest_term() + 1 {
                 offer(Step::Stand { id, term });
                 offer(Step::StandForRecovery { id, term });
@@ -323,6 +343,7 @@ impl World {
                 offer(Step::Commit { leader: id });
                 offer(Step::Write { leader: id });
                 offer(Step::Reconfigure { leader: id });
+                (0..scope.nodes).for_each(|node| offer(Step::Dismiss { leader: id, node }));
                 self.ids().for_each(|other| offer(Step::Admit { leader: id, id: other }));
             }
             for disk in self.disks(id) {
@@ -347,6 +368,8 @@ impl Budget {
             Step::Write { .. } => &mut self.writes,
             Step::Admit { .. } => &mut self.admissions,
             Step::Reconfigure { .. } => &mut self.changes,
+            Step::Dismiss { .. } => &mut self.dismissals,
+            Step::GiveUp { .. } => &mut self.words,
             Step::Restart { disk: Disk::Intact | Disk::Unflushed, .. } => &mut self.restarts,
             Step::Restart { .. } => &mut self.spoilings,
             Step::Twin { .. } => &mut self.twins,
@@ -409,6 +432,15 @@ impl Model for Scope {
                     let Budget { elections, recoveries, .. } = world.left;
                     let has_stood = elections + recoveries < scope.budget.elections + scope.budget.recoveries;
                     has_struck && has_stood && world.committed.term == world.highest_term()
+                },
+            ));
+        }
+        if recoveries > 0 && self.budget.dismissals + self.budget.words > 0 {
+            properties.push(Property::sometimes(
+                "a recovery election leaves a member out, and the others commit",
+                |_, world: &World| {
+                    let entry = &world.tree[world.committed];
+                    entry.kind == Kind::AdmitsVoters && entry.members.dismissed != Set::default()
                 },
             ));
         }

@@ -15,6 +15,8 @@ const NONE: Budget = Budget {
     writes: 0,
     admissions: 0,
     changes: 0,
+    dismissals: 0,
+    words: 0,
     restarts: 0,
     spoilings: 0,
     twins: 0,
@@ -323,6 +325,108 @@ fn two_woken_twins_do_not_recover_with_a_replica_that_knows_their_successors() {
 }
 
 #[test]
+fn two_recover_without_a_member_whose_dismissal_is_committed() {
+    let budget = Budget { dismissals: 1, recoveries: 1, writes: 1, spoilings: 1, ..NONE };
+    needs(Scope { liveness: true, ..root(3, budget) }, &[Rule::OnlyACommittedDismissalExcuses]);
+}
+
+#[test]
+fn no_dismissal_costs_the_quorum() {
+    let scope = Scope { liveness: true, ..root(3, Budget { dismissals: 2, ..NONE }) };
+    holds(scope, 2);
+    assert_eq!(fails(Scope { without: Some(Rule::QuorumRemains), ..scope }).property, RECOVERS);
+}
+
+/// Node 0 leads, and both it and node 1 know that node 2 is dismissed.
+const DISMISSED: &[Scene] = &[FOUNDED, Scene::Step(Step::Dismiss { leader: 0, node: 2 }), calm(&[0, 1], 0)];
+
+#[test]
+fn a_member_that_returns_is_needed_again() {
+    let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 1, ..NONE };
+    needs(Scope { opening: DISMISSED, ..root(3, budget) }, &[Rule::LoggedReturnEndsTheExcuse]);
+}
+
+#[test]
+fn a_recovery_election_brings_no_dismissed_member_back() {
+    let budget = Budget { admissions: 1, recoveries: 2, spoilings: 1, ..NONE };
+    needs(Scope { opening: DISMISSED, ..root(3, budget) }, &[Rule::WinnerKeepsDismissals]);
+}
+
+#[test]
+fn empty_disks_are_noticed_beside_a_dismissed_member() {
+    let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 2, ..NONE };
+    let scope = Scope { opening: DISMISSED, faults: Faults::AnyNumberEmpty, ..home(3, budget) };
+    needs(Scope { late_messages: true, ..scope }, &[Rule::EnoughDisksAreWhole]);
+}
+
+#[test]
+fn a_twin_does_no_harm_beside_a_dismissed_member() {
+    let budget = Budget { admissions: 1, elections: 1, recoveries: 1, twins: 1, ..NONE };
+    holds(Scope { opening: DISMISSED, ..root(3, budget) }, 2);
+}
+
+#[test]
+fn a_lone_voter_asks_its_dismissed_learner() {
+    let opening = const { &[FOUNDED, calm(&[0, 1], 1)] };
+    let budget = Budget { dismissals: 1, changes: 1, restarts: 0, ..GROWTH };
+    let scope = Scope { nodes: 2, moves: const { &[Set::first(2)] }, opening, ..home(1, budget) };
+    let found = fails(Scope { without: Some(Rule::LoneVoterExcusesNobody), ..scope });
+    assert_eq!(found.property, NOTHING_LOST);
+    holds(scope, 2);
+}
+
+/// The node comes back after all, and catches up. Then another comes back with an old disk.
+#[test]
+fn the_operators_word_does_not_outlast_the_disks_that_it_trusted() {
+    let budget = Budget { admissions: 1, recoveries: 1, writes: 1, restarts: 1, spoilings: 1, ..NONE };
+    let opening = const { &[FOUNDED, Scene::Step(Step::GiveUp { id: 2 })] };
+    holds(Scope { opening, ..root(3, budget) }, 2);
+    holds(Scope { opening, ..home(3, budget) }, 2);
+    // If it comes back by a recovery election, the third disk need not show that.
+    let budget = Budget { recoveries: 2, spoilings: 1, ..NONE };
+    needs(Scope { opening, ..root(3, budget) }, &[Rule::WordNamesItsVoters]);
+}
+
+/// The word is used, and the node comes back after all. Then node 0 is replaced, and its twin wakes up.
+#[test]
+fn nor_does_it_outlast_the_election_for_which_it_was_given() {
+    let opening = const {
+        &[
+            FOUNDED,
+            Scene::Step(Step::GiveUp { id: 2 }),
+            Scene::Step(Step::StandForRecovery { id: 1, term: 2 }),
+            Scene::Step(Step::Vote { id: 0, candidate: 1 }),
+            calm(&[1, 0, 2], 0),
+            Scene::Step(Step::Twin { id: 0, disk: Disk::Intact }),
+            calm(&[2, 1, 3], 0),
+        ]
+    };
+    let budget = Budget { recoveries: 1, writes: 1, ..NONE };
+    needs(Scope { opening, ..root(3, budget) }, &[Rule::WordEndsWithAnAdmission]);
+}
+
+#[test]
+fn a_dismissed_member_stands_in_for_one_that_is_given_up() {
+    let budget = Budget { words: 1, admissions: 1, recoveries: 1, writes: 1, restarts: 1, ..NONE };
+    let scope = Scope { opening: DISMISSED, liveness: true, ..root(3, budget) };
+    holds(scope, 2);
+    for rule in [Rule::WordRecallsTheDismissed, Rule::RecallOutlastsTheWord] {
+        assert_eq!(fails(Scope { without: Some(rule), ..scope }).property, RECOVERS);
+    }
+}
+
+/// Node 3 takes node 2's place.
+#[test]
+fn a_voter_and_its_heir_share_a_seat() {
+    let opening = const { &[FOUNDED, calm(&[0, 1, 2, 3], 1)] };
+    let moves = const { &[Set::of(&[0, 1, 3])] };
+    let budget = Budget { changes: 2, elections: 1, writes: 1, ..NONE };
+    let scope = Scope { nodes: 4, moves, opening, ..root(3, budget) };
+    needs(scope, &[Rule::SwapIsJoint]);
+    holds(Scope { budget: Budget { changes: 2, recoveries: 1, spoilings: 1, ..NONE }, ..scope }, 2);
+}
+
+#[test]
 fn groups_of_four_and_five_hold() {
     holds(home(4, Budget { elections: 1, recoveries: 1, admissions: 1, spoilings: 1, ..NONE }), 2);
     holds(home(5, Budget { recoveries: 1, spoilings: 2, ..NONE }), 2);
@@ -336,6 +440,8 @@ fn storms() -> Vec<Scope> {
         writes: 4,
         admissions: 12,
         changes: 24,
+        dismissals: 0,
+        words: 0,
         restarts: 3,
         spoilings: 5,
         twins: 2,
@@ -377,6 +483,27 @@ fn storms() -> Vec<Scope> {
 #[test]
 fn random_walks_find_nothing() {
     storms().into_iter().for_each(|scope| survives(scope, 40_000, 1));
+}
+
+/// The same, while leaders dismiss members and the operator gives nodes up.
+fn storms_with_absentees() -> Vec<Scope> {
+    let can_spare_one = |scope: &Scope| scope.nodes > 2 && scope.budget.recoveries > 0;
+    let with_absentees = |scope: Scope| {
+        let words = u8::from(scope.faults == Faults::Assumed);
+        Scope { budget: Budget { dismissals: 4, words, ..scope.budget }, ..scope }
+    };
+    storms().into_iter().filter(can_spare_one).map(with_absentees).collect()
+}
+
+#[test]
+fn random_walks_with_absentees_find_nothing() {
+    storms_with_absentees().into_iter().for_each(|scope| survives(scope, 40_000, 1));
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn long_walks_with_absentees_find_nothing() {
+    storms_with_absentees().into_iter().for_each(|scope| survives(scope, 3_000_000, 4));
 }
 
 /// These rules serve the Raft library, or spare the group some waiting. No failure is known without them.
