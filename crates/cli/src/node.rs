@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command, ExitStatus};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use holdfast_admin::local::tie_to_starter;
@@ -11,6 +12,10 @@ use holdfast_node::Ending;
 use holdfast_wire::NodeId;
 
 use crate::options::{ClusterOption, parse_size};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// As in the systemd unit.
+const RESTART_AFTER: Duration = Duration::from_secs(1);
 
 /// Run one node in the foreground, until SIGTERM or Ctrl-C
 ///
@@ -24,7 +29,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterOption,
     /// The node's number: its place in the cluster file, from 0. Without it, every node that has this machine's
-    /// address and was not removed runs, each as a process of its own, in DIR/nodeN
+    /// address and was not removed runs, each as a process of its own, in DIR/nodeN. One that dies is started again
     #[arg(long)]
     id: Option<NodeId>,
     /// Where the node keeps all its state. Made if it is missing
@@ -71,7 +76,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The nodes end with this process. One that fails leaves the others running.
+/// One of this machine's nodes, as its parent sees it.
+enum Ward {
+    Running(Child),
+    /// It has failed, and is started again then.
+    Due(Instant),
+    /// It was told to stop.
+    Stopped,
+    /// Another process has its place. Started again, it would take that back with an old disk.
+    Replaced,
+}
+
+/// The nodes end with this process. One that fails is started again while the others run on. Once none runs this process exits,
+/// so a machine whose nodes cannot start says so.
 fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
     let nodes = file.nodes();
@@ -84,16 +101,49 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
         !ours.is_empty(),
         "every node of this machine was removed. After `holdfast add`, copy the file again"
     );
-    let start = |(id, _): (NodeId, _)| {
+    let start = |id: NodeId| {
         let mut command = Command::new(program);
         command.args(std::env::args_os().skip(1)).args(["--id", &id.to_string(), "--dir"]);
         let child = tie_to_starter(command.arg(args.dir.join(format!("node{id}")))).spawn();
         child.with_context(|| format!("cannot start node {id}"))
     };
-    let mut failed = 0;
-    for mut child in ours.into_iter().map(start).collect::<anyhow::Result<Vec<_>>>()? {
-        failed += usize::from(!child.wait()?.success());
+    let wards = ours.into_iter().map(|(id, _)| Ok((id, Ward::Running(start(id)?))));
+    let mut wards = wards.collect::<anyhow::Result<Vec<_>>>()?;
+    while wards.iter().any(|(_, ward)| matches!(ward, Ward::Running(_))) {
+        std::thread::sleep(LOOK_INTERVAL);
+        for (id, ward) in &mut wards {
+            match ward {
+                Ward::Running(child) => {
+                    if let Some(status) = child.try_wait()? {
+                        *ward = after_exit(*id, status);
+                    }
+                }
+                Ward::Due(at) if Instant::now() >= *at => match start(*id) {
+                    Ok(child) => *ward = Ward::Running(child),
+                    Err(error) => {
+                        tracing::error!("{error:#}");
+                        *at = Instant::now() + RESTART_AFTER;
+                    }
+                },
+                _ => {}
+            }
+        }
     }
+    if let Some(&(id, _)) = wards.iter().find(|(_, ward)| matches!(ward, Ward::Replaced)) {
+        return Err(holdfast_node::Error::Replaced(id).into());
+    }
+    let failed = wards.iter().filter(|(_, ward)| matches!(ward, Ward::Due(_))).count();
     ensure!(failed == 0, "{failed} of this machine's nodes failed");
     Ok(())
+}
+
+fn after_exit(id: NodeId, status: ExitStatus) -> Ward {
+    match status.code() {
+        Some(0) => Ward::Stopped,
+        Some(code) if code == i32::from(crate::REPLACED) => Ward::Replaced,
+        _ => {
+            tracing::warn!("node {id} has ended ({status}), and will be started again");
+            Ward::Due(Instant::now() + RESTART_AFTER)
+        }
+    }
 }
