@@ -1,6 +1,7 @@
 //! The locks of a home's prepared tries, by line. Reads share with reads, and adds with adds.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
@@ -91,12 +92,12 @@ impl Locks {
         self.holds.keys().copied()
     }
 
-    pub fn is_zeroing(&self, page: PageNo) -> bool {
-        self.zeroes.iter().any(|(ranges, _)| ranges.contains(page))
+    pub fn zeroes(&self) -> impl Iterator<Item = Range<PageNo>> + '_ {
+        self.zeroes.iter().flat_map(|(ranges, _)| ranges.iter())
     }
 
-    pub fn has_zeroes(&self) -> bool {
-        !self.zeroes.is_empty()
+    pub fn is_zeroing(&self, page: PageNo) -> bool {
+        self.zeroes.iter().any(|(ranges, _)| ranges.contains(page))
     }
 
     /// The earliest time at which a prepared try may change these lines.

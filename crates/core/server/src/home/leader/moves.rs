@@ -134,17 +134,16 @@ impl Moves {
     /// not hold. That can only be one that has left or is arriving, so other ranges need not wait for the maps to agree.
     pub fn may_zero(&self, pages: &PageRanges, map_version: u64, state: &State, cx: &Host) -> bool {
         let ownership_table = &state.books.ownership_table;
-        let is_in_doubt = |(slot, ownership)| {
-            !matches!(ownership, Ownership::Held { .. })
-                && pages.iter().any(|pages| ownership_table.has_page_in(slot, &pages))
-        };
+        let is_touched = |slot| pages.iter().any(|pages| ownership_table.has_page_in(slot, &pages));
+        let is_in_doubt =
+            |(slot, ownership)| !matches!(ownership, Ownership::Held { .. }) && is_touched(slot);
         let is_settled = |(slot, ownership): (SlotId, Ownership)| {
             matches!(ownership, Ownership::Held { .. }) == (cx.view.slots[slot as usize] == self.home)
         };
         (map_version == cx.view.map_version || !ownership_table.changed().any(is_in_doubt))
             && !self.awaits_map
-            && self.departure.as_ref().is_none_or(|it| !self.is_frozen(it.slot))
-            && ownership_table.changed().all(is_settled)
+            && self.departure.as_ref().is_none_or(|it| !(self.is_frozen(it.slot) && is_touched(it.slot)))
+            && ownership_table.changed().all(|it| is_settled(it) || !is_touched(it.0))
     }
 
     /// Returns true if reads that wait for a slot should be tried again.
@@ -394,7 +393,7 @@ impl Moves {
             if let (Ownership::Arriving { shipment, .. }, Some(moved)) = (ownership, cx.view.moved.get(&slot))
                 && moved.number == shipment.by_move
                 && (moved.from == shipment.from || planted(Bug::AnyHomeShips))
-                && !leader.locks.has_zeroes()
+                && !has_prepared_zero(slot, leader.locks, state)
                 && self.taken.insert((slot, moved.number))
             {
                 leader.clock.raise(moved.since);
@@ -432,7 +431,7 @@ impl Moves {
             };
             // As for any arrival, a zero that was prepared before the slot came must not be enacted on it.
             let is_arrival = to == self.home && !matches!(present, Ownership::Held { .. });
-            if !(is_arrival && leader.locks.has_zeroes())
+            if !(is_arrival && has_prepared_zero(slot, leader.locks, state))
                 && self.departure.as_ref().is_none_or(|it| it.slot != slot)
                 && self.taken.insert((slot, by_move))
             {
@@ -504,7 +503,11 @@ fn anything_was_forced(term: Term, cx: &Host) -> bool {
 }
 
 fn is_locked(slot: SlotId, locks: &Locks, state: &State) -> bool {
-    locks.has_zeroes() || has_locked_page(slot, locks, state)
+    has_prepared_zero(slot, locks, state) || has_locked_page(slot, locks, state)
+}
+
+fn has_prepared_zero(slot: SlotId, locks: &Locks, state: &State) -> bool {
+    locks.zeroes().any(|pages| state.books.ownership_table.has_page_in(slot, &pages))
 }
 
 fn has_locked_page(slot: SlotId, locks: &Locks, state: &State) -> bool {
