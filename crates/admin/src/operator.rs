@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_server::placement::{Planner, Presence};
+use holdfast_server::placement::{Facts, GroupFacts, NodeFacts, Planner, Presence};
 use holdfast_transport::{ClusterFile, EndpointError};
 use holdfast_wire::message::RootRequest;
+use holdfast_wire::view::absentees::Word;
 use holdfast_wire::view::orders::{Order, Step};
-use holdfast_wire::{Layout, Message, NodeId, View};
+use holdfast_wire::{GroupId, Layout, Message, NodeId, View};
 
 use crate::{Status, Survey, SurveyError, Surveyor};
 
@@ -41,12 +42,14 @@ pub enum OrderError {
 pub struct Operator {
     surveyor: Surveyor,
     layout: Layout,
+    /// Repeated while the root has no leader, and never renewed: it is good only for the processes that were there when it was given.
+    word: Option<Word>,
 }
 
 impl Operator {
     /// Sets up networking only. No node is dialled until the first survey.
     pub fn new(cluster: &ClusterFile) -> Result<Operator, EndpointError> {
-        Ok(Operator { surveyor: Surveyor::new(cluster)?, layout: cluster.layout.clone() })
+        Ok(Operator { surveyor: Surveyor::new(cluster)?, layout: cluster.layout.clone(), word: None })
     }
 
     /// What the nodes say now, and the verdict on it. Fails if none can be reached.
@@ -54,6 +57,52 @@ impl Operator {
         let survey = self.surveyor.reach()?;
         let status = Status::new(&self.layout, &survey);
         Ok((survey, status))
+    }
+
+    /// Those of `leaving` that are down, and that some group cannot go on without. It takes a while to be sure, if there are any.
+    /// Also returns the last look.
+    pub fn find_awaited(&mut self, leaving: &[NodeId]) -> Result<(Vec<NodeId>, Survey), OrderError> {
+        let began = Instant::now();
+        let longest_election = self.layout.timing.timers().probation;
+        let mut awaited_since = None;
+        loop {
+            let (survey, status) = self.look()?;
+            // This also keeps a command that wakes from a pause from giving its word on a later outage.
+            if began.elapsed() > ORDER_TIMEOUT + longest_election {
+                return Err(OrderError::Unconfirmed(status.into()));
+            }
+            let awaited: Vec<NodeId> =
+                status.awaited.iter().copied().filter(|node| leaving.contains(node)).collect();
+            awaited_since = (!awaited.is_empty()).then(|| awaited_since.unwrap_or_else(Instant::now));
+            let is_sure = match awaited_since {
+                Some(since) => since.elapsed() >= longest_election,
+                // The root's other nodes may still be reading their disks.
+                None => {
+                    status.root.leader.is_some()
+                        || leaving.iter().all(|&node| survey.status_of(node).is_some())
+                }
+            };
+            if is_sure {
+                return Ok((awaited, survey));
+            }
+            std::thread::sleep(ORDER_INTERVAL);
+        }
+    }
+
+    /// Lets the root elect a leader without these nodes, trusting the disks of those that answered in `survey`. The next
+    /// [order](Operator::order) tells it so, if it has none.
+    pub fn give_up(&mut self, nodes: &[NodeId], survey: &Survey) {
+        self.word = Some(Word::new(nodes.to_vec(), survey.statuses()));
+    }
+
+    fn repeat_word(&mut self, survey: &Survey) {
+        let Some(word) = &self.word else { return };
+        let message = Message::GiveUp(Box::new(word.clone()));
+        for status in
+            survey.statuses().filter(|it| it.replicas.iter().any(|replica| replica.group == GroupId::Root))
+        {
+            self.surveyor.tell(status.node, &message);
+        }
     }
 
     /// Orders the steps that `wish` finds lacking in a view that is current, and returns once they have taken effect.
@@ -69,7 +118,11 @@ impl Operator {
         let ticket = holdfast_transport::unique_number();
         let mut first_seen = None;
         loop {
-            let (Survey { view, .. }, status) = self.look()?;
+            let (survey, status) = self.look()?;
+            if status.root.leader.is_none() {
+                self.repeat_word(&survey);
+            }
+            let view = survey.view;
             if view.last_ticket == ticket {
                 return Ok(view);
             }
@@ -111,17 +164,31 @@ impl Operator {
 
     /// How many groups are on the move, plus the steps that the root will take if every node stays up. It counts
     /// no further than a few hundred.
-    pub fn steps_left(&self, survey: &Survey) -> usize {
+    pub fn steps_left(&self, survey: &Survey, status: &Status) -> usize {
         let planner = Planner::new(&self.layout);
         let mut view = survey.view.clone();
-        let presence = |node| survey.status_of(node).map_or(Presence::Silent, |_| Presence::Steady);
-        let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(presence).collect();
+        let node = |node| match survey.status_of(node) {
+            Some(status) => NodeFacts {
+                has_room: !status.disk_low,
+                may_lead: !status.disk_low,
+                free_pages: status.fullness.free_pages,
+                ..NodeFacts::WELL
+            },
+            None => NodeFacts { presence: Presence::Silent, ..NodeFacts::WELL },
+        };
+        let facts = Facts {
+            nodes: (0..view.nodes.len() as NodeId).map(node).collect(),
+            groups: status
+                .groups()
+                .map(|(id, it)| (id, GroupFacts { pages: it.pages, ..GroupFacts::default() }))
+                .collect(),
+        };
         let mut steps = view.groups().filter(|(_, group)| group.is_moving()).count();
         while steps < MAX_FORESEEN_STEPS {
             for group in view.homes.iter_mut().chain([&mut view.root]) {
                 group.members.clone_from(&group.wanted);
             }
-            let Some(step) = planner.next_step(&view, &presence, &|_| true) else { break };
+            let Some(step) = planner.next_step(&view, &facts) else { break };
             view.apply(&step);
             steps += 1;
         }

@@ -37,6 +37,8 @@ pub struct Status {
     pub restoring: bool,
     /// The root was forced on, and some home has yet to tell it which slots it has. Nothing is served until all have.
     pub awaiting_homes: bool,
+    /// The nodes that are down, and that a group without a leader waits for although a majority of it answers.
+    pub awaited: Vec<NodeId>,
     /// Those that were removed are left out.
     pub nodes: Vec<Node>,
     /// The group that issues stamps and keeps the view.
@@ -226,6 +228,7 @@ impl Status {
             nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
             awaiting_homes: survey.view.forcing.is_in_census,
             restoring: survey.view.restoring.is_some(),
+            awaited: survey.view.awaited(survey.statuses()).into_iter().collect(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
             holdups: Holdup::all(survey),
             root,
@@ -284,7 +287,7 @@ fn impairments(status: &NodeStatus) -> Option<String> {
     if status.disk_low {
         impairments.push("its disk is nearly full".into());
     }
-    let Fullness { memory_percent, disk_percent, unhoused_replicas } = status.fullness;
+    let Fullness { memory_percent, disk_percent, unhoused_replicas, .. } = status.fullness;
     for (what, percent) in [("memory", memory_percent), ("disk", disk_percent)] {
         match percent {
             ..WARN_AT_PERCENT => {}

@@ -67,6 +67,26 @@ impl Status {
         }
     }
 
+    fn write_advice(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.awaited.is_empty() {
+            return Ok(());
+        }
+        let nodes = plural(self.awaited.len(), "node");
+        let mut ids = self.awaited.iter().take(MAX_ROWS).map(u32::to_string).collect::<Vec<_>>().join(",");
+        if self.awaited.len() > MAX_ROWS {
+            ids += ",...";
+        }
+        writeln!(f, "  If this lasts, the groups without a leader are waiting for {nodes} {ids}.")?;
+        writeln!(
+            f,
+            "  Bring the machine back first, if you can: that loses nothing. If it is gone for good,"
+        )?;
+        writeln!(
+            f,
+            "  `holdfast replace --id {ids}` or `remove` goes on without it, and trusts the remaining disks.\n"
+        )
+    }
+
     fn write_summary(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let up = self.nodes.iter().filter(|node| node.state == NodeState::Up).count();
         let nodes = self.nodes.len();
@@ -168,6 +188,7 @@ impl Display for Holdup {
 impl Display for Status {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}\n", self.verdict())?;
+        self.write_advice(f)?;
         self.write_summary(f)?;
         write_list(f, "Nodes in trouble", &self.node_rows())?;
         write_list(f, "Homes, worst first", &self.group_rows(f.alternate()))?;

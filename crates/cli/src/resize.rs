@@ -1,7 +1,7 @@
 //! `holdfast add`, `remove` and `replace`: one order, that some nodes join and some leave.
 
 use anyhow::ensure;
-use holdfast_admin::{Operator, Status, Survey};
+use holdfast_admin::{NodeState, Operator, Status, Survey};
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
@@ -27,6 +27,9 @@ pub struct AddArgs {
 }
 
 /// Move every replica off some nodes, running or dead, and remove them from the cluster
+///
+/// After a power loss, groups wait for every member. If they are waiting for these nodes, this is your word that
+/// they are gone for good: the groups go on from the remaining disks, and trust that none of those is an old copy.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast remove --cluster cluster.toml --id 3")]
 pub struct RemoveArgs {
@@ -38,6 +41,8 @@ pub struct RemoveArgs {
 }
 
 /// Replace nodes, running or dead, by new ones at other addresses: `add` and `remove` in one
+///
+/// Like `remove`, it lets groups that are waiting for these nodes go on from the remaining disks.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast replace --cluster cluster.toml --id 2 --with db9:7000")]
 pub struct ReplaceArgs {
@@ -86,7 +91,23 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
         holdfast_transport::split_address(&node.address)?;
     }
     let mut operator = Operator::new(&file)?;
-    let view = operator.order(|view, _| view.resize(file.layout.replicas, joining, leaving))?;
+    let (awaited, survey) = operator.find_awaited(leaving)?;
+    if !awaited.is_empty() {
+        // Nothing is given up for an order that would be refused. The root's view may know better, if there is a root.
+        survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
+        crate::print(&format!(
+            "Some groups are waiting for {awaited:?}, and will now go on from their other replicas. This trusts the remaining \
+             disks: if one of them is an old copy, commits may be lost. Each must answer, undamaged.\n"
+        ))?;
+        operator.give_up(&awaited, &survey);
+    }
+    let view = operator.order(|view, status| {
+        let is_still_down =
+            |&id: &NodeId| status.nodes.iter().any(|it| it.id == id && it.state == NodeState::Down);
+        let words =
+            awaited.iter().copied().filter(is_still_down).filter_map(|node| view.step_to_give_up(node));
+        Ok(view.resize(file.layout.replicas, joining, leaving)?.into_iter().chain(words).collect())
+    })?;
     let is_joining =
         |&node: &NodeId| joining.iter().any(|it| it.address == view.nodes[node as usize].address);
     let newcomers: Vec<NodeId> = view.node_ids().filter(is_joining).collect();
@@ -142,11 +163,18 @@ fn left_to_do(
         newcomers.iter().all(stays) && !leaving.iter().any(stays),
         "a later order has overruled this one"
     );
+    if let Some(node) =
+        status.awaited.iter().find(|&&node| leaving.contains(&node) && !view.is_given_up(node))
+    {
+        return Ok(Some(format!(
+            "some groups wait for node {node}. If that lasts and it is gone for good, run this again"
+        )));
+    }
     let absent: Vec<_> = newcomers.iter().filter(|&&node| survey.status_of(node).is_none()).collect();
     if !absent.is_empty() {
         return Ok(Some(format!("waiting for {absent:?} to be started")));
     }
-    let steps = operator.steps_left(survey);
+    let steps = operator.steps_left(survey, status);
     let is_in_place = |id| {
         let preferred = view.group(id).map(|group| group.wanted[0]);
         preferred.filter(|&node| survey.status_of(node).is_some())

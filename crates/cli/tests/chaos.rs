@@ -88,6 +88,15 @@ fn the_promises_hold_through_the_operators_mistakes() {
 }
 
 #[test]
+fn the_promises_hold_while_a_machine_stays_away() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=3", "--homes=3", "--computes=2", "--threads=4", "--think-ms=2"];
+    let report = succeed(chaos().args(cluster).arg("--faults=dead-and-restart,dark-machine"));
+    println!("{report}");
+    assert!(report.contains("PASSED"));
+}
+
+#[test]
 fn records_made_by_hand_pass_only_when_complete() {
     let cluster = Cluster::start(3, 3);
     let dir = tempfile::tempdir().unwrap();

@@ -66,8 +66,8 @@ pub enum Error {
     RunsElsewhere(NodeId, String),
     /// The root has registered a later process under this node's number, so this one must not go on.
     #[error(
-        "another process has started as node {0} since this one did, and has taken its place. If that was a mistake, stop \
-         the other one and start this one again"
+        "another process has started as node {0} since this one did, and has taken its place, or the operator has given \
+         it up. If that was a mistake, stop the other one and start this one again"
     )]
     Replaced(NodeId),
     /// The system refused a thread, a signal handler or the like; the text says which.

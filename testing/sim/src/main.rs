@@ -73,6 +73,9 @@ struct Args {
     /// Slots that move, and groups that are lost and forced on from stale copies, repeatedly and in any order
     #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals", "restores", "copies", "nodes", "histories"])]
     forces: bool,
+    /// Nodes die for good amid orders, restarts and power losses, and every group that can be whole and spread must become so
+    #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals", "restores", "copies", "nodes", "histories", "forces", "calls"])]
+    repairs: bool,
 }
 
 fn main() -> ExitCode {
@@ -92,6 +95,7 @@ fn main() -> ExitCode {
         copies: args.copies,
         histories: args.histories,
         forces: args.forces,
+        repairs: args.repairs,
     };
     let passed = match args.replay {
         Some(seed) => replay(seed, options),
@@ -144,6 +148,7 @@ fn search(args: &Args, options: Options) -> bool {
         && !args.copies
         && !args.histories
         && !args.forces
+        && !args.repairs
         && args.regime.is_none()
     {
         summary.coverage.never_seen()

@@ -83,6 +83,59 @@ fn a_dead_node_is_replaced() {
 }
 
 #[test]
+fn a_machine_that_stays_dark_after_a_power_loss_is_replaced_without_force() {
+    let (mut cluster, folder, space) = setting(3, 3);
+    assert_eq!(count(&space, 7), 7);
+    drop(space);
+    cluster.kill_all();
+    (1..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_for("the others to answer", |status| status.awaited == [0]);
+    let advice = succeeds(&folder, "status --cluster cluster.toml");
+    assert_contains(&advice, "waiting for node 0");
+    assert_contains(&advice, "Bring the machine back first");
+
+    // Nothing is given up for an order that is refused.
+    fails(&folder, "remove --cluster cluster.toml --id 0", "Add another first");
+    assert_eq!(cluster.status().root.leader, None);
+
+    let replace = format!("replace --cluster cluster.toml --id 0 --with {}", addresses(1));
+    assert_contains(&succeeds(&folder, &format!("{replace} --no-wait")), "trusts the remaining disks");
+    cluster.reload();
+    cluster.start_node(3);
+    assert_contains(&succeeds(&folder, &format!("{replace} --timeout 120")), "HEALTHY");
+    cluster.kill(1);
+    assert_eq!(count(&attach(&folder), 0), 7);
+}
+
+#[test]
+fn the_line_without_an_id_starts_a_node_that_has_died_again() {
+    let mut cluster = Cluster::create(3, 3, |_| {});
+    let mut line = command(cluster.folder(), "node --cluster cluster.toml --dir .");
+    let mut machine = Background(line.stderr(Stdio::null()).spawn().unwrap());
+    cluster.wait_healthy();
+    let parent = machine.0.id();
+    let children = || {
+        let is_child = |status: String| status.contains(&format!("\nPPid:\t{parent}\n"));
+        let pids =
+            fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+        Vec::from_iter(
+            pids.filter(|pid| fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(is_child)),
+        )
+    };
+    let signal = |name: &str, pid: &str| {
+        assert!(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap().success());
+    };
+    let victim = children().remove(0);
+    signal("KILL", &victim);
+    eventually("it has a successor", || children().len() == 3 && !children().contains(&victim));
+    cluster.wait_healthy();
+
+    // One that is told to stop stays stopped, and the parent ends with the last.
+    children().iter().for_each(|pid| signal("TERM", pid));
+    assert!(machine.0.wait().unwrap().success());
+}
+
+#[test]
 fn every_node_restarts_in_turn_into_the_replaced_program() {
     let mut cluster = Cluster::create(3, 3, |_| {});
     let (folder, program) = (cluster.folder().to_owned(), cluster.folder().join("holdfast"));

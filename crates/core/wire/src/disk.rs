@@ -23,10 +23,14 @@ pub struct Members {
     pub voters: Vec<NodeId>,
     /// The members that are sent the log, but count towards no majority.
     pub learners: Vec<NodeId>,
-    /// The entry that last changed the voters or the learners.
+    /// Two of the voters, while one takes the other's place.
+    pub swap: Option<Swap>,
+    /// The entry that last changed the voters or the learners, or admitted a member that was dismissed.
     pub changed_at: Position,
     /// At most one for each member. A member that has none does not count.
     pub admitted: Vec<Admission>,
+    /// The members whose admission was ended because they fell silent. A recovery election does not wait for them.
+    pub dismissed: Vec<NodeId>,
     /// Kept here so that no data can be on a disk without the name of its history.
     pub history: History,
     /// The view of the leader that logged them. It had registered every process that they admit.
@@ -36,7 +40,45 @@ pub struct Members {
     pub forced_from: Option<Position>,
 }
 
+/// Raft's joint consensus, for one voter and its heir: a quorum is a majority both of the voters before and of those after.
+/// So the two count as one voter, which agrees if both do, and they may be on one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swap {
+    /// The next change makes it a learner.
+    pub leaver: NodeId,
+    /// It was a learner until this change.
+    pub heir: NodeId,
+}
+
 impl Members {
+    /// Whether the voters for which `agrees` holds can elect a leader and commit. A plain majority of the voters always can.
+    pub fn has_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
+        let is_majority_without = |left_out: Option<NodeId>| {
+            let voters = || self.voters.iter().copied().filter(|&voter| Some(voter) != left_out);
+            voters().filter(|&voter| agrees(voter)).count() > voters().count() / 2
+        };
+        match self.swap {
+            None => is_majority_without(None),
+            Some(Swap { leaver, heir }) => {
+                is_majority_without(Some(leaver)) && is_majority_without(Some(heir))
+            }
+        }
+    }
+
+    /// Whether the node is among the [dismissed](Members::dismissed).
+    #[inline]
+    pub fn is_dismissed(&self, node: NodeId) -> bool {
+        self.dismissed.contains(&node)
+    }
+
+    /// Ends the member's admission, with no other in its place. Does nothing for a node that is no member.
+    pub fn dismiss(&mut self, node: NodeId) {
+        self.admitted.retain(|admission| admission.node != node);
+        if self.all().any(|member| member == node) && !self.is_dismissed(node) {
+            self.dismissed.push(node);
+        }
+    }
+
     /// The voters, then the learners.
     #[inline]
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -54,6 +96,11 @@ impl Members {
         self.admitted.retain(|former| former.node != admission.node);
         if self.all().any(|node| node == admission.node) {
             self.admitted.push(admission);
+        }
+        if let Some(place) = self.dismissed.iter().position(|&node| node == admission.node) {
+            self.dismissed.remove(place);
+            // The view and the notes will then give away a disk from while the group could do without that member.
+            self.changed_at = admission.at;
         }
     }
 }

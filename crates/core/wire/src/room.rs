@@ -142,4 +142,6 @@ pub struct Fullness {
     pub disk_percent: u32,
     /// How many of its replicas stay behind because it has no room for their pages.
     pub unhoused_replicas: u32,
+    /// How large a further replica could be, at least.
+    pub free_pages: u64,
 }

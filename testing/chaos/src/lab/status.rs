@@ -32,6 +32,7 @@ pub struct Group {
     pub leader: Option<usize>,
     pub term: u64,
     pub replicas: Vec<usize>,
+    pub caught_up: Vec<usize>,
 }
 
 impl Group {

@@ -12,6 +12,7 @@ mod networks;
 mod orders;
 mod processes;
 mod programs;
+mod repairs;
 mod room;
 mod trial;
 
@@ -172,6 +173,14 @@ pub enum Scenario {
     CrowdedDisks,
     /// A section stays in doubt at a lost home, while its other homes commit all that they can in little memory
     LongDoubt,
+    /// A node dies, and some seconds later each of the two that shared a home with it restarts: the home must go on
+    DeadAndRestart,
+    /// kill -9 every node at once. One stays dark, and the operator replaces it
+    DarkMachine,
+    /// Two of a home's nodes stay away. The homes that lose only one replica must be rebuilt meanwhile
+    RepairBesideLoss,
+    /// A node dies for good as another's turn to restart begins: its replicas must be rebuilt, and the restart end
+    DeathInRestart,
 }
 
 impl Scenario {
@@ -207,6 +216,7 @@ impl Scenario {
             Scenario::MachineAway | Scenario::NewestAway => 6,
             // Some node must hold no replica of the root.
             Scenario::UnmountedRoot => 6,
+            Scenario::RepairBesideLoss | Scenario::DeathInRestart => 6,
             Scenario::LateOrder => 4,
             Scenario::LoseMajority | Scenario::LongDoubt => 5,
             _ => 3,
@@ -300,6 +310,10 @@ impl Trial<'_, '_> {
             Scenario::UnmountedRoot => self.unmounted_root(),
             Scenario::LateOrder => self.late_order(any_leader),
             Scenario::LateRestore => self.late_restore(),
+            Scenario::DeadAndRestart => self.dead_and_restart(),
+            Scenario::DarkMachine => self.dark_machine(any_leader),
+            Scenario::RepairBesideLoss => self.repair_beside_loss(),
+            Scenario::DeathInRestart => self.death_in_restart(),
             Scenario::KillExecutor => self.on_found(Self::executor, Self::kill_one),
             Scenario::PauseExecutor => self.on_found(Self::executor, Self::pause),
             Scenario::CutExecutor => self.on_found(Self::executor, Self::cut_any_way),

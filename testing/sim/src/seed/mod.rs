@@ -9,6 +9,7 @@ mod copies;
 mod forces;
 mod histories;
 mod nemesis;
+mod repairs;
 mod restores;
 mod wide;
 
@@ -64,6 +65,8 @@ pub struct Options {
     pub histories: bool,
     /// See `forces`.
     pub forces: bool,
+    /// See `repairs`.
+    pub repairs: bool,
 }
 
 /// What one seed came to.
@@ -108,6 +111,9 @@ pub fn run(seed: u64, options: Options) -> Run {
     if options.forces {
         setup = forces::draw_setup(&mut rng);
     }
+    if options.repairs {
+        setup = repairs::draw_setup(&mut rng);
+    }
     setup.draw_cells(seed, options.cells);
     if regime == Regime::OneAtATime {
         load.dawdling = load.dawdling.min(200 * MILLI);
@@ -132,6 +138,12 @@ pub fn run(seed: u64, options: Options) -> Run {
             world.dismiss_oracle();
             let script = if options.forces { forces::run } else { histories::run };
             script(&mut world);
+            return BTreeMap::new();
+        }
+        if options.repairs {
+            world.mover = None;
+            world.operator = None;
+            repairs::run(&mut world);
             return BTreeMap::new();
         }
         if options.restores {
@@ -376,6 +388,7 @@ impl<'a> Runner<'a> {
         }
         self.demand_whole();
         self.world.demand_obedience(2 * RECOVERY_LIMIT);
+        self.world.demand_spread(2 * RECOVERY_LIMIT);
         self.world.books.borrow_mut().closing = true;
         self.world.rouse();
         let finished = self.world.run_until(RECOVERY_LIMIT, World::is_idle);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_server::node::Node;
+use holdfast_wire::layout::root_size;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::{GroupId, NodeId, View};
 
@@ -45,9 +46,14 @@ impl World {
 
     /// Whether every group has a leader, and all its replicas where the root wants them and caught up.
     pub fn is_whole(&self) -> bool {
-        let (Some(view), groups) = (self.view(), self.replicas()) else { return false };
-        view.groups().all(|(group, place)| {
-            let Some(replicas) = groups.get(&group) else { return false };
+        self.view().is_some_and(|view| self.whole_groups().len() == view.groups().count())
+    }
+
+    /// The groups of which that is so.
+    pub fn whole_groups(&self) -> BTreeSet<GroupId> {
+        let (Some(view), groups) = (self.view(), self.replicas()) else { return BTreeSet::new() };
+        let whole = view.groups().filter(|(group, place)| {
+            let Some(replicas) = groups.get(group) else { return false };
             let Some((_, leader)) = leader_among(replicas) else { return false };
             let caught_up = |node: &NodeId| {
                 let serves = |replica: &ReplicaStatus| {
@@ -62,7 +68,52 @@ impl World {
                 && leader.members.learners.is_empty()
                 && leader.members.voters.len() == place.wanted.len()
                 && place.wanted.iter().all(caught_up)
-        })
+        });
+        whole.map(|(group, _)| group).collect()
+    }
+
+    /// Whether the group has the size that it should, and no machine has more of its wanted replicas than it must.
+    /// `usable` are the nodes that could hold one.
+    pub fn is_spread(&self, group: GroupId, usable: &[NodeId]) -> bool {
+        let Some((view, place)) = self.view().and_then(|view| Some((view, view.group(group)?))) else {
+            return false;
+        };
+        let machine = |node: NodeId| view.nodes[node as usize].machine();
+        let machines: BTreeSet<_> = usable.iter().map(|&node| machine(node)).collect();
+        let most_on_one =
+            |node: NodeId| place.wanted.iter().filter(|&&it| machine(it) == machine(node)).count();
+        let could_take_one =
+            |node: NodeId, than: usize| !place.wanted.contains(&node) && most_on_one(node) + 1 < than;
+        let is_crowded = |&node: &NodeId| {
+            most_on_one(node) > place.wanted.len().div_ceil(machines.len())
+                && usable.iter().any(|&other| could_take_one(other, most_on_one(node)))
+        };
+        place.wanted.len() == self.size_of(group, view)
+            && place.wanted.iter().all(|node| usable.contains(node))
+            && !place.wanted.iter().any(is_crowded)
+    }
+
+    /// How many replicas the group should have.
+    pub fn size_of(&self, group: GroupId, view: &View) -> usize {
+        let machines: BTreeSet<_> = view.staying().map(|node| view.nodes[node as usize].machine()).collect();
+        match group {
+            GroupId::Root => root_size(view.staying().count(), machines.len(), self.setup.layout.replicas),
+            GroupId::Home(_) => self.setup.layout.replicas as usize,
+        }
+    }
+
+    /// With every node well, every group must become whole and spread.
+    pub fn demand_spread(&mut self, limit: Micros) {
+        let are_spread = |world: &World| {
+            let Some(view) = world.view() else { return false };
+            let staying = Vec::from_iter(view.staying());
+            view.groups().all(|(group, _)| world.is_spread(group, &staying)) && world.is_whole()
+        };
+        assert!(
+            self.run_until(limit, are_spread),
+            "no progress: some group is not spread\n{}",
+            self.describe()
+        );
     }
 
     /// Each group's voters, unless some are about to change.
@@ -119,9 +170,9 @@ impl World {
                     standing, term, last, applied, members, in_step, prepared, repair, ..
                 } = replica;
                 lines.push(format!(
-                    "    n{node} {standing:?} term {term} last {}/{} applied {applied} voters {:?} learners {:?} \
+                    "    n{node} {standing:?} term {term} last {}/{} applied {applied} voters {:?} learners {:?} dismissed {:?} \
                      in step {in_step:?} prepared {prepared} repair {repair:?}",
-                    last.index, last.term, members.voters, members.learners
+                    last.index, last.term, members.voters, members.learners, members.dismissed
                 ));
             }
         }

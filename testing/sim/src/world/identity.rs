@@ -97,8 +97,10 @@ impl World {
         let own = registered_at(&self.machines[node as usize]);
         let is_the_older =
             self.twins.get(&node).is_some_and(|twin| registered_at(twin).is_none_or(|it| Some(it) > own));
+        let is_given_up = self.view().is_some_and(|view| view.is_given_up(node));
         assert!(
-            ending == Ending::Replaced && is_the_older || self.expected_ending == Some(ending),
+            ending == Ending::Replaced && (is_the_older || is_given_up)
+                || self.expected_ending == Some(ending),
             "n{node} ends for no reason: {ending:?}"
         );
         self.coverage.note(Seen::TwinGaveUp);

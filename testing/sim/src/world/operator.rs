@@ -6,8 +6,10 @@ use holdfast_server::node::{Config, Node};
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::message::RootRequest;
 use holdfast_wire::note::Note;
+use holdfast_wire::status::NodeStatus;
+use holdfast_wire::view::absentees::Word;
 use holdfast_wire::view::orders::{Duty, Step};
-use holdfast_wire::{Message, NodeId, Peer, View};
+use holdfast_wire::{GroupId, Message, NodeId, Peer, View};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -64,6 +66,45 @@ impl World {
         }
     }
 
+    /// The nodes that `holdfast status` would name as awaited.
+    pub fn awaited(&self) -> Vec<NodeId> {
+        self.view().map_or(Vec::new(), |view| view.awaited(self.statuses().iter()).into_iter().collect())
+    }
+
+    fn statuses(&self) -> Vec<NodeStatus> {
+        let awake = self.nodes().filter(|&id| self.machines[id as usize].process.pauses == 0);
+        awake.filter_map(|id| self.node(id)).map(|node| node.status(false)).collect()
+    }
+
+    /// The word that these nodes are gone, among the processes that run now.
+    pub fn word_on(&self, gone: &[NodeId]) -> Word {
+        Word::new(gone.to_vec(), self.statuses().iter())
+    }
+
+    /// Hands the word to every live node, once.
+    pub fn tell_word(&mut self, word: &Word) {
+        self.say(format_args!("*** the operator gives up {:?}", word.gone));
+        self.tell_all(&Message::GiveUp(Box::new(word.clone())));
+    }
+
+    /// What `holdfast remove` does first if groups wait for these nodes. Returns false if the root has not taken the order in time.
+    pub fn give_up(&mut self, gone: &[NodeId], limit: Micros) -> bool {
+        let word = self.word_on(gone);
+        let deadline = self.now() + limit;
+        while self.now() < deadline {
+            let Some(view) = self.view().cloned() else { break };
+            if self.leader(GroupId::Root).is_none_or(|leader| gone.contains(&leader)) {
+                self.tell_word(&word);
+            } else if gone.iter().all(|&node| view.is_given_up(node)) {
+                return true;
+            } else {
+                self.order(&view, gone.iter().filter_map(|&node| view.step_to_give_up(node)).collect());
+            }
+            self.run_for(100 * MILLI);
+        }
+        false
+    }
+
     /// As many take their place: nodes that were removed before, or new ones.
     pub fn order_replacement(&mut self, leaving: &[NodeId]) {
         let Some(view) = self.view().cloned() else { return };
@@ -105,9 +146,14 @@ impl World {
     /// Hands the order to every live node, once. It does nothing if `view` is behind on orders, or no program
     /// runs to send it.
     pub fn order(&mut self, view: &View, steps: Vec<Step>) {
-        let Some(&from) = self.computes().first().filter(|_| !steps.is_empty()) else { return };
-        self.say(format_args!("*** the operator orders {steps:?}"));
-        let message = Message::ToRoot(RootRequest::Order(view.order(steps)));
+        if !steps.is_empty() && !self.computes().is_empty() {
+            self.say(format_args!("*** the operator orders {steps:?}"));
+            self.tell_all(&Message::ToRoot(RootRequest::Order(view.order(steps))));
+        }
+    }
+
+    fn tell_all(&mut self, message: &Message) {
+        let Some(&from) = self.computes().first() else { return };
         for node in self.nodes().filter(|&node| self.is_up(Peer::Node(node))).collect::<Vec<_>>() {
             self.deliver(&Envelope { from, to: Peer::Node(node), message: message.clone() });
         }

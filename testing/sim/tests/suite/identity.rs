@@ -862,10 +862,62 @@ fn a_lone_root_does_not_grow_on_the_word_of_a_note_that_was_never_written() {
     assert!(!world.run_until(3 * SECOND, leads), "there are two roots\n{}", world.describe());
 }
 
-/// Home 1 is on nodes 5 to 7, and a fourth voter joins. Only nodes 5 and 6 get the write that follows that change in the log.
+/// A home of four that was forced on is the one that grows from three voters to four, with no leaver.
 #[test]
 fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_voter_joined() {
-    let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
+    let (mut world, ..) = stage_with(Setup::new(10, 2, 4));
+    kill(&mut world, 6..9);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Home(1));
+    world.run_for(2 * SECOND);
+    start_all(&mut world, [6, 7]);
+    let is_three =
+        |world: &World| world.leader(GroupId::Home(1)).is_some() && status_of(world, 1).in_step.len() == 3;
+    assert!(world.run_until(10 * SECOND, is_three), "{}", world.describe());
+    let a = world.attach();
+    let has_four_voters = |world: &World| {
+        assert!(
+            world.replicas()[&GroupId::Home(1)].iter().all(|(_, it)| it.members.voters.len() == 4),
+            "{}",
+            world.describe()
+        );
+    };
+    lose_the_disks_that_hold_a_write_as_a_fourth_voter_joins(
+        world,
+        a,
+        |world| world.start(8),
+        has_four_voters,
+    );
+}
+
+/// Nodes 5 and 6 are a quorum throughout a swap, so the home goes on, and their loss must be noticed all the same.
+#[test]
+fn nor_as_an_heir_took_a_voters_place() {
+    let (world, a, _) = stage_with(Setup::new(10, 2, 3));
+    let is_in_the_swap = |world: &World| {
+        let mut others = world
+            .replicas()
+            .remove(&GroupId::Home(1))
+            .unwrap()
+            .into_iter()
+            .filter(|it| ![5, 6].contains(&it.0));
+        assert!(others.any(|(_, it)| it.members.swap.is_some()), "{}", world.describe());
+    };
+    lose_the_disks_that_hold_a_write_as_a_fourth_voter_joins(
+        world,
+        a,
+        |world| resize(world, 0, &[7]),
+        is_in_the_swap,
+    );
+}
+
+/// Home 1 is on nodes 5 to 7, and a fourth voter joins. Only nodes 5 and 6 get the write that follows that change in the log.
+fn lose_the_disks_that_hold_a_write_as_a_fourth_voter_joins(
+    mut world: World,
+    a: Peer,
+    bring_it_about: impl FnOnce(&mut World),
+    assert_staged: impl FnOnce(&World),
+) {
     write(&mut world, a, Y, 1);
     let (promotion, acks_are_held) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(true)));
     world.intercept({
@@ -884,7 +936,7 @@ fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_vo
             }
         }
     });
-    resize(&mut world, 0, &[7]);
+    bring_it_about(&mut world);
     assert!(world.run_until(10 * SECOND, |_| promotion.get().is_some()));
     let writing = world.spawn(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);
@@ -896,8 +948,7 @@ fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_vo
     let acks = world.intercepted().iter().filter(|envelope| envelope.to == Peer::Node(5));
     acks.cloned().collect::<Vec<_>>().iter().for_each(|ack| world.deliver(ack));
     world.run_for(200 * MILLI);
-    let replicas = world.replicas().remove(&GroupId::Home(1)).unwrap();
-    assert!(replicas.iter().all(|(_, it)| it.members.voters.len() == 4), "{}", world.describe());
+    assert_staged(&world);
     let was_acknowledged = writing.is_done() && world.finish(writing).is_ok();
 
     kill(&mut world, [5, 6]);
@@ -910,7 +961,7 @@ fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_vo
 
 const FOUR: GroupId = GroupId::Home(1);
 
-/// Home 1 has four voters, as any has in mid-move. Y is 2 on nodes 5 to 7, and 1 on node 8. Returns node 6's disk from before.
+/// Home 1 has four voters. Y is 2 on nodes 5 to 7, and 1 on node 8. Returns node 6's disk from before.
 fn stage_four_voters() -> (World, MemoryDisk) {
     let (mut world, a, _) = stage_with(Setup::new(10, 2, 4));
     assert_eq!(status_of(&world, 1).members.voters, [5, 6, 7, 8]);

@@ -1,5 +1,6 @@
 //! The simulator's tests, in one program so that the planted bugs can be run past all the others.
 
+mod absentees;
 mod backups;
 mod calls;
 mod confused;
@@ -26,6 +27,7 @@ mod planted;
 mod puppets;
 mod receipts;
 mod regressions;
+mod repairs;
 mod restores;
 mod room;
 mod rules;

@@ -218,6 +218,19 @@ fn a_replica_is_not_rebuilt_where_it_does_not_fit() {
 }
 
 #[test]
+fn the_root_chooses_an_heir_that_has_room() {
+    let mut setup = Setup::new(5, 1, 3);
+    setup.layout.timing.repair_ms = 2_000;
+    let (mut world, a, _) = stage_with(setup);
+    assert_eq!(scatter(&mut world, a, 0..100, 1), Ok(()));
+    restart_with_memory_for(&mut world, 3, 95);
+    world.kill(Peer::Node(2), Death::Killed);
+    let wants = |world: &World, node| world.view().unwrap().homes[0].wanted.contains(&node);
+    assert!(!world.run_until(10 * SECOND, |world| wants(world, 3)));
+    assert_eq!(pages_at(&world, 4), 100);
+}
+
+#[test]
 fn a_slot_that_does_not_fit_stays_in_service_where_it_is() {
     let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     restart_with_memory_for(&mut world, 5, PAGES_PER_RUN / 2);

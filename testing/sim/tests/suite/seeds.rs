@@ -87,6 +87,12 @@ fn copies_of_a_program_are_told_only_their_own_outcomes() {
 }
 
 #[test]
+fn every_group_that_can_be_whole_and_spread_becomes_so() {
+    let summary = run_all(0..SEEDS / 2, threads(), 3, Options { repairs: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--repairs`: {:#?}", summary.failures);
+}
+
+#[test]
 fn histories_never_mix_and_force_loses_only_what_it_said() {
     let summary = run_all(0..SEEDS / 2, threads(), 3, Options { histories: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--histories`: {:#?}", summary.failures);

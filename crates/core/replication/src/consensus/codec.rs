@@ -1,6 +1,6 @@
 //! Between the Raft library's types and ours. Its protobuf parser never sees a byte from the network.
 
-use holdfast_wire::disk::{Entry, Members};
+use holdfast_wire::disk::{Entry, Members, Swap};
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message::RaftMessage;
 use raft::eraftpb::{self, ConfState, EntryType, MessageType};
@@ -68,7 +68,13 @@ pub fn node_id(raft_id: u64) -> Option<NodeId> {
 #[inline]
 pub fn conf_state(members: &Members) -> ConfState {
     let ids = |nodes: &[NodeId]| nodes.iter().copied().map(raft_id).collect::<Vec<_>>();
-    ConfState::from((ids(&members.voters), ids(&members.learners)))
+    let mut state = ConfState::from((ids(&members.voters), ids(&members.learners)));
+    if let Some(Swap { leaver, heir }) = members.swap {
+        state.voters_outgoing = state.voters.iter().copied().filter(|&id| id != raft_id(heir)).collect();
+        state.voters.retain(|&id| id != raft_id(leaver));
+        state.learners_next = vec![raft_id(leaver)];
+    }
+    state
 }
 
 pub fn raft_entry(entry: Entry) -> eraftpb::Entry {

@@ -8,10 +8,12 @@
 mod codec;
 mod store;
 
-use holdfast_wire::disk::{Entry, Members};
+use holdfast_wire::disk::{Entry, Members, Swap};
 use holdfast_wire::ids::{NodeId, Position, Term};
 use holdfast_wire::message::RaftMessage;
-use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
+use raft::eraftpb::{
+    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, MessageType,
+};
 use raft::{Progress, RaftState, RawNode, StateRole};
 
 pub use self::codec::{Kind, Outgoing};
@@ -144,17 +146,42 @@ impl Raft {
         let _ = self.node.step(message);
     }
 
-    /// Applies a change of members, a node at a time.
+    /// Applies a change of members. Only `force` makes one of several nodes, which is then applied a node at a time.
     pub fn reconfigure(&mut self, old: &Members, new: &Members) {
-        let added = new.voters.iter().filter(|node| !old.voters.contains(node));
-        let learning = new.learners.iter().filter(|node| !old.learners.contains(node));
+        let single = |(change_type, node)| ConfChangeSingle {
+            change_type,
+            node_id: raft_id(node),
+            ..Default::default()
+        };
+        let mut leaver = None;
+        match (old.swap, new.swap) {
+            (None, None) => {}
+            (Some(old), Some(new)) => return assert_eq!(old, new, "one swap ends before the next begins"),
+            (None, Some(Swap { leaver, heir })) => {
+                let changes = [(ConfChangeType::AddNode, heir), (ConfChangeType::AddLearnerNode, leaver)];
+                let changes = changes.map(single).to_vec().into();
+                let change = ConfChangeV2 {
+                    changes,
+                    transition: ConfChangeTransition::Explicit,
+                    ..Default::default()
+                };
+                self.node.apply_conf_change(&change).expect("no other swap is under way");
+                return;
+            }
+            (Some(swap), None) => {
+                self.node.apply_conf_change(&ConfChangeV2::default()).expect("a swap is under way");
+                leaver = Some(swap.leaver);
+            }
+        }
+        let added = new.voters.iter().filter(|&node| !old.voters.contains(node) || leaver == Some(*node));
+        let learning =
+            new.learners.iter().filter(|&node| !old.learners.contains(node) && leaver != Some(*node));
         let removed = old.all().filter(|node| new.all().all(|kept| kept != *node));
         let steps = (added.map(|&node| (ConfChangeType::AddNode, node)))
             .chain(learning.map(|&node| (ConfChangeType::AddLearnerNode, node)))
             .chain(removed.map(|node| (ConfChangeType::RemoveNode, node)));
-        for (change_type, node) in steps {
-            let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+        for step in steps {
+            let change = ConfChangeV2 { changes: vec![single(step)].into(), ..Default::default() };
             self.node.apply_conf_change(&change).expect("a single step keeps a voter");
         }
     }

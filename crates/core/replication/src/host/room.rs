@@ -224,7 +224,14 @@ impl Room {
             memory_percent: percent(memory_bytes, self.data_memory_bytes),
             disk_percent: self.disk.map_or(0, of_disk),
             unhoused_replicas: self.needs.values().filter(|need| need.is_unhoused).count() as u32,
+            free_pages: self.free_pages(),
         }
+    }
+
+    /// How large a further replica could be, at least.
+    pub fn free_pages(&self) -> u64 {
+        let on_disk = self.disk.as_ref().map(|disk| self.free_disk_pages(&Need::default(), disk));
+        on_disk.unwrap_or(u64::MAX).min(self.free_memory_pages())
     }
 
     fn free_memory_pages(&self) -> u64 {

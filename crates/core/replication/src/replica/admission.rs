@@ -6,15 +6,27 @@
 //! An admission is an entry like any change of members, but it takes effect in two halves. Whoever has the entry in its
 //! log stops counting the former incarnation at once. The new one counts only when the entry is committed, so the others
 //! have committed it by themselves. A candidate that would still count the former one lacks that entry, and cannot win.
+//!
+//! A **dismissal** is the first half alone: it ends a silent member's admission, and puts none in its place. Quorums stay as they
+//! are. But the member can come to count again only by an entry that the others commit, so they can [recover](super::recovery) without it.
 
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::View;
 use holdfast_wire::disk::Members;
 use holdfast_wire::identity::Incarnation;
 use holdfast_wire::ids::{NodeId, Position};
+use holdfast_wire::time::Now;
 
 use super::peers::Peers;
-use crate::host::Identity;
+use crate::host::{Host, Identity};
+
+/// Whether nothing at all has come from `node` for long enough to dismiss it, counting from `since` at the earliest.
+///
+/// Until then, the restart of a second member blocks the group. From then on the loss of a second does, even if the first comes
+/// back in that instant. So the wait is longer than a hiccup, and shorter than an operator's reaction: 3 s by default.
+pub(super) fn is_silent<S>(node: NodeId, since: Now, peers: &Peers, cx: &Host<S>) -> bool {
+    let heard_at = peers.get(node).map_or(since, |peer| peer.heard_at.max(since));
+    cx.clock.now >= heard_at + cx.timers.outage + cx.timers.probation
+}
 
 /// This replica's incarnation, and how far it has come towards counting.
 #[derive(Debug)]
@@ -95,23 +107,25 @@ pub(super) fn counts(node: NodeId, latest: &Members, peers: &Peers) -> bool {
     said.is_some() && (said == logged || planted(Bug::FormerIncarnationCounts))
 }
 
-/// For the leader `me`: a member that has restarted, and whose process the view has registered.
-pub(super) fn find_newcomer(
-    me: NodeId,
+/// For a leader: a member that has restarted or is back, and whose process the view has registered.
+pub(super) fn find_newcomer<S>(
     members: &Members,
     peers: &Peers,
-    view: &View,
-    awaiting_view: &mut bool,
+    cx: &mut Host<S>,
 ) -> Option<(NodeId, Incarnation)> {
+    let me = cx.me();
     let mut newcomers = members.all().filter(|&node| node != me).filter_map(|node| {
         let heard = peers.get(node)?.incarnation;
         let known = members.admission_of(node).map(|admission| admission.incarnation);
         let is_new = known.is_none_or(|it| it.process != heard.process || it.serial < heard.serial);
-        (is_new && heard.is_a_replica()).then_some((node, heard))
+        (is_new && heard.is_a_replica() && !is_silent(node, Now::ZERO, peers, cx)).then_some((node, heard))
     });
-    newcomers.find(|&(node, heard)| {
-        let is_registered = view.processes.get(&node).is_some_and(|it| it.process == heard.process);
-        *awaiting_view |= !is_registered;
+    let mut awaits_view = false;
+    let newcomer = newcomers.find(|&(node, heard)| {
+        let is_registered = cx.view.processes.get(&node).is_some_and(|it| it.process == heard.process);
+        awaits_view |= !is_registered;
         is_registered
-    })
+    });
+    cx.awaiting_view |= awaits_view;
+    newcomer
 }

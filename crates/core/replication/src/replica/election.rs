@@ -17,6 +17,7 @@ use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
 
+use super::admission;
 use super::core::Core;
 use super::peers::PeerState;
 use crate::host::{Host, Impairment};
@@ -62,6 +63,12 @@ fn stagger<S>(cx: &Host<S>) -> Duration {
     cx.timers.failover / 5
 }
 
+/// For a leader: whether `node` is itself, or a follower that it can count on just now.
+pub(super) fn is_answering<S>(core: &Core, node: NodeId, cx: &Host<S>) -> bool {
+    let has_answered = |peer: &PeerState| peer.has_answered_within(timeout_of(node, cx), cx.clock.now);
+    node == core.me || core.peers.get(node).is_some_and(has_answered)
+}
+
 fn live_followers<'a, S>(core: &'a Core, cx: &Host<S>) -> impl Iterator<Item = (NodeId, &'a PeerState)> {
     let others = core.members().voters.iter().filter(|&&node| node != core.me);
     others
@@ -78,7 +85,7 @@ fn has_sound_follower<S>(core: &Core, cx: &Host<S>) -> bool {
 fn abdicate<S>(core: &mut Core, cx: &Host<S>) -> Option<SteppedDown> {
     let alive = || live_followers(core, cx).map(|(node, _)| node);
     let best = alive().max_by_key(|&node| core.raft.matched(node))?;
-    if alive().count() <= core.members().voters.len() / 2 {
+    if !core.members().has_quorum(|voter| alive().any(|node| node == voter)) {
         return None;
     }
     tracing::info!(group = %core.group, "stepping down because this node limps");
@@ -222,7 +229,7 @@ impl Election {
         &mut self,
         core: &mut Core,
         machine: &M,
-        cx: &Host<M::Shared>,
+        cx: &mut Host<M::Shared>,
     ) -> Option<SteppedDown> {
         let elected_at = *self.elected_at.get_or_insert(cx.clock.now);
         self.leader = Some(cx.me());
@@ -233,14 +240,8 @@ impl Election {
             self.commits.pop_front();
         }
 
-        let answering = |&&voter: &&NodeId| {
-            let timeout = timeout_of(voter, cx);
-            voter == cx.me()
-                || core.peers.get(voter).is_some_and(|peer| peer.has_answered_within(timeout, cx.clock.now))
-        };
-        let voters = &core.members().voters;
         if cx.clock.now >= elected_at + timeout_of(cx.me(), cx)
-            && voters.iter().filter(answering).count() <= voters.len() / 2
+            && !core.members().has_quorum(|voter| is_answering(core, voter, cx))
         {
             core.raft.step_down();
             // The followers may still hear this replica, and its standing tells them that it no longer leads.
@@ -249,9 +250,24 @@ impl Election {
         if cx.clock.now >= self.heartbeat_at {
             self.heartbeat_at = cx.clock.now + cx.timers.heartbeat;
             core.raft.send_heartbeats();
+            // They get no heartbeats, and the group has no member to spare until one of them is heard again.
+            for &node in &core.members().dismissed {
+                core.send(node, ReplicaBody::Probe { round: 0, candidacy: None, to_member: false }, cx);
+            }
         }
 
         self.consider_hand_over(core, machine, cx)
+    }
+
+    /// A member that has fallen silent, if the others are there to commit its dismissal.
+    pub fn find_absentee<S>(&self, core: &Core, cx: &Host<S>) -> Option<NodeId> {
+        let elected_at = self.elected_at?;
+        let members = core.members();
+        let mut others = members.all().filter(|&node| node != core.me && !members.is_dismissed(node));
+        let absentee = others.find(|&node| admission::is_silent(node, elected_at, &core.peers, cx))?;
+        let counts =
+            |voter| voter != absentee && !members.is_dismissed(voter) && is_answering(core, voter, cx);
+        members.has_quorum(counts).then_some(absentee)
     }
 
     fn consider_hand_over<M: StateMachine>(

@@ -4,10 +4,11 @@
 //! whole configuration, so applying it does not depend on what came before. Quorums follow the configuration that is *applied*.
 //! Admissions follow the *latest* one in the log, committed or not, so that a former incarnation stops counting at once.
 //!
-//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes. A voter that leaves is a learner
-//! first, so it keeps its log until the others have committed something without it.
+//! A newcomer is a learner until it keeps up. It then takes a leaver's place by a [`Swap`], or else is one more voter, and in that case
+//! nobody leaves before every newcomer votes. A voter that leaves is a learner first, so it keeps its log until the others have
+//! committed something without it.
 
-use holdfast_wire::disk::{Entry, Members};
+use holdfast_wire::disk::{Entry, Members, Swap};
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message;
 
@@ -100,33 +101,73 @@ impl Membership {
         }
     }
 
-    /// One safe step towards the `wanted` replicas, if the leader `me` can take one now.
-    pub fn next_step(
-        &self,
-        wanted: &[NodeId],
-        me: NodeId,
-        may_promote: impl Fn(NodeId) -> bool,
-    ) -> Option<Members> {
+    /// One safe step towards the wanted replicas, if the leader can take one now.
+    pub fn next_step(&self, outlook: &impl Outlook) -> Option<Members> {
+        let wanted = outlook.wanted();
         let mut members = self.applied.clone();
-        let Members { voters, learners, admitted, .. } = &mut members;
-        if let Some(unwanted) = learners.iter().position(|node| !wanted.contains(node)) {
-            learners.remove(unwanted);
-        } else if let Some(&new) =
-            wanted.iter().find(|node| !voters.contains(node) && !learners.contains(node))
-        {
-            learners.push(new);
-        } else if let Some(ready) = learners.iter().position(|&node| may_promote(node)) {
-            voters.push(learners.remove(ready));
-        } else if learners.is_empty() {
+        if let Some(Swap { leaver, .. }) = members.swap.take() {
+            if leaver == outlook.me() && awaits_hand_over(&members, outlook) {
+                return None;
+            }
+            demote(&mut members, leaver);
+        } else if let Some(&unwanted) = members.learners.iter().find(|node| !wanted.contains(node)) {
+            members.learners.retain(|&node| node != unwanted);
+            members.dismissed.retain(|&node| node != unwanted);
+            members.admitted.retain(|admission| admission.node != unwanted);
+        } else if let Some(&new) = wanted.iter().find(|&&node| members.all().all(|member| member != node)) {
+            members.learners.push(new);
+        } else if let Some(&heir) = members.learners.iter().find(|&&node| outlook.may_promote(node)) {
+            members.swap = leaver_for(heir, &members, outlook).map(|leaver| Swap { leaver, heir });
+            members.learners.retain(|&node| node != heir);
+            members.voters.push(heir);
+        } else if members.learners.is_empty() {
             // A leader that is not wanted hands over first, and its successor removes it.
-            let leaver = voters.iter().position(|&node| !wanted.contains(&node) && node != me)?;
-            learners.push(voters.remove(leaver));
+            let leavers =
+                members.voters.iter().filter(|&&node| !wanted.contains(&node) && node != outlook.me());
+            let leaver = *leavers.min_by_key(|&&node| outlook.counts(node))?;
+            demote(&mut members, leaver);
         } else {
             return None;
         }
-        admitted.retain(|admission| voters.contains(&admission.node) || learners.contains(&admission.node));
-        Some(members)
+        members.has_quorum(|voter| outlook.counts(voter)).then_some(members)
     }
+}
+
+/// What a leader knows when it chooses the next change of members.
+pub(super) trait Outlook {
+    fn me(&self) -> NodeId;
+    /// Where the root wants the replicas.
+    fn wanted(&self) -> &[NodeId];
+    /// Whether the member is admitted, and answers.
+    fn counts(&self, node: NodeId) -> bool;
+    /// Whether it could take the lead.
+    fn is_ready(&self, node: NodeId) -> bool;
+    fn may_promote(&self, learner: NodeId) -> bool;
+    fn share_a_machine(&self, one: NodeId, other: NodeId) -> bool;
+}
+
+fn demote(members: &mut Members, voter: NodeId) {
+    members.voters.retain(|&node| node != voter);
+    members.learners.push(voter);
+}
+
+/// A leader that demotes itself costs an election. But nothing else can change until a swap has ended, so it must not wait in vain.
+fn awaits_hand_over(members: &Members, outlook: &impl Outlook) -> bool {
+    let wanted = outlook.wanted();
+    !wanted.contains(&outlook.me())
+        && members.voters.iter().any(|&it| wanted.contains(&it) && outlook.is_ready(it))
+}
+
+/// The voter whose place `heir` is to take, if any. Only among an odd number does one more voter make the quorum larger.
+fn leaver_for(heir: NodeId, members: &Members, outlook: &impl Outlook) -> Option<NodeId> {
+    if members.voters.len() == 1 || members.voters.len().is_multiple_of(2) {
+        return None;
+    }
+    let leavers = members.voters.iter().copied().filter(|node| !outlook.wanted().contains(node));
+    leavers.min_by_key(|&leaver| {
+        let has_own_heir = members.learners.iter().any(|&other| outlook.share_a_machine(leaver, other));
+        (!outlook.share_a_machine(leaver, heir), has_own_heir, outlook.counts(leaver), leaver == outlook.me())
+    })
 }
 
 /// Steps down, having told the followers what is committed.

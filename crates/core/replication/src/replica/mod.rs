@@ -7,6 +7,7 @@
 //! - [`durability`]: nothing is promised before it is flushed
 //! - [`election`]: when to stand, when to step down, and whom to hand over to
 //! - [`recovery`]: the unanimous election by which a group goes on when too few admitted incarnations are left
+//! - [`absentees`]: the members that such an election does not wait for
 //! - [`loose`]: entries of a damaged last frame, which the winner of that election must take first
 //! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
 //! - [`repair`] and [`compare`]: mending a damaged disk's copy from peers, and noticing a replica that differs
@@ -15,6 +16,7 @@
 //! This file only wires them together. It hands each message, disk event and round to the parts concerned, and carries out the
 //! few steps that change several at once, such as a vote in a recovery election or a new base.
 
+mod absentees;
 mod admission;
 mod checkpoint;
 mod compare;
@@ -41,6 +43,7 @@ use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::time::Now;
 use holdfast_wire::view::GroupView;
+use holdfast_wire::view::absentees::Word;
 use holdfast_wire::view::forcing::Survivor;
 
 use self::admission::AdmissionState;
@@ -55,7 +58,7 @@ use self::election::Election;
 use self::force::Lineage;
 use self::loose::Loose;
 pub use self::loose::LooseEntries;
-use self::membership::Membership;
+use self::membership::{Membership, Outlook};
 use self::peers::Peers;
 pub use self::recovery::answer_as_absent;
 use self::recovery::{Local, Recovery, Step};
@@ -258,6 +261,17 @@ impl<M: StateMachine> Replica<M> {
             .iter()
             .filter(|&&node| node != cx.me() && !self.election.is_ready(&self.core, node, cx));
         voters.chain(&self.core.members().learners).copied().collect()
+    }
+
+    /// From a leader: the members that it cannot bring up to date. They are silent, or are learners without room.
+    pub fn stalled(&self) -> Vec<NodeId> {
+        let members = self.core.members();
+        let is_unhoused =
+            |node| self.core.peers.get(node).is_some_and(|peer| peer.room == RoomNote::Unhoused);
+        let is_stalled = |&node: &NodeId| {
+            members.is_dismissed(node) || members.learners.contains(&node) && is_unhoused(node)
+        };
+        members.all().filter(is_stalled).collect()
     }
 
     /// What the machine is told of its group while it leads.
@@ -480,6 +494,11 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// The operator has given up some nodes. It is forgotten unless this replica is waiting for a recovery election.
+    pub fn handle_word(&mut self, word: Word) {
+        self.recovery.note_word(word);
+    }
+
     /// The connection to `node` has closed.
     pub fn handle_link_down(&mut self, node: NodeId, cx: &Host<M::Shared>) {
         self.core.peers.note_link_down(node);
@@ -510,6 +529,7 @@ impl<M: StateMachine> Replica<M> {
             force::confirm(&mut self.core, cx);
         }
         if tick && self.leading.is_some() {
+            self.dismiss_an_absentee(cx);
             self.advance_membership(cx);
             force::refute(&mut self.core, cx);
         }
@@ -738,12 +758,19 @@ impl<M: StateMachine> Replica<M> {
         if self.serving().is_none() || !self.core.may_change_members() {
             return;
         }
-        let Core { me, membership, peers, .. } = &self.core;
-        let newcomer =
-            admission::find_newcomer(*me, membership.applied(), peers, &cx.view, &mut cx.awaiting_view);
-        if let Some((node, incarnation)) = newcomer {
+        if let Some((node, incarnation)) = admission::find_newcomer(self.core.members(), &self.core.peers, cx)
+        {
             self.sender.close(&mut self.machine, node);
             self.core.admit(node, incarnation, cx);
+        }
+    }
+
+    fn dismiss_an_absentee(&mut self, cx: &Host<M::Shared>) {
+        if self.core.may_change_members()
+            && let Some(node) = self.election.find_absentee(&self.core, cx)
+        {
+            self.sender.close(&mut self.machine, node);
+            self.core.dismiss(node, cx);
         }
     }
 
@@ -757,21 +784,48 @@ impl<M: StateMachine> Replica<M> {
         cx.awaiting_view |= !known_to_root;
         if known_to_root
             && self.core.may_change_members()
-            && let Some(members) =
-                self.core
-                    .membership
-                    .next_step(cx.wanted(self.core.group), cx.me(), |node| self.may_promote(node, cx))
+            && let Some(members) = self.core.membership.next_step(&LeadersOutlook { replica: self, cx })
         {
-            tracing::info!(group = %self.core.group, ?members.voters, ?members.learners, "reconfiguring");
+            tracing::info!(group = %self.core.group, ?members.voters, ?members.learners, ?members.swap, "reconfiguring");
             // Some of them may already name the present voters as their quorum.
             self.append_commands(false, cx);
             self.core.append_members(Members { changed_at: self.core.next_position(), ..members }, cx);
         }
     }
+}
 
-    fn may_promote(&self, learner: NodeId, cx: &Host<M::Shared>) -> bool {
-        self.election.is_ready(&self.core, learner, cx)
-            && (self.core.members().voters.len() != 1 || self.machine.may_take_second_voter(learner))
+struct LeadersOutlook<'a, M: StateMachine> {
+    replica: &'a Replica<M>,
+    cx: &'a Host<M::Shared>,
+}
+
+impl<M: StateMachine> Outlook for LeadersOutlook<'_, M> {
+    fn me(&self) -> NodeId {
+        self.cx.me()
+    }
+
+    fn wanted(&self) -> &[NodeId] {
+        self.cx.wanted(self.replica.core.group)
+    }
+
+    fn counts(&self, node: NodeId) -> bool {
+        let core = &self.replica.core;
+        core.members().admission_of(node).is_some() && election::is_answering(core, node, self.cx)
+    }
+
+    fn is_ready(&self, node: NodeId) -> bool {
+        self.replica.election.is_ready(&self.replica.core, node, self.cx)
+    }
+
+    fn may_promote(&self, learner: NodeId) -> bool {
+        self.is_ready(learner)
+            && (self.replica.members().voters.len() != 1
+                || self.replica.machine.may_take_second_voter(learner))
+    }
+
+    fn share_a_machine(&self, one: NodeId, other: NodeId) -> bool {
+        let machine = |node: NodeId| self.cx.view.nodes.get(node as usize).map(|info| info.machine());
+        machine(one) == machine(other)
     }
 }
 

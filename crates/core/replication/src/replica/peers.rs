@@ -20,6 +20,8 @@ pub(super) struct PeerState {
     pub admitted_at: Option<Position>,
     /// The highest of its disk's batches that it has named. It is told this back, and so notices if it was rolled back.
     pub batch: u64,
+    /// When anything last came from it.
+    pub heard_at: Now,
     /// When it last answered this replica as its follower.
     pub follower_heard: Option<Now>,
     /// No further answer to a heartbeat is shown to Raft before this.
@@ -82,6 +84,7 @@ impl Peers {
         if peer.incarnation != message.from {
             *peer = PeerState::of(message.from);
         }
+        peer.heard_at = now;
         peer.admitted_at = peer.admitted_at.max(message.admitted_at);
         peer.batch = peer.batch.max(message.batch);
         peer.disk_low = message.condition.disk_low;
@@ -102,7 +105,8 @@ impl Peers {
     /// Keeps only who the peer is.
     pub fn forget(&mut self, node: NodeId) {
         if let Some(peer) = self.0.get_mut(&node) {
-            *peer = PeerState { batch: peer.batch, ..PeerState::of(peer.incarnation) };
+            *peer =
+                PeerState { batch: peer.batch, heard_at: peer.heard_at, ..PeerState::of(peer.incarnation) };
         }
     }
 }

@@ -17,7 +17,9 @@ use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::message::{Account, Candidacy, ReplicaBody, ReplicaMessage};
 use holdfast_wire::time::Now;
 use holdfast_wire::view::View;
+use holdfast_wire::view::absentees::Word;
 
+use super::absentees::Absentees;
 use super::core::{Core, reply_as_absent};
 use super::durability::Durability;
 use super::election::Election;
@@ -39,6 +41,8 @@ pub(super) struct Recovery {
     vote: Option<Vote>,
     /// The last change of members that another node has told of.
     told_of_change: Position,
+    /// What the operator has said to the root's replicas.
+    word: Option<Word>,
     is_lost: bool,
 }
 
@@ -95,16 +99,20 @@ pub fn answer_as_absent<S>(from: NodeId, probe: &ReplicaMessage, cx: &mut Host<S
     }
 }
 
-/// Condition 4: whether the disks that are not known to be empty or damaged overlap every quorum.
+/// Condition 4: whether the disks that are not known to be empty or damaged overlap every quorum. On the operator's word,
+/// all must be whole but those that are given up.
 ///
 /// A last frame that was not whole passes for torn, or every power loss could leave a group lost. But if it may have held an
 /// entry that no log has, and so may a damaged disk, the two may have committed it.
-fn has_enough_disks(members: &Members, accounts: &Accounts) -> bool {
+fn has_enough_disks(members: &Members, accounts: &Accounts, absentees: &Absentees) -> bool {
     let best = last_intact_entry(accounts);
     let lacks_an_entry = accounts.values().any(|it| it.unsalvaged_entry > best);
     let is_whole = |account: &Account| !(account.blank || lacks_an_entry && account.torn_entry > best);
-    let whole = members.voters.iter().filter(|voter| accounts.get(voter).is_some_and(is_whole));
-    whole.count() >= members.voters.len().div_ceil(2) || planted(Bug::EmptyDisksSuffice)
+    let may_have_forgotten = |voter| !accounts.get(&voter).is_some_and(is_whole);
+    let are_all_whole =
+        members.voters.iter().all(|&it| absentees.excused.contains(&it) || !may_have_forgotten(it));
+    let overlaps = !members.has_quorum(|voter| may_have_forgotten(voter) && !members.is_dismissed(voter));
+    overlaps && (are_all_whole || !absentees.is_by_word) || planted(Bug::EmptyDisksSuffice)
 }
 
 /// Where the winner's log will end. A draft outbids any shorter log, and the best log takes the loose entries that continue it.
@@ -149,6 +157,8 @@ pub(super) struct Electorate {
     voters: Vec<NodeId>,
     /// Those and the outsiders.
     electors: Vec<NodeId>,
+    /// See [`Absentees::left_out`].
+    left_out: BTreeSet<NodeId>,
 }
 
 /// What a replica that needs a recovery election is to do next.
@@ -175,19 +185,19 @@ fn configurations(core: &Core) -> Vec<Members> {
 
 /// Whether a replica that may vote has heard of so many restarts that it can win no ordinary election.
 fn lacks_a_quorum(core: &Core, election: &Election) -> bool {
-    let may_count =
-        |&&voter: &&NodeId| voter == core.me || core.peers.get(voter).is_none() || core.counts(voter);
-    let voters = &core.members().voters;
-    let counting = voters.iter().filter(may_count).count();
-    counting <= voters.len() / 2 || counting < voters.len() && election.stands_in_vain(core)
+    let is_unheard = |voter| core.peers.get(voter).is_none() && !core.latest_members().is_dismissed(voter);
+    let may_count = |voter| voter == core.me || is_unheard(voter) || core.counts(voter);
+    let members = core.members();
+    !members.has_quorum(may_count)
+        || !members.voters.iter().all(|&it| may_count(it)) && election.stands_in_vain(core)
 }
 
 fn awaits_its_voters(core: &Core) -> bool {
-    let has_voted = |&&voter: &&NodeId| {
-        core.peers.get(voter).is_none_or(|peer| core.follower(voter) == Some(peer.incarnation))
+    let has_voted = |voter| match core.peers.get(voter) {
+        Some(peer) => core.follower(voter) == Some(peer.incarnation),
+        None => !core.latest_members().is_dismissed(voter),
     };
-    let voters = &core.members().voters;
-    core.is_leader() && voters.iter().filter(has_voted).count() > voters.len() / 2
+    core.is_leader() && core.members().has_quorum(has_voted)
 }
 
 /// Whether this replica has the best log, or the first of the best.
@@ -317,8 +327,13 @@ impl Recovery {
             && !(has_left && cx.identity.is_registered())
     }
 
+    pub fn note_word(&mut self, word: Word) {
+        self.word = Some(word);
+    }
+
     /// No election is needed any more.
     pub fn rest(&mut self) {
+        self.word = None;
         self.answers.clear();
         self.campaign = None;
         self.is_lost = false;
@@ -343,6 +358,8 @@ impl Recovery {
         }
         peers.remove(&cx.me());
         for peer in peers {
+            let is_asked = |it: &Campaign| !members.contains(&peer) || it.processes.contains_key(&peer);
+            let candidacy = candidacy.filter(|_| self.campaign.as_ref().is_some_and(is_asked));
             let to_member = candidacy.is_some() && members.contains(&peer);
             core.send(peer, ReplicaBody::Probe { round: self.round, candidacy, to_member }, cx);
         }
@@ -378,6 +395,36 @@ impl Recovery {
         let later: Vec<_> = noted.filter(|leavers| leavers.as_of > own_view.ordered_at).collect();
         let stays = |node| own_view.duty(node).stays() || later.iter().any(|it| !it.nodes.contains(&node));
         (0..nodes).filter(|&node| node != cx.me() && stays(node)).collect()
+    }
+
+    /// Those of these nodes that the operator has given up, unless they answer after all.
+    fn given_up<M: StateMachine>(
+        &self,
+        local: &Local<M>,
+        nodes: &BTreeSet<NodeId>,
+        cx: &Host<M::Shared>,
+    ) -> BTreeSet<NodeId> {
+        let is_as_shown = |word: &&Word| {
+            let answers = self.answers.iter().map(|(&node, answer)| (node, answer.from.process));
+            let mut processes = answers
+                .chain([(cx.me(), cx.identity.process)])
+                .filter(|(node, _)| nodes.contains(node) && !word.gone.contains(node));
+            let are_as_shown = processes.all(|(node, process)| word.shown.get(&node) == Some(&process));
+            let is_overtaken = local.core.latest_members().admitted.iter().any(|it| it.at > word.last);
+            are_as_shown && !is_overtaken || planted(Bug::LateWordHolds)
+        };
+        // The root's own view may be from an old disk. And a node that is silent at a founding may remember an earlier one.
+        let word = self.word.as_ref().filter(is_as_shown).filter(|_| local.core.applied() > 0);
+        let is_named = |node: &NodeId| match local.core.policy.makes_views {
+            true => word.is_some_and(|word| word.gone.contains(node)),
+            false => cx.view.is_given_up(*node),
+        };
+        let named: BTreeSet<NodeId> = nodes.iter().copied().filter(is_named).collect();
+        if named.is_empty() {
+            return named;
+        }
+        let answering = self.accounts(local, &named, cx);
+        named.into_iter().filter(|node| !answering.contains_key(node)).collect()
     }
 
     fn has_vote_of(&self, node: NodeId) -> bool {
@@ -432,7 +479,7 @@ impl Recovery {
         core.term() != campaign.term
             || campaign.processes.iter().any(has_restarted)
             || self.terms_of(electors).any(|(node, term)| term >= campaign.term && !self.has_vote_of(node))
-            || accounts.len() != campaign.processes.len() + 1
+            || !accounts.keys().filter(|&&node| node != core.me).eq(campaign.processes.keys())
     }
 
     /// Whether every host of a home has answered, and no log reaches its last change of members. Then no log knows whom to ask.
@@ -460,11 +507,23 @@ impl Recovery {
         }
         let configurations = configurations(core);
         let members: BTreeSet<NodeId> = configurations.iter().flat_map(Members::all).collect();
-        let accounts = self.accounts(local, &members, cx);
+        let outsiders = self.outsiders(core, machine, cx);
+        let everybody = members.iter().chain(&outsiders).copied().collect();
+        let absentees = Absentees::new(&configurations, &self.given_up(local, &everybody, cx));
+        if absentees.left_out.contains(&cx.me()) {
+            self.campaign = None;
+            return Step::Wait;
+        }
+        let mut accounts = self.accounts(local, &members, cx);
+        // An absentee with a better log shows that this disk is old, and is the one to stand.
+        accounts.retain(|node, account| !absentees.excused.contains(node) || account.last > core.last());
 
         // Condition 1.
-        let needed = if planted(Bug::MajorityRecovers) { members.len() / 2 + 1 } else { members.len() };
-        if accounts.len() < needed {
+        let has_enough = match planted(Bug::MajorityRecovers) {
+            true => accounts.len() > members.len() / 2,
+            false => members.difference(&absentees.excused).all(|node| accounts.contains_key(node)),
+        };
+        if !has_enough {
             return Step::Wait;
         }
         if !can_elect(&accounts)
@@ -477,12 +536,14 @@ impl Recovery {
         }
         // Conditions 2 and 4.
         let has_served = cx.has_served(core.group) || self.answers.values().any(|it| it.account.has_served);
-        let has_disks = (!has_served || configurations.iter().all(|it| has_enough_disks(it, &accounts)))
+        let has_disks = (!has_served
+            || configurations.iter().all(|it| has_enough_disks(it, &accounts, &absentees)))
             && has_every_known_commit(&accounts);
         let is_current = core.last() >= self.last_change(core, cx);
         let is_needed = !can_elect(&accounts);
         let voters: Vec<NodeId> = accounts.keys().copied().filter(|&node| node != cx.me()).collect();
-        let electors = [voters.clone(), self.outsiders(core, machine, cx)].concat();
+        let outsiders = outsiders.into_iter().filter(|node| !absentees.excused.contains(node));
+        let electors: Vec<NodeId> = voters.iter().copied().chain(outsiders).collect();
         let highest_term = self.terms_of(&electors).fold(core.term(), |highest, (_, term)| highest.max(term));
         let is_listed = cx.hosts(core.group).iter().all(|host| members.contains(host));
         self.is_lost = is_needed && !has_disks && (is_current || is_listed && cx.identity.is_registered());
@@ -498,7 +559,7 @@ impl Recovery {
             self.campaign = None;
             return Step::Wait;
         }
-        let electorate = Electorate { voters, electors };
+        let electorate = Electorate { voters, electors, left_out: absentees.left_out };
         match self.campaign {
             None => Step::Stand(highest_term + 1, electorate),
             Some(_) => Step::CountVotes(electorate),
@@ -521,7 +582,7 @@ impl Recovery {
         electorate: &Electorate,
         cx: &mut Host<M::Shared>,
     ) {
-        let Electorate { voters, electors } = electorate;
+        let electors = &electorate.electors;
         if !electors.iter().all(|&node| self.has_vote_of(node)) {
             return;
         }
@@ -532,17 +593,17 @@ impl Recovery {
             // Every view comes from committed entries, so one that this log does not lead to shows that all the disks are old.
             self.is_lost = newest_view > logged_view;
             if !self.is_lost {
-                self.win(core, voters, cx);
+                self.win(core, electorate, cx);
             }
         } else if newest_view <= cx.view.version {
             // So it knows of every twin that a voter or its log knows of. The root's candidate has them in its log.
-            self.win(core, voters, cx);
+            self.win(core, electorate, cx);
         } else {
             cx.awaiting_view = true;
         }
     }
 
-    fn win<S>(&mut self, core: &mut Core, voters: &[NodeId], cx: &Host<S>) {
+    fn win<S>(&mut self, core: &mut Core, electorate: &Electorate, cx: &Host<S>) {
         tracing::info!(group = %core.group, term = core.term(), "won a recovery election");
         let campaign = self.campaign.take().expect("only a candidate wins");
         assert_eq!(
@@ -554,12 +615,13 @@ impl Recovery {
         let at = core.next_position();
         let mut members = core.latest_members().clone();
         members.admitted.clear();
-        let others = voters.iter().map(|node| (*node, self.answers[node].from));
+        let others = electorate.voters.iter().map(|node| (*node, self.answers[node].from));
         for (node, incarnation) in others.chain([(cx.me(), core.admission.incarnation())]) {
-            if incarnation.is_a_replica() {
+            if incarnation.is_a_replica() && !electorate.left_out.contains(&node) {
                 members.admit(Admission { node, incarnation, at });
             }
         }
+        electorate.left_out.iter().for_each(|&node| members.dismiss(node));
         core.admission.set_won_at(Some(at));
         core.append_members(members, cx);
     }

@@ -159,6 +159,11 @@ impl Node {
                 self.cx.outbox.send(from, Message::Status(Box::new(self.status(with_view))));
             }
             (_, Message::ForceRoot(survivor, salvaged)) => self.force_root(&survivor, salvaged),
+            (_, Message::GiveUp(word)) => {
+                if let Some(replica) = self.replicas.get_mut(&GroupId::Root) {
+                    replica.handle_word(*word);
+                }
+            }
             _ => {}
         }
     }
@@ -444,6 +449,8 @@ impl Node {
                 committed_under: replica.members().view_version,
                 is_provisional: replica.members().forced_from.is_some(),
                 behind: replica.behind(&self.cx),
+                learners: replica.members().learners.clone(),
+                stalled: replica.stalled(),
                 settled_below: Promised::NOTHING,
                 load: Vec::new(),
                 pages: 0,
@@ -461,7 +468,11 @@ impl Node {
         let added = self.forgotten_nodes();
         let view_version = self.cx.view.version;
         let noted_version = self.noted_version;
-        let report = Report { view_version, noted_version, unregistered, added, led };
+        let has_room = !self.cx.health.disk_low;
+        let free_pages = self.cx.room.free_pages();
+        let is_fit = self.cx.health.fit;
+        let report =
+            Report { view_version, noted_version, unregistered, added, has_room, free_pages, is_fit, led };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
             None => self.tell_root(RootRequest::Report(report)),

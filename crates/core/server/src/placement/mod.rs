@@ -1,100 +1,131 @@
-//! Choosing where replicas and leaders go, one step at a time.
+//! The planner: one pure function from what is true now to the next step towards what should be.
 //!
-//! The planner keeps no plan. Each step is worked out from the view alone, so a new leader of the root carries on
-//! where the last one stopped, and a command can tell when nothing is left to do. In order of urgency:
+//! It keeps no plan, so a new leader of the root carries on where the last one stopped, and a command can tell when nothing is
+//! left to do. The root and the homes go through the same rules, and differ only in their [`Goal`]. In order of urgency:
 //!
-//! 1. Replicas leave the nodes that are gone or draining.
-//! 2. The root is kept at its size, and if it can be, on its first nodes (`root`).
-//! 3. Replicas, and then preferred leaders, are spread evenly (`spread`).
+//! 1. Each group has its size, on nodes that stay and that it can reach (`mend`).
+//! 2. Its preferred leader is one that may lead (`leaders`).
+//! 3. Nodes that are due to restart take their turns (`turns`).
+//! 4. Its replicas share as few machines and domains as they can, and the nodes' shares are even (`spread`, `leaders`).
 //!
-//! A step only changes what is *wanted*. The group's leader adds the newcomer before it drops anyone.
+//! A rule that cannot help one group passes on to the next, and then to the next rule. Only two things are scarce: the allowance
+//! of copies, and the turn to restart. A step holds either only while it can get on, so a stuck step holds up no other.
+//!
+//! A step only changes what is *wanted*. The group's leader gets there, and never drops a replica before its heir has caught up.
 
-mod root;
+mod facts;
+mod leaders;
+mod mend;
 mod spread;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::ids::{GroupId, NodeId};
-use holdfast_wire::layout::{Layout, overlap};
-use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::layout::{Grid, Layout, overlap, root_size};
+use holdfast_wire::view::orders::Duty;
 use holdfast_wire::view::{Change, GroupView, View};
 
-/// One group in this many may be copying at a time, and always two.
-const GROUPS_PER_MOVE: usize = 16;
+pub use self::facts::{Facts, Fitness, GroupFacts, NodeFacts, Presence};
 
-/// How a node has been heard from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Presence {
-    /// Silent for long enough to be replaced.
-    Gone,
-    /// Not heard lately, but it may yet come back.
-    Silent,
-    /// Heard lately.
-    Up,
-    /// Up for long enough to be given work that could stay where it is, and it has noted the operator's last order.
-    Steady,
-}
+/// One home in this many may be copying at a time, and always two.
+const HOMES_PER_COPY: usize = 16;
 
-/// Chooses the next move of a replica or a leader. It keeps no history, so a new root leader carries on where the last stopped.
+/// What never changes in a cluster, as far as planning needs it.
 #[derive(Debug)]
 pub struct Planner {
-    founders: Vec<NodeId>,
+    first_root: Vec<NodeId>,
     first_homes: Vec<Vec<NodeId>>,
     first_nodes: usize,
     replicas: u32,
+    grid: Option<Grid>,
 }
 
 impl Planner {
     /// Works out where the groups were placed when the cluster was founded.
     pub fn new(layout: &Layout) -> Planner {
-        let founders = layout.place_root();
-        let first_homes = layout.place_homes();
-        Planner { founders, first_homes, first_nodes: layout.nodes.len(), replicas: layout.replicas }
+        Planner {
+            first_root: layout.place_root(),
+            first_homes: layout.place_homes(),
+            first_nodes: layout.nodes.len(),
+            replicas: layout.replicas,
+            grid: Grid::of(layout),
+        }
     }
 
-    /// `presence` is indexed by [`NodeId`]. `is_whole`: the group's leader finds every wanted replica that it has fit and in step.
-    pub fn next_step(
-        &self,
-        view: &View,
-        presence: &[Presence],
-        is_whole: &dyn Fn(GroupId) -> bool,
-    ) -> Option<Change> {
-        let is_as_founded = view.nodes.len() == self.first_nodes
-            && view.homes.iter().map(|home| &home.wanted).eq(&self.first_homes);
-        if is_as_founded
-            && view.root.wanted == self.founders
-            && view.duties.is_empty()
-            && !presence.contains(&Presence::Gone)
-        {
-            return None;
-        }
-        let plan = Plan::new(view, self, presence, is_whole);
-        // The first placement has the fewest replica sets, and is even enough to be left alone.
-        let may_spread = !is_as_founded && !view.duties.values().any(|duty| duty.restarts());
-        (plan.remove_drained().or_else(|| plan.tend_root()).or_else(|| plan.evacuate()))
-            .or_else(|| may_spread.then(|| plan.spread_replicas().or_else(|| plan.spread_leaders()))?)
+    /// None if all is as it should be, or nothing can be done about the rest just now.
+    pub fn next_step(&self, view: &View, facts: &Facts) -> Option<Change> {
+        let plan = Plan::new(self, view, facts);
+        let rules = [
+            Plan::remove_drained,
+            Plan::mend,
+            Plan::prefer_leaders,
+            Plan::take_turns,
+            Plan::separate_replicas,
+            Plan::even_out_replicas,
+            Plan::even_out_leaders,
+        ];
+        rules.iter().find_map(|rule| rule(&plan))
+    }
+}
+
+/// What should be true of one group.
+#[derive(Clone, Copy)]
+struct Goal<'a> {
+    size: usize,
+    /// It holds data, so it counts towards a node's share, and copying it takes some of the allowance.
+    is_heavy: bool,
+    /// Nodes that it goes back to when it can. The root's first nodes are where a new program or node looks first.
+    favourites: &'a [NodeId],
+    /// Its first placement, while it has that. This has the fewest replica sets, and is even enough to be left alone.
+    as_founded: Option<&'a [NodeId]>,
+}
+
+/// A group that has a leader.
+#[derive(Clone, Copy)]
+struct Group<'a> {
+    id: GroupId,
+    place: &'a GroupView,
+    facts: &'a GroupFacts,
+    goal: Goal<'a>,
+}
+
+impl Group<'_> {
+    /// The wanted replicas that do not vote yet.
+    fn newcomers(&self) -> impl Iterator<Item = NodeId> {
+        let votes = |node: &NodeId| self.place.members.contains(node) && !self.facts.learners.contains(node);
+        self.place.wanted.iter().copied().filter(move |node| !votes(node))
+    }
+
+    /// Its replicas are where they are wanted, and each could lead.
+    fn is_whole(&self) -> bool {
+        !self.place.is_moving() && self.facts.behind.is_empty()
+    }
+
+    fn wanting(&self, replicas: Vec<NodeId>) -> Change {
+        Change::Wanted { group: self.id, replicas }
     }
 }
 
 /// What is known while one step is chosen.
 struct Plan<'a> {
     view: &'a View,
-    founders: &'a [NodeId],
-    /// Of each home.
-    replicas: u32,
-    presence: &'a [Presence],
-    is_whole: &'a dyn Fn(GroupId) -> bool,
-    /// For each node, the homes that it is wanted for.
-    homes_on: Vec<Vec<usize>>,
+    nodes: &'a [NodeFacts],
+    grid: Option<&'a Grid>,
+    /// The root first.
+    groups: Vec<Group<'a>>,
+    /// For each node, the wanted replicas of each home that it is wanted for.
+    homes_on: Vec<Vec<&'a [NodeId]>>,
     /// How many homes are wanted on each set of nodes.
     sets: BTreeMap<Vec<NodeId>, usize>,
+    /// For each node, the pages of the groups that want it and have yet to tell it so.
+    promised_pages: Vec<u64>,
     /// Of the nodes that stay.
     machines: usize,
-    moving: usize,
-    /// Of those that are moving.
-    copying: usize,
+    /// How many more homes may begin to copy.
+    allowance: usize,
 }
 
 fn sorted(nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
@@ -107,68 +138,123 @@ fn without(nodes: &[NodeId], left_out: NodeId) -> Vec<NodeId> {
     nodes.iter().copied().filter(|&node| node != left_out).collect()
 }
 
+fn are_the_same(one: &[NodeId], other: &[NodeId]) -> bool {
+    one.len() == other.len() && one.iter().all(|node| other.contains(node))
+}
+
 impl<'a> Plan<'a> {
-    fn new(
-        view: &'a View,
-        planner: &'a Planner,
-        presence: &'a [Presence],
-        is_whole: &'a dyn Fn(GroupId) -> bool,
-    ) -> Plan<'a> {
+    fn new(planner: &'a Planner, view: &'a View, facts: &'a Facts) -> Plan<'a> {
         let mut homes_on = vec![Vec::new(); view.nodes.len()];
         let mut sets = BTreeMap::new();
-        for (home, group) in view.homes.iter().enumerate() {
-            group.wanted.iter().for_each(|&node| homes_on[node as usize].push(home));
-            *sets.entry(sorted(group.wanted.iter().copied())).or_default() += 1;
+        for home in &view.homes {
+            home.wanted.iter().for_each(|&node| homes_on[node as usize].push(&home.wanted[..]));
+            *sets.entry(sorted(home.wanted.iter().copied())).or_default() += 1;
         }
         let machines: BTreeSet<_> = view.staying().map(|node| view.nodes[node as usize].machine()).collect();
         let machines = machines.len();
-        let founders = &planner.founders[..];
-        let replicas = planner.replicas;
+
+        let has_first_nodes = view.nodes.len() == planner.first_nodes;
+        let mut first_homes = view.homes.iter().zip(&planner.first_homes);
+        let has_first_homes =
+            has_first_nodes && first_homes.all(|(home, first)| are_the_same(&home.wanted, first));
+        let has_first_root = has_first_nodes && are_the_same(&view.root.wanted, &planner.first_root);
+        let goal = |id| match id {
+            GroupId::Root => Goal {
+                size: root_size(view.staying().count().max(1), machines, planner.replicas),
+                is_heavy: false,
+                favourites: &planner.first_root,
+                as_founded: has_first_root.then_some(&planner.first_root[..]),
+            },
+            GroupId::Home(home) => Goal {
+                size: planner.replicas as usize,
+                is_heavy: true,
+                favourites: &[],
+                as_founded: has_first_homes.then(|| &planner.first_homes[home as usize][..]),
+            },
+        };
+        let led = view.groups().filter_map(|(id, place)| {
+            Some(Group { id, place, facts: facts.groups.get(&id)?, goal: goal(id) })
+        });
+        let groups: Vec<Group> = led.collect();
+        let mut promised_pages = vec![0; view.nodes.len()];
+        for Group { place, facts, .. } in &groups {
+            let untold = place.wanted.iter().filter(|node| !place.members.contains(node));
+            untold.for_each(|&node| promised_pages[node as usize] += facts.pages);
+        }
+        let grid = planner.grid.as_ref();
         let mut plan = Plan {
             view,
-            founders,
-            replicas,
-            presence,
-            is_whole,
+            nodes: &facts.nodes,
+            grid,
+            groups,
             homes_on,
             sets,
+            promised_pages,
             machines,
-            moving: 0,
-            copying: 0,
+            allowance: 0,
         };
-        plan.moving = view.groups().filter(|(_, group)| group.is_moving() && plan.is_led(group)).count();
-        plan.copying =
-            view.groups().filter(|&(id, group)| plan.is_copying(id, group) && plan.is_led(group)).count();
+        let copying =
+            plan.groups.iter().filter(|group| group.goal.is_heavy && plan.is_copying(group)).count();
+        plan.allowance = (view.homes.len() / HOMES_PER_COPY).max(2).saturating_sub(copying);
         plan
     }
 
-    fn presence(&self, node: NodeId) -> Presence {
-        self.presence.get(node as usize).copied().unwrap_or(Presence::Silent)
+    fn node(&self, node: NodeId) -> NodeFacts {
+        self.nodes
+            .get(node as usize)
+            .copied()
+            .unwrap_or(NodeFacts { presence: Presence::Silent, ..NodeFacts::WELL })
     }
 
-    /// A group without a live leader cannot move, and must not use up the allowance.
-    fn is_led(&self, group: &GroupView) -> bool {
-        group.leader.is_some_and(|(leader, _)| self.presence(leader) >= Presence::Up)
+    /// Whether a newcomer is being filled. One that cannot be loads no disk or link, nor does the rest of a move.
+    fn is_copying(&self, group: &Group) -> bool {
+        group.newcomers().any(|node| self.can_be_filled(node) && !group.facts.stalled.contains(&node))
     }
 
-    /// The second half of a move only drops the old replicas. It takes as many entries as the first, but loads no disk or link.
-    fn is_copying(&self, id: GroupId, group: &GroupView) -> bool {
-        let has_arrived =
-            || group.wanted.iter().all(|node| group.members.contains(node)) && (self.is_whole)(id);
-        group.is_moving() && !has_arrived()
+    fn can_be_filled(&self, node: NodeId) -> bool {
+        let NodeFacts { presence, fitness, has_room, .. } = self.node(node);
+        presence >= Presence::Up && fitness == Fitness::Fit && has_room
     }
 
-    fn may_start(&self) -> bool {
-        self.copying < (self.view.homes.len() / GROUPS_PER_MOVE).max(2)
+    fn may_copy(&self, group: &Group) -> bool {
+        !group.goal.is_heavy || self.allowance > 0 || self.is_copying(group)
+    }
+
+    /// A lone voter of the root that comes back with an old disk asks the nodes that it knew then whether the root has grown. So
+    /// before it grows, the nodes that were there before a newcomer must have noted that one. A newcomer may be a node that was once
+    /// removed, so any node that has ever run may have been there before it.
+    fn may_move_to(&self, group: &Group, replicas: &[NodeId]) -> bool {
+        let GroupView { wanted, leader, .. } = group.place;
+        if group.id != GroupId::Root || wanted.len() > 1 {
+            return true;
+        }
+        let newest = replicas.iter().copied().max().unwrap_or(0);
+        let is_later = |node| node >= newest && self.view.registered_at(node).is_none();
+        let has_noted = |node| self.node(node).presence == Presence::Steady && self.node(node).has_noted;
+        // Its last other voter may be demoted already, and the view, and so the notes, not show it yet.
+        let is_shrinking = group.place.is_moving() && leader.is_some_and(|(leader, _)| *wanted == [leader]);
+        !is_shrinking && self.view.staying().all(|node| is_later(node) || has_noted(node))
     }
 
     fn load(&self, node: NodeId) -> usize {
         self.homes_on[node as usize].len()
     }
 
+    /// The nodes that may be given work. One whose turn it is to restart is about to be away.
+    fn available(&self, at_least: Presence) -> impl Iterator<Item = NodeId> {
+        let is_serving = |&node: &NodeId| matches!(self.view.duty(node), Duty::Serving | Duty::DueToRestart);
+        self.view.node_ids().filter(is_serving).filter(move |&node| self.node(node).presence >= at_least)
+    }
+
     /// The nodes that may be given a replica.
     fn takers(&self, at_least: Presence) -> impl Iterator<Item = NodeId> {
-        self.view.staying().filter(move |&node| self.presence(node) >= at_least)
+        self.available(at_least).filter(|&node| self.can_be_filled(node))
+    }
+
+    /// Whether the node has room for so many replicas of the group's size.
+    fn has_room_for(&self, node: NodeId, group: &Group, replicas: u64) -> bool {
+        self.node(node).free_pages.saturating_sub(self.promised_pages[node as usize])
+            >= group.facts.pages * replicas
     }
 
     /// See [`overlap`].
@@ -177,46 +263,26 @@ impl<'a> Plan<'a> {
         overlap(info(node), others.iter().map(|&other| info(other)))
     }
 
+    /// How well `node` suits the group beside `rest`. The least is the best.
+    fn misfit(&self, group: &Group, node: NodeId, rest: &[NodeId]) -> ((usize, usize), bool) {
+        (self.shared(node, rest), !group.goal.favourites.contains(&node))
+    }
+
     /// What it costs to put `node` beside `rest`: a set that no home has yet, and peers that it has no links to.
     fn novelty(&self, node: NodeId, rest: &[NodeId]) -> (bool, usize) {
-        let homes = || self.homes_on[node as usize].iter().map(|&home| &self.view.homes[home].wanted);
-        let strangers = rest.iter().filter(|peer| !homes().any(|wanted| wanted.contains(peer)));
+        let homes = &self.homes_on[node as usize];
+        let strangers = rest.iter().filter(|peer| !homes.iter().any(|wanted| wanted.contains(peer)));
         (!self.sets.contains_key(&sorted(rest.iter().copied().chain([node]))), strangers.count())
     }
 
-    /// The best node to join `rest`, among those that share a machine with at most `sharers` of them.
-    fn heir(&self, group: &GroupView, rest: &[NodeId], sharers: usize) -> Option<NodeId> {
-        let is_cramped = self.machines <= rest.len();
-        let free =
-            self.takers(Presence::Up).filter(|node| !group.wanted.contains(node) && !rest.contains(node));
-        free.filter(|&node| is_cramped || self.shared(node, rest).0 <= sharers)
-            .min_by_key(|&node| (self.shared(node, rest), self.load(node), self.novelty(node, rest)))
-    }
-
-    /// Replicas that are gone come before those that still serve.
-    fn evacuate(&self) -> Option<Change> {
-        let must_go = |node| !self.view.duty(node).stays() || self.presence(node) == Presence::Gone;
-        let groups = self.view.groups();
-        let groups = groups
-            .filter(|&(id, group)| self.is_led(group) && (self.may_start() || self.is_copying(id, group)));
-        let leavers = groups.flat_map(|(id, group)| group.wanted.iter().map(move |&node| (id, group, node)));
-        let mut leavers: Vec<_> = leavers.filter(|&(.., node)| must_go(node)).collect();
-        leavers.sort_by_key(|&(.., node)| self.presence(node) >= Presence::Up);
-        leavers.into_iter().find_map(|(id, group, leaver)| {
-            let mut replicas = without(&group.wanted, leaver);
-            // Only a group that had to share a machine may go on sharing one.
-            replicas.push(self.heir(group, &replicas, self.shared(leaver, &replicas).0)?);
-            (id != GroupId::Root || self.root_may_move_to(&replicas))
-                .then_some(Change::Wanted { group: id, replicas })
+    /// The best of `takers` to join `rest`. One that is still a member need not be copied.
+    fn heir(&self, group: &Group, rest: &[NodeId], takers: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+        let is_free = |node: &NodeId| {
+            !group.place.wanted.contains(node) && !rest.contains(node) && !group.facts.stalled.contains(node)
+        };
+        takers.filter(is_free).min_by_key(|&node| {
+            let is_new = !group.place.members.contains(&node);
+            (self.misfit(group, node, rest), is_new, self.load(node), self.novelty(node, rest))
         })
-    }
-
-    /// All in one order: each takes a commit and a note on every node, and repairs wait meanwhile.
-    fn remove_drained(&self) -> Option<Change> {
-        let holds = |node| self.view.groups().any(|(_, group)| group.hosts().any(|host| host == node));
-        let duties = self.view.duties.iter();
-        let drained = duties.filter(|&(&node, &duty)| duty == Duty::Draining && !holds(node));
-        let steps: Vec<Step> = drained.map(|(&node, _)| Step::Assign(node, Duty::Removed)).collect();
-        (!steps.is_empty()).then(|| Change::Ordered(self.view.order(steps)))
     }
 }

@@ -1,91 +1,78 @@
-//! Evening out the homes' replicas and preferred leaders. Only whole homes are touched.
+//! Moving replicas that could stay where they are. Only whole groups are touched.
 //!
-//! Every step makes a home share less, or the load more even, and none makes a home share more. So they end.
+//! Every step makes a group fit its nodes better, or the load more even, and none makes a group share more. So they end.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use holdfast_wire::ids::{GroupId, HomeId, NodeId};
+use holdfast_wire::ids::NodeId;
 use holdfast_wire::view::Change;
 
-use super::{Plan, Presence, sorted, without};
+use super::{Group, Plan, Presence, sorted, without};
 
-impl Plan<'_> {
-    fn is_at_rest(&self, home: usize) -> bool {
-        !self.view.homes[home].is_moving() && (self.is_whole)(GroupId::Home(home as HomeId))
+impl<'a> Plan<'a> {
+    /// Each replica that may be moved, with the rest of its group.
+    fn seats(&self) -> impl Iterator<Item = (&Group<'a>, NodeId, Vec<NodeId>)> {
+        // Nodes that are added together become steady a moment apart, and what the first took would move again.
+        let is_arriving = |node| self.node(node).presence == Presence::Up && self.load(node) == 0;
+        let have_all_arrived = !self.view.staying().any(is_arriving);
+        let groups = self.groups.iter().filter(move |group| {
+            have_all_arrived && group.goal.as_founded.is_none() && group.is_whole() && self.may_copy(group)
+        });
+        groups.flat_map(|group| {
+            group.place.wanted.iter().map(move |&giver| (group, giver, without(&group.place.wanted, giver)))
+        })
     }
 
-    pub(super) fn spread_replicas(&self) -> Option<Change> {
-        // Nodes that are added together become steady a moment apart, and what the first took would move again.
-        let is_arriving = |node| self.presence(node) == Presence::Up && self.load(node) == 0;
-        if !self.may_start() || self.view.staying().any(is_arriving) {
-            return None;
-        }
+    /// Moves a replica off a machine or a domain that it need not share, or back to one of its group's favourites.
+    pub(super) fn separate_replicas(&self) -> Option<Change> {
+        let takers: Vec<NodeId> = self.takers(Presence::Steady).collect();
+        let domains: BTreeSet<_> =
+            takers.iter().map(|&node| &self.view.nodes[node as usize].domain).collect();
+        let could_do_better = |(group, giver, rest): &(&Group, NodeId, Vec<NodeId>)| {
+            let ((machine, domain), is_no_favourite) = self.misfit(group, *giver, rest);
+            machine > rest.len() / self.machines.max(1)
+                || domain > rest.len() / domains.len().max(1)
+                || is_no_favourite && !group.goal.favourites.is_empty()
+        };
+        let mut seats: Vec<_> = self.seats().filter(could_do_better).collect();
+        seats.sort_by_key(|(group, giver, rest)| {
+            Reverse((self.misfit(group, *giver, rest), self.load(*giver)))
+        });
+        seats.into_iter().find_map(|(group, giver, rest)| {
+            let heir = self.heir(
+                group,
+                &rest,
+                takers.iter().copied().filter(|&it| self.has_room_for(it, group, 1)),
+            )?;
+            let is_better = self.misfit(group, heir, &rest) < self.misfit(group, giver, &rest);
+            let replicas = [rest, vec![heir]].concat();
+            (is_better && self.may_move_to(group, &replicas)).then(|| group.wanting(replicas))
+        })
+    }
+
+    pub(super) fn even_out_replicas(&self) -> Option<Change> {
         let mut takers: Vec<NodeId> = self.takers(Presence::Steady).collect();
         takers.sort_by_key(|&node| self.load(node));
         let lightest = self.load(*takers.first()?);
-        let domains: BTreeSet<_> =
-            takers.iter().map(|&node| &self.view.nodes[node as usize].domain).collect();
-        let mut seats = Vec::new();
-        for (home, group) in self.view.homes.iter().enumerate().filter(|&(home, _)| self.is_at_rest(home)) {
-            for &giver in &group.wanted {
-                let rest = without(&group.wanted, giver);
-                let shared = self.shared(giver, &rest);
-                let is_crowded =
-                    shared.0 > rest.len() / self.machines || shared.1 > rest.len() / domains.len();
-                if is_crowded || self.load(giver) >= lightest + 2 {
-                    seats.push((home, giver, rest, shared, is_crowded));
-                }
-            }
-        }
-        let (home, rest, taker) = takers.into_iter().find_map(|taker| {
-            let helpful = seats.iter().filter(|&&(_, giver, ref rest, shared, is_crowded)| {
-                let evens = self.load(giver) >= self.load(taker) + 2;
-                let then = || self.shared(taker, rest);
-                (evens || is_crowded)
+        let seats =
+            self.seats().filter(|&(group, giver, _)| group.goal.is_heavy && self.load(giver) >= lightest + 2);
+        let seats: Vec<_> =
+            seats.map(|(group, giver, rest)| (group, giver, self.shared(giver, &rest), rest)).collect();
+        takers.into_iter().find_map(|taker| {
+            let helpful = seats.iter().filter(|&&(group, giver, shared, ref rest)| {
+                self.load(giver) >= self.load(taker) + 2
                     && !rest.contains(&taker)
-                    && (then() < shared || evens && then() == shared)
+                    // A home can grow only as far as its fullest replica, so an even load is not worth a tight fit.
+                    && self.has_room_for(taker, group, 2)
+                    && self.shared(taker, rest) <= shared
             });
-            let (home, _, rest, ..) = helpful.min_by_key(|&&(home, giver, ref rest, shared, _)| {
+            let (group, .., rest) = helpful.min_by_key(|&&(group, giver, _, ref rest)| {
                 let (is_new_set, strangers) = self.novelty(taker, rest);
-                let set_remains = self.sets[&sorted(self.view.homes[home].wanted.iter().copied())] > 1;
-                let sets = usize::from(is_new_set) + usize::from(set_remains);
-                (self.shared(taker, rest) == shared, Reverse(self.load(giver)), sets, strangers)
+                let set_remains = self.sets[&sorted(group.place.wanted.iter().copied())] > 1;
+                (Reverse(self.load(giver)), usize::from(is_new_set) + usize::from(set_remains), strangers)
             })?;
-            Some((*home, rest, taker))
-        })?;
-        let replicas = rest.iter().copied().chain([taker]).collect();
-        Some(Change::Wanted { group: GroupId::Home(home as HomeId), replicas })
-    }
-
-    /// A node that leads many homes may share none with a node that leads few. So this finds a chain of hand-overs
-    /// between two such nodes, and makes the last.
-    pub(super) fn spread_leaders(&self) -> Option<Change> {
-        if self.moving > 0 {
-            return None;
-        }
-        let mut led = vec![Vec::new(); self.view.nodes.len()];
-        (0..).zip(&self.view.homes).for_each(|(home, group)| led[group.wanted[0] as usize].push(home));
-        let count = |node: NodeId| led[node as usize].len();
-        let takers: BTreeSet<NodeId> = self.takers(Presence::Steady).collect();
-        let counts: BTreeSet<usize> = takers.iter().map(|&node| count(node)).collect();
-        let fewest = *counts.first()?;
-        for &many in counts.range(fewest + 2..).rev() {
-            let mut seen: BTreeSet<NodeId> = takers.iter().copied().filter(|&it| count(it) == many).collect();
-            let mut queue: VecDeque<NodeId> = seen.iter().copied().collect();
-            while let Some(node) = queue.pop_front() {
-                for &home in led[node as usize].iter().filter(|&&home| self.is_at_rest(home)) {
-                    let wanted = &self.view.homes[home].wanted;
-                    for &next in wanted.iter().filter(|next| takers.contains(next)) {
-                        if count(next) + 2 <= many {
-                            let replicas = [vec![next], without(wanted, next)].concat();
-                            return Some(Change::Wanted { group: GroupId::Home(home as HomeId), replicas });
-                        }
-                        queue.extend(seen.insert(next).then_some(next));
-                    }
-                }
-            }
-        }
-        None
+            Some(group.wanting([&rest[..], &[taker]].concat()))
+        })
     }
 }

@@ -2,6 +2,7 @@ use std::time::Instant;
 
 use holdfast_wire::identity::{ProcessId, Registration};
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::view::orders::Step;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -12,6 +13,8 @@ struct Cluster {
     planner: Planner,
     view: View,
     gone: Vec<NodeId>,
+    /// These may not lead.
+    barred: Vec<NodeId>,
 }
 
 /// `name` is a machine's, and its first letter is the domain.
@@ -27,7 +30,12 @@ impl Cluster {
     fn new(machines: &str, homes: u32) -> Cluster {
         let nodes = machines.split_whitespace().enumerate().map(|(id, name)| info(id, name)).collect();
         let layout = Layout::new(nodes, homes, 3, 1);
-        Cluster { planner: Planner::new(&layout), view: View::initial(&layout), gone: Vec::new() }
+        Cluster {
+            planner: Planner::new(&layout),
+            view: View::initial(&layout),
+            gone: Vec::new(),
+            barred: Vec::new(),
+        }
     }
 
     fn order(&mut self, step: Step) {
@@ -41,10 +49,19 @@ impl Cluster {
         }
     }
 
+    fn facts(&self) -> Facts {
+        let node = |node| NodeFacts {
+            presence: if self.gone.contains(&node) { Presence::Gone } else { Presence::Steady },
+            may_lead: !self.barred.contains(&node),
+            ..NodeFacts::WELL
+        };
+        let groups =
+            self.view.groups().map(|(id, _)| (id, GroupFacts { is_steady: true, ..GroupFacts::default() }));
+        Facts { nodes: (0..self.view.nodes.len() as NodeId).map(node).collect(), groups: groups.collect() }
+    }
+
     fn next_step(&self) -> Option<Change> {
-        let presence = |node| if self.gone.contains(&node) { Presence::Gone } else { Presence::Steady };
-        let presence: Vec<_> = (0..self.view.nodes.len() as NodeId).map(presence).collect();
-        self.planner.next_step(&self.view, &presence, &|_| true)
+        self.planner.next_step(&self.view, &self.facts())
     }
 
     fn catch_up(&mut self) {
@@ -185,12 +202,12 @@ fn spreading_waits_for_all_the_nodes_that_are_arriving() {
     let mut cluster = Cluster::new("a0 a1 a2 a3 a4", 10);
     cluster.add("a5 a6");
     cluster.catch_up();
-    let mut presence = vec![Presence::Steady; 7];
-    presence[6] = Presence::Up;
-    assert_eq!(cluster.planner.next_step(&cluster.view, &presence, &|_| true), None);
+    let mut facts = cluster.facts();
+    facts.nodes[6].presence = Presence::Up;
+    assert_eq!(cluster.planner.next_step(&cluster.view, &facts), None);
     // One that never started holds up nothing.
-    presence[6] = Presence::Silent;
-    assert!(cluster.planner.next_step(&cluster.view, &presence, &|_| true).is_some());
+    facts.nodes[6].presence = Presence::Silent;
+    assert!(cluster.planner.next_step(&cluster.view, &facts).is_some());
 }
 
 #[test]
@@ -227,29 +244,109 @@ fn a_move_holds_up_the_next_only_until_its_newcomers_have_caught_up() {
     for group in cluster.view.homes.iter_mut().chain([&mut cluster.view.root]) {
         group.members = group.hosts().collect::<BTreeSet<_>>().into_iter().collect();
     }
-    let presence = [Presence::Steady; 12];
     for have_caught_up in [false, true] {
-        let step = cluster.planner.next_step(&cluster.view, &presence, &|_| have_caught_up);
-        assert_eq!(step.is_some(), have_caught_up);
+        let mut facts = cluster.facts();
+        for (id, group) in cluster.view.groups().filter(|(_, group)| group.is_moving() && !have_caught_up) {
+            facts.groups.get_mut(&id).unwrap().learners = vec![group.wanted[2]];
+        }
+        assert_eq!(cluster.planner.next_step(&cluster.view, &facts).is_some(), have_caught_up);
+    }
+}
+
+#[test]
+fn a_move_that_cannot_get_on_gives_its_allowance_back() {
+    let mut cluster = Cluster::new(&names("a", 0..12), 24);
+    cluster.catch_up();
+    cluster.order(Step::Assign(11, Duty::Draining));
+    while let Some(step) = cluster.next_step() {
+        cluster.view.apply(&step);
+    }
+    let (stuck, place) = cluster.view.groups().find(|(_, group)| group.is_moving()).unwrap();
+    let obstacles: [fn(&mut Facts, GroupId, NodeId); 4] = [
+        |facts, group, _| drop(facts.groups.remove(&group)),
+        |facts, group, heir| facts.groups.get_mut(&group).unwrap().stalled.push(heir),
+        |facts, _, heir| facts.nodes[heir as usize].fitness = Fitness::Unfit,
+        |facts, _, heir| facts.nodes[heir as usize].presence = Presence::Silent,
+    ];
+    for obstacle in obstacles {
+        let mut facts = cluster.facts();
+        obstacle(&mut facts, stuck, place.wanted[2]);
+        let step = cluster.planner.next_step(&cluster.view, &facts);
+        assert!(matches!(step, Some(Change::Wanted { group, .. }) if group != stuck), "{step:?}");
+    }
+}
+
+#[test]
+fn nothing_is_evened_out_onto_a_node_that_would_be_left_full() {
+    let mut cluster = Cluster::new("m1 m2 m3", 12);
+    cluster.catch_up();
+    cluster.add("m4");
+    for (free_pages, expected) in [(199, 0), (200, 1), (300, 2)] {
+        let mut view = cluster.view.clone();
+        let mut facts = cluster.facts();
+        facts.groups.values_mut().for_each(|group| group.pages = 100);
+        facts.nodes[3].free_pages = free_pages;
+        while let Some(step) = cluster.planner.next_step(&view, &facts) {
+            view.apply(&step);
+        }
+        assert_eq!(view.homes.iter().filter(|home| home.is_moving()).count(), expected);
+    }
+}
+
+#[test]
+fn the_root_is_spread_like_a_home() {
+    let mut cluster = Cluster::new("a1 a1 a1", 3);
+    cluster.add("a2 a2 a3 a3");
+    cluster.settle();
+    assert!(cluster.all_differ_in(&[cluster.view.root.clone()], NodeInfo::machine));
+    assert!(cluster.view.root.wanted.iter().any(|&node| node < 3), "it keeps one of its first nodes");
+}
+
+#[test]
+fn a_root_shrinks_in_mid_move_if_its_newcomer_is_taken_away() {
+    let mut cluster = Cluster::new("a1 b2 c3", 1);
+    cluster.catch_up();
+    cluster.add("d4 e5");
+    cluster.view.apply(&cluster.next_step().unwrap());
+    cluster.order(Step::Assign(4, Duty::Draining));
+    assert_eq!(cluster.next_step(), Some(Change::Wanted { group: GroupId::Root, replicas: vec![0, 1, 2] }));
+}
+
+#[test]
+fn a_node_that_may_not_lead_keeps_its_replicas_and_gets_its_share_of_leaders_back() {
+    for added in ["", "m6"] {
+        let mut cluster = Cluster::new("m1 m2 m3 m4 m5", 12);
+        cluster.add(added);
+        cluster.settle();
+        cluster.barred.push(cluster.view.root.wanted[0]);
+        assert_eq!(cluster.settle(), 0);
+        assert!(cluster.view.groups().all(|(_, group)| group.wanted[0] != cluster.barred[0]));
+        cluster.barred.clear();
+        assert_eq!(cluster.settle(), 0);
+        assert!(cluster.gap(1) <= 1);
+        // If all are as badly off, nothing moves.
+        cluster.barred.extend(cluster.view.node_ids());
+        assert_eq!(cluster.next_step(), None);
     }
 }
 
 /// A former voter that had not noted the root's last change could stand with the lone voter's old disk.
 #[test]
 fn a_lone_root_grows_only_once_it_has_shrunk_and_every_node_that_may_have_run_has_noted_that() {
-    let may_grow = |change: fn(&mut View, &mut [Presence])| {
+    let may_grow = |change: fn(&mut View, &mut [NodeFacts])| {
         let mut cluster = Cluster::new("a1 b2 c3 d4", 1);
         cluster.view.root.wanted = vec![0];
         cluster.catch_up();
-        let mut presence = [Presence::Steady; 4];
-        change(&mut cluster.view, &mut presence);
-        Plan::new(&cluster.view, &cluster.planner, &presence, &|_| true).root_may_move_to(&[0, 2])
+        let mut facts = cluster.facts();
+        change(&mut cluster.view, &mut facts.nodes);
+        let plan = Plan::new(&cluster.planner, &cluster.view, &facts);
+        plan.may_move_to(&plan.groups[0], &[0, 2])
     };
     assert!(may_grow(|_, _| {}));
-    assert!(!may_grow(|_, presence| presence[1] = Presence::Up));
-    assert!(may_grow(|_, presence| presence[2..].fill(Presence::Up)));
-    assert!(!may_grow(|view, presence| {
-        presence[3] = Presence::Up;
+    assert!(!may_grow(|_, nodes| nodes[1].has_noted = false));
+    assert!(may_grow(|_, nodes| nodes[2..].iter_mut().for_each(|node| node.has_noted = false)));
+    assert!(!may_grow(|view, nodes| {
+        nodes[3].has_noted = false;
         view.processes.insert(3, Registration { process: ProcessId(1), version: 1 });
     }));
     assert!(!may_grow(|view, _| view.root.members.push(1)));

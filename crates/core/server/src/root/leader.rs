@@ -156,7 +156,7 @@ impl Leader {
         if node as usize >= state.view.nodes.len() {
             return;
         }
-        self.supervisor.hear_node(node, report.noted_version, cx);
+        self.supervisor.hear_node(node, &report, cx);
         let after = state.view.registered_at(node);
         if let Some(process) = report.unregistered
             && after.is_none_or(|version| version <= report.view_version)
@@ -179,6 +179,8 @@ impl Leader {
             committed_under,
             is_provisional,
             behind,
+            learners,
+            stalled,
             settled_below,
             load,
             pages,
@@ -208,7 +210,7 @@ impl Leader {
         if known.leader.is_some_and(|(_, known)| known > term) {
             return;
         }
-        self.supervisor.hear_group(group, behind, cx);
+        self.supervisor.hear_group(group, behind, learners, stalled, pages, cx);
         if (known.leader != Some((node, term)) || known.is_behind(term, changed_at))
             && members.iter().all(|&member| (member as usize) < state.view.nodes.len())
         {

@@ -173,6 +173,12 @@ pub struct Report {
     pub unregistered: Option<ProcessId>,
     /// All the added nodes, if the sender knows of more than its view does. Only a forced root can have forgotten some.
     pub added: Vec<NodeInfo>,
+    /// False if its disk is nearly full.
+    pub has_room: bool,
+    /// How large a further replica could be.
+    pub free_pages: u64,
+    /// See [`Condition::fit`](super::Condition::fit). No replica is made a voter while its node is not.
+    pub is_fit: bool,
     /// One for each group that the sender leads now.
     pub led: Vec<Led>,
 }
@@ -207,6 +213,10 @@ pub struct Led {
     pub is_provisional: bool,
     /// The members that are not fit voters in step with the log.
     pub behind: Vec<NodeId>,
+    /// Those of them that are no voters.
+    pub learners: Vec<NodeId>,
+    /// Those of them that it cannot bring up to date: they have fallen silent, or are learners without room.
+    pub stalled: Vec<NodeId>,
     /// Every try that this home has prepared, or will, with a lower proposal is durably decided here.
     pub settled_below: Promised,
     /// The accesses prepared on each slot since the last report.

@@ -70,6 +70,9 @@ pub enum Message {
     PassOn(HomeId, HomeRequest),
     /// Between two nodes, and never through the cells.
     Probe(Probe),
+    /// The operator's word that the root's recovery election is to go on without some nodes. Homes hear it by an
+    /// [order](crate::view::orders::Step::GiveUp).
+    GiveUp(Box<crate::view::absentees::Word>),
 }
 
 /// Bytes that are not the encoding of the expected type.

@@ -3,6 +3,7 @@
 //! The root's log is a sequence of [`Change`]s. Every node and compute node keeps a copy of the [`View`],
 //! and brings it up to date by applying the same changes, so a copy may be old but is never wrong.
 
+pub mod absentees;
 pub mod census;
 pub mod forcing;
 pub mod orders;

@@ -80,6 +80,13 @@ pub enum Step {
         /// The restore's epoch. The order does nothing unless that is still live.
         restorer: Epoch,
     },
+    /// The homes' recovery elections go on without this node, until it starts again. See [`absentees`](crate::view::absentees).
+    GiveUp {
+        /// The node that stays dark.
+        node: NodeId,
+        /// Its last [registration](View::registered_at), as the operator saw it. The step does nothing if it has started since.
+        after: Option<u64>,
+    },
 }
 
 impl View {
@@ -171,7 +178,7 @@ impl View {
                     nodes += 1;
                     node == nodes - 1
                 }
-                Step::Assign(node, _) => node < nodes,
+                Step::Assign(node, _) | Step::GiveUp { node, .. } => node < nodes,
                 Step::Force(home, survivor) => (home as usize) < self.homes.len() && survivor.node < nodes,
                 Step::BeginRestore { .. } | Step::EndRestore { .. } => true,
             })
@@ -208,6 +215,7 @@ impl View {
                 Step::Assign(node, Duty::Serving) => drop(self.duties.remove(&node)),
                 Step::Assign(node, duty) => drop(self.duties.insert(node, duty)),
                 Step::Force(home, survivor) => self.order_force(home, survivor),
+                Step::GiveUp { node, after } => self.give_up(node, after),
                 Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
                     self.set_restoring(None);

@@ -1,0 +1,58 @@
+//! The members that a [recovery election](super::recovery) does not wait for.
+//!
+//! It waits for everybody because any of them may hold a write that an old disk has forgotten. That is not so for a member that
+//! is **dismissed**: the others have committed its dismissal, and with it all that it had acknowledged. They would also have had to
+//! commit its return, and one of their disks would show that. A node that is **given up** may well hold such a write, but the operator
+//! has said to trust the other disks.
+
+use std::collections::BTreeSet;
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::disk::Members;
+use holdfast_wire::ids::NodeId;
+
+/// Whom one election goes on without.
+#[derive(Debug, Default)]
+pub(super) struct Absentees {
+    /// These need not vote.
+    pub excused: BTreeSet<NodeId>,
+    /// The winner's entry dismisses these, even if they have voted. Otherwise it could be committed with one of them, and behind the
+    /// back of a voter that goes on excusing that one.
+    pub left_out: BTreeSet<NodeId>,
+    /// The election rests on the operator's word, so every other voter's disk must be whole.
+    pub is_by_word: bool,
+}
+
+impl Absentees {
+    /// `configurations` are the candidate's applied members and any later ones, and `gone` the nodes that the operator has given up.
+    pub fn new(configurations: &[Members], gone: &BTreeSet<NodeId>) -> Absentees {
+        // A lone voter may have admitted a learner again, and promoted it, with no second disk to remember that.
+        let is_needed_in = |members: &Members, node| {
+            members.all().any(|member| member == node)
+                && (!members.is_dismissed(node) || members.voters.len() == 1)
+        };
+        let is_needed = |&node: &NodeId| {
+            let heeded =
+                if planted(Bug::ReturnedMemberExcused) { &configurations[..1] } else { configurations };
+            heeded.iter().any(|members| is_needed_in(members, node))
+        };
+        let dismissed: BTreeSet<NodeId> =
+            configurations.iter().flat_map(|it| it.dismissed.iter().copied()).collect();
+        let excused: BTreeSet<NodeId> = dismissed.iter().copied().filter(|node| !is_needed(node)).collect();
+
+        let can_spare = |nodes: &BTreeSet<NodeId>| {
+            configurations.iter().all(|members| members.has_quorum(|voter| !nodes.contains(&voter)))
+        };
+        if gone.is_subset(&excused) || !can_spare(gone) {
+            // They are too many only if a recall, as below, is in the log and not known to be committed. It is finished then.
+            let latest = configurations.last().into_iter().flat_map(|it| it.dismissed.iter().copied());
+            let left_out = if can_spare(&dismissed) { dismissed } else { latest.collect() };
+            Absentees { excused, left_out, is_by_word: false }
+        } else if can_spare(&(&dismissed | gone)) {
+            Absentees { excused: &excused | gone, left_out: &dismissed | gone, is_by_word: true }
+        } else {
+            // The quorum that counted is gone with them, so the dismissed are recalled to make it up.
+            Absentees { excused: gone.clone(), left_out: gone.clone(), is_by_word: true }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! A node stays away, and something else happens meanwhile. Neither may wait for the other.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::majorities::hosts;
+use super::orders::number;
+use super::trial::{A_WHILE, Trial, names, now};
+use crate::lab::status::{Group, Status};
+use crate::lab::{Host, Lab};
+
+/// Within this a group must have stopped counting on a dead member.
+const A_FEW_SECONDS: Duration = Duration::from_secs(5);
+
+fn is_rebuilt_without(group: &Group, away: &[usize]) -> bool {
+    group.caught_up == group.replicas && group.replicas.iter().all(|node| !away.contains(node))
+}
+
+impl Trial<'_, '_> {
+    pub(super) fn dead_and_restart(&mut self) -> Result<()> {
+        let replicas = self.replicas_of_a_home();
+        let dead = Host::Node(replicas[0]);
+        self.say(format_args!("{dead} dead"));
+        self.lab.kill(&[dead])?;
+        self.hold(A_FEW_SECONDS)?;
+        // While a survivor is down, its homes have one replica of three.
+        self.with_outage(None, |trial| {
+            for survivor in hosts(&replicas[1..]) {
+                let terms = trial.lab.await_status("led", is_led)?.terms();
+                trial.lab.kill(&[survivor])?;
+                trial.restart(&[survivor])?;
+                let from = now();
+                let has_caught_up = |status: &Status| {
+                    let counts = |group: &Group, node| group.caught_up.contains(node) || *node == replicas[0];
+                    status.groups().all(|group| group.replicas.iter().all(|node| counts(group, node)))
+                };
+                trial.lab.await_status("served by the survivors", |status| {
+                    is_led(status) && has_caught_up(status) && status.terms() != terms
+                })?;
+                let took = Duration::from_micros(now() - from);
+                trial.say(format_args!("{survivor} back in {took:.1?}"));
+                trial.hold(A_WHILE)?;
+            }
+            trial.restart(&[dead])
+        })
+    }
+
+    pub(super) fn dark_machine(&mut self, dark: Host) -> Result<()> {
+        let newcomer = self.lab.spare_node()?;
+        let nodes = self.all_nodes_but(newcomer);
+        let lit: Vec<_> = nodes.iter().copied().filter(|&node| node != dark).collect();
+        self.say(format_args!("{dark} by {newcomer}"));
+        self.strike(&nodes);
+        self.with_outage(None, |trial| {
+            trial.lab.kill(&nodes)?;
+            trial.restart(&lit)?;
+            trial.hold(A_WHILE)?;
+            trial.lab.await_status("waiting for the dark machine", |status| !is_led(status))?;
+            let order = ["replace", "--id", &number(dark), "--with", &Lab::address(newcomer)];
+            trial.carry_out(&order, Some(newcomer), None)?;
+            trial.lab.retire(dark)
+        })
+    }
+
+    pub(super) fn repair_beside_loss(&mut self) -> Result<()> {
+        // The planner looks at the first homes first, and these two may be in more of them.
+        let away = self.status.homes[0].replicas[1..].to_vec();
+        let lost = self.status.homes_without_majority(&away);
+        self.say(format_args!("{} away, blocking homes {lost:?}", names(&hosts(&away))));
+        self.with_outage(Some(lost.clone()), |trial| {
+            trial.lab.kill(&hosts(&away))?;
+            trial.hold(trial.lab.args.repair_after())?;
+            trial.lab.await_status("rebuilt", |status| {
+                (0..)
+                    .zip(&status.homes)
+                    .all(|(id, home)| lost.contains(&id) || is_rebuilt_without(home, &away))
+            })?;
+            trial.restart(&hosts(&away))
+        })
+    }
+
+    pub(super) fn death_in_restart(&mut self) -> Result<()> {
+        // The dead node's heir in the root can only be the node that has no replica of it.
+        let is_outside = |node: &Host| !hosts(&self.status.root.replicas).contains(node);
+        let resting = self.pick(&self.lab.nodes().into_iter().filter(is_outside).collect::<Vec<_>>());
+        let dead = self.pick(&self.status.root.replicas.clone());
+        self.say(format_args!("{resting} to restart, node{dead} dead"));
+        let starts = self.lab.starts(resting)?;
+        // The two faults may meet, and then some home has one replica of three for a moment.
+        self.with_outage(None, |trial| {
+            let order = ["restart", "--id", &number(resting)];
+            trial.lab.operate(&[&order[..], &["--no-wait"]].concat())?;
+            trial.lab.await_status("at that node's turn", |status| {
+                status.nodes.iter().all(|node| node.duty.as_deref() != Some("due to restart"))
+            })?;
+            trial.lab.kill(&[Host::Node(dead)])?;
+            trial.hold(trial.lab.args.repair_after())?;
+            // If the node had gone down before the other died, their homes wait for the dead one.
+            if trial.lab.starts(resting)? == starts {
+                trial.lab.await_whole(|status| {
+                    status.groups().all(|group| is_rebuilt_without(group, &[dead]))
+                        && status.nodes.iter().all(|node| node.duty.is_none())
+                })?;
+            }
+            ensure!(trial.lab.starts(resting)? > starts, "{resting} did not restart");
+            trial.restart(&[Host::Node(dead)])
+        })
+    }
+}
+
+fn is_led(status: &Status) -> bool {
+    status.groups().all(|group| group.leader.is_some())
+}

@@ -1,0 +1,328 @@
+//! A group goes on with a majority of good disks, though a member stays away and the others restart.
+
+use holdfast_sim::world::{Death, Envelope, World};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup};
+use holdfast_storage::MemoryDisk;
+use holdfast_wire::disk::Members;
+use holdfast_wire::message::{ReplicaBody, decode};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
+
+use crate::stage::*;
+
+/// Within this a group must have stopped counting on a dead member.
+const A_FEW_SECONDS: Micros = 5 * SECOND;
+
+/// Each node has a replica of the root and of both homes. X is 1.
+fn stage_three() -> (World, Peer) {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    write(&mut world, a, X, 1);
+    (world, a)
+}
+
+fn restart(world: &mut World, node: NodeId) {
+    world.kill(Peer::Node(node), Death::Killed);
+    world.start(node);
+}
+
+fn put_disk(world: &mut World, node: NodeId, disk: MemoryDisk) {
+    world.kill(Peer::Node(node), Death::Killed);
+    world.lose_note(node);
+    world.drive(node).disk = disk;
+}
+
+fn is_led(world: &World) -> bool {
+    world.view().is_some_and(|view| view.groups().all(|(group, _)| world.leader(group).is_some()))
+}
+
+/// Every group gets a leader, X is `value`, and a write to each home commits.
+#[track_caller]
+fn assert_serves(world: &mut World, value: u64) {
+    world.run_for(SECOND);
+    assert!(world.run_until(5 * SECOND, is_led), "{}", world.describe());
+    let peer = world.attach();
+    assert_eq!(read(world, peer, [X]), Ok([value]));
+    write(world, peer, Z, value);
+    write(world, peer, Y, value);
+}
+
+#[track_caller]
+fn assert_blocked(world: &mut World) {
+    world.run_for(SECOND);
+    let has_a_leader = |world: &World| world.replicas().keys().any(|&group| world.leader(group).is_some());
+    assert!(!world.run_until(10 * SECOND, has_a_leader), "{}", world.describe());
+}
+
+#[test]
+fn with_one_node_dead_either_survivor_confirms_the_other() {
+    for dead in 0..3 {
+        let (mut world, a) = stage_three();
+        world.kill(Peer::Node(dead), Death::PowerLoss);
+        world.run_for(A_FEW_SECONDS);
+        for (value, survivor) in (2..).zip((0..3).filter(|&node| node != dead)) {
+            write(&mut world, a, X, value);
+            restart(&mut world, survivor);
+            assert_serves(&mut world, value);
+        }
+        world.start(dead);
+        await_whole(&mut world);
+    }
+}
+
+#[test]
+fn a_survivor_with_an_old_or_empty_disk_catches_up_from_the_other() {
+    for is_empty in [false, true] {
+        let (mut world, a) = stage_three();
+        world.kill(Peer::Node(2), Death::PowerLoss);
+        world.run_for(A_FEW_SECONDS);
+        let disk = if is_empty { MemoryDisk::new(1) } else { world.drive(0).disk.copy() };
+        write(&mut world, a, X, 2);
+        put_disk(&mut world, 0, disk);
+        world.start(0);
+        assert_serves(&mut world, 2);
+    }
+}
+
+#[test]
+fn the_survivors_outlast_a_power_loss() {
+    let (mut world, _, _) = stage_with(Setup::new(5, 2, 5));
+    (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(A_FEW_SECONDS);
+    let peer = world.attach();
+    write(&mut world, peer, X, 2);
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    assert_serves(&mut world, 2);
+}
+
+#[test]
+fn a_member_that_was_only_cut_off_counts_again_at_once() {
+    let (mut world, a) = stage_three();
+    let links = world.isolate(&[Peer::Node(2)]);
+    world.run_for(A_FEW_SECONDS);
+    write(&mut world, a, X, 2);
+    world.mend(&links);
+    world.run_for(200 * MILLI);
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    assert_serves(&mut world, 2);
+}
+
+/// Node 0's disk is from when node 2 did not count. Since then node 2 has come back, and it alone has the last write.
+#[test]
+fn an_old_disk_does_not_excuse_a_member_that_has_returned() {
+    let (mut world, a) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    let old = world.drive(0).disk.copy();
+    world.start(2);
+    await_whole(&mut world);
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    write(&mut world, a, X, 2);
+
+    lose_all_power(&mut world);
+    put_disk(&mut world, 0, old);
+    start_all(&mut world, [0, 1]);
+    assert_blocked(&mut world);
+    world.start(2);
+    assert_serves(&mut world, 2);
+}
+
+/// The other survivor has not taken the dismissal, so the leader cannot know that it has every write.
+#[test]
+fn a_dismissal_that_is_not_committed_excuses_nobody() {
+    let (mut world, a) = stage_three();
+    let old = world.drive(0).disk.copy();
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    write(&mut world, a, X, 2);
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    put_disk(&mut world, 0, old);
+    start_all(&mut world, [0, 1]);
+    assert_blocked(&mut world);
+    world.start(2);
+    assert_serves(&mut world, 2);
+}
+
+fn is_dismissed(world: &World, group: GroupId, node: NodeId) -> bool {
+    world.replicas()[&group].iter().filter(|(at, _)| *at != node).all(|(_, it)| it.members.is_dismissed(node))
+}
+
+/// Node 1 has the entry by which node 2 returns to the root, and never hears that it is committed.
+#[test]
+pub fn a_return_that_is_only_logged_ends_the_excuse() {
+    let (mut world, _) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    assert!(is_dismissed(&world, GroupId::Root, 2));
+    let old = world.drive(0).disk.copy();
+    world.start(2);
+    let readmits = |envelope: &Envelope| {
+        let Message::Replica(it) = &envelope.message else { return false };
+        let ReplicaBody::Raft(raft) = &it.body else { return false };
+        let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures && it.group == GroupId::Root);
+        changes.any(|entry| decode::<Members>(&entry.data).unwrap().0.dismissed.is_empty())
+    };
+    assert!(world.run_until_sent(5 * SECOND, readmits).is_some());
+    world.intercept(|envelope| envelope.to == Peer::Node(1));
+    world.run_for(300 * MILLI);
+    let joined = world.attach();
+    world.perform(joined, async |program| holdfast_sim::load::join(&program).await);
+    let next_epoch = world.view().unwrap().next_epoch;
+
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    put_disk(&mut world, 0, old);
+    start_all(&mut world, [0, 1]);
+    assert_blocked(&mut world);
+    world.start(2);
+    await_whole(&mut world);
+    assert!(world.view().unwrap().next_epoch >= next_epoch);
+}
+
+/// X is 2 on the disks of `dark` and of one other node. All lose power, and the other two come back.
+fn stage_a_dark_node(dark: NodeId) -> World {
+    let (mut world, a) = stage_three();
+    world.pause(Peer::Node((dark + 1) % 3));
+    write(&mut world, a, X, 2);
+    lose_all_power(&mut world);
+    start_all(&mut world, (0..3).filter(|&node| node != dark));
+    assert_blocked(&mut world);
+    assert_eq!(world.awaited(), [dark]);
+    world
+}
+
+#[test]
+fn on_the_operators_word_a_node_that_stays_dark_is_replaced() {
+    for dark in 0..3 {
+        let mut world = stage_a_dark_node(dark);
+        assert!(world.give_up(&[dark], 5 * SECOND));
+        assert_serves(&mut world, 2);
+        resize(&mut world, 1, &[dark]);
+        await_removal(&mut world, &[dark]);
+        await_whole(&mut world);
+        // It comes back after all, and does no harm.
+        world.start(dark);
+        world.kill(Peer::Node((dark + 2) % 3), Death::PowerLoss);
+        assert_serves(&mut world, 2);
+    }
+}
+
+#[test]
+fn the_word_needs_every_other_disk_whole() {
+    let (mut world, ..) = stage_with(Setup::new(5, 2, 5));
+    lose_all_power(&mut world);
+    put_disk(&mut world, 3, MemoryDisk::new(1));
+    start_all(&mut world, 0..4);
+    world.run_for(SECOND);
+    assert!(!world.give_up(&[4], 5 * SECOND));
+    assert_blocked(&mut world);
+    world.start(4);
+    await_whole(&mut world);
+}
+
+#[test]
+fn the_word_does_nothing_without_a_majority() {
+    let (mut world, _) = stage_three();
+    lose_all_power(&mut world);
+    world.start(0);
+    world.run_for(SECOND);
+    assert_eq!(world.awaited(), []);
+    assert!(!world.give_up(&[1, 2], 5 * SECOND));
+    assert_blocked(&mut world);
+}
+
+#[test]
+fn a_process_that_was_given_up_ends_when_it_wakes() {
+    let (mut world, a) = stage_three();
+    world.pause(Peer::Node(0));
+    restart(&mut world, 1);
+    assert_blocked_without(&mut world, 0);
+    assert!(world.give_up(&[0], 5 * SECOND));
+    world.run_for(SECOND);
+    write(&mut world, a, X, 2);
+    world.resume(Peer::Node(0));
+    assert!(world.run_until(5 * SECOND, |world| !world.is_up(Peer::Node(0))));
+    assert_serves(&mut world, 2);
+}
+
+/// A paused node goes on saying that it leads.
+fn assert_blocked_without(world: &mut World, paused: NodeId) {
+    let is_led_by_another = |world: &World| world.leader(GroupId::Root).is_some_and(|node| node != paused);
+    assert!(!world.run_until(10 * SECOND, is_led_by_another), "{}", world.describe());
+}
+
+/// Node 2 is dismissed, and node 0 dies for good before it is back.
+#[test]
+fn on_the_operators_word_a_dismissed_member_makes_up_the_quorum() {
+    for is_restarted in [false, true] {
+        let (mut world, a) = stage_three();
+        let links = world.isolate(&[Peer::Node(2)]);
+        world.run_for(A_FEW_SECONDS);
+        write(&mut world, a, X, 2);
+        world.kill(Peer::Node(0), Death::PowerLoss);
+        world.mend(&links);
+        if is_restarted {
+            restart(&mut world, 2);
+        }
+        assert_blocked(&mut world);
+        assert_eq!(world.awaited(), [0]);
+        assert!(world.give_up(&[0], 5 * SECOND));
+        assert_serves(&mut world, 2);
+    }
+}
+
+/// The word is held up on its way. Meanwhile node 2 comes back, and later it alone has the last write.
+#[test]
+pub fn a_late_word_trusts_no_disk_that_it_was_not_shown() {
+    let mut world = stage_a_dark_node(2);
+    let word = world.word_on(&[2]);
+    world.start(2);
+    await_whole(&mut world);
+    lose_the_last_write_but_on_node_2(&mut world);
+    for _ in 0..10 {
+        world.run_for(100 * MILLI);
+        world.tell_word(&word);
+    }
+    assert_blocked(&mut world);
+    world.start(2);
+    assert_serves(&mut world, 3);
+}
+
+#[test]
+fn the_word_to_the_homes_ends_when_the_node_starts_again() {
+    // The root can spare node 2, and home 0 cannot.
+    let (mut world, ..) = stage();
+    lose_all_power(&mut world);
+    start_all(&mut world, [0, 1, 3, 4]);
+    world.run_for(SECOND);
+    let before = world.view().unwrap().clone();
+    assert!(world.give_up(&[2], 5 * SECOND));
+    world.start(2);
+    await_whole(&mut world);
+    // Nor does it take effect again if it is repeated.
+    let view = world.view().unwrap().clone();
+    world.order(&view, Vec::from_iter(before.step_to_give_up(2)));
+    world.run_for(SECOND);
+
+    let old = world.drive(0).disk.copy();
+    let peer = world.attach();
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    write(&mut world, peer, X, 3);
+    world.pause(Peer::Node(2));
+    put_disk(&mut world, 0, old);
+    start_all(&mut world, [0, 1]);
+    world.run_for(10 * SECOND);
+    assert!(world.leader(GroupId::Home(0)).is_none_or(|node| node == 2), "{}", world.describe());
+    world.resume(Peer::Node(2));
+    assert_serves(&mut world, 3);
+}
+
+/// X becomes 3 on nodes 0 and 2. Then node 2 stays dark, and node 0 comes back with a disk from before.
+fn lose_the_last_write_but_on_node_2(world: &mut World) {
+    let old = world.drive(0).disk.copy();
+    let peer = world.attach();
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    write(world, peer, X, 3);
+    lose_all_power(world);
+    put_disk(world, 0, old);
+    start_all(world, [0, 1]);
+}
