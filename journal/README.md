@@ -53,6 +53,8 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## Operating
 - [status](status.md): telling the truth when the root is down
+- [absentees](absentees.md): going on without a dead voter: dismissals, and the operator's word
+- [planner](planner.md): repair that always ends, and joint consensus for moves
 - [placement](placement.md): growing, shrinking and restarting under load
 - [shared-disks](shared-disks.md): several nodes on one small disk
 - [room](room.md): memory and disks that fill up, and tables that grow during an outage

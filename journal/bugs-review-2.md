@@ -236,6 +236,13 @@ A `LOST` home would have to be forced on or given up for good first, so that non
 It costs a pause of the intact homes, for as long as any home is away. Either design should be model-checked: one slot, three homes, three moves, two forcings of the root and two of homes, each from any prefix of its log,
 with reports delayed at will and the [invariant](../docs/internals/recovery.md#forcing) as the property. One loss of the tenth reading needs a second slot. Both were built afterwards: see [forced-root.md](forced-root.md).
 
+## Identity: a thirteenth reading
+It found no wrong answer, and staged nothing. It read replication's `admission.rs`, `membership.rs`, `election.rs` and `recovery.rs`, and the node's `hosting.rs` and `identity.rs`, beside the model. It tried on paper:
+a node that returns to a home which it had left, with its replica or without; a late vote of a node without a replica; members that shrink, or a log that grows by a loose entry, during a campaign; and a registration that arrives late.
+Forced roots and damaged logs were not read.
+
+A campaign noticed a change of its voters only by their number. We found no way to exploit that, and it now compares them. The freezes that the reading met are in [absentees](absentees.md) and [planner](planner.md).
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

@@ -1,0 +1,38 @@
+# Going on without a dead voter
+
+**The problem.** A restarted replica votes only once the others have admitted it, or all have held a recovery election. With one of three dead, neither could happen:
+one more restart blocked the group until the dead machine returned. After a power loss with one machine dark, `replace` failed too, since the root was among those that waited.
+
+## Options, weighed on paper
+| | for | against |
+|---|---|---|
+| Remove the dead voter, and add it again when it returns | A pair's recovery is known to work. | Two changes each way, each waiting for the view. Five voters would shrink to three, with each write on two disks. The planner and `status` would have to tell such a group from one that is moving. |
+| Excuse it from recovery elections, but let it count whenever it returns | No loss of availability. | Wrong. Nodes 2 and 3 commit while 1 is away. Node 2 comes back with a disk from before, and recovers with node 1. |
+| **End its admission, by an entry** | One entry each way, and the way back is the ordinary admission. Quorums and the view stay as they are. | Until it is admitted again it makes no majority. |
+
+The price in the last row is the second row's counterexample turned round, so every design pays it. For a home the root could arbitrate, as it does for changes of members. We did not build that: the root itself would still pay.
+The wait of three seconds is a guess between that price and the restart of a second node. A leader asks a dismissed member at every heartbeat, so one that was only cut off counts again within 200 ms.
+
+## The operator's word
+Starting the dark node with an empty directory already worked, so we made the word mean exactly that. For homes it is a registration of nobody as the node's process. That needed no new state:
+the old process is refused like any twin, and the node's next start lifts the word. We did not take `Draining` for the word, since a node that is being removed may only be slow to boot.
+
+The command gives the word only for a node that some group has been waiting for during two seconds, and it makes the word once. A command that wakes from a pause must not find a later outage and renew it.
+
+## What the model found
+The rules went into the [model](model-recovery.md) first. It has nine more, each with a test that fails without it. Two holes showed while we wrote them down, and walks found the others.
+
+- **A winner that admits a dismissed voter** can commit with it alone, and the third replica goes on excusing that voter. So the winner leaves it dismissed.
+- **A lone voter** can dismiss, admit and promote a learner by itself, so it excuses nobody.
+- **A recall that is cut short.** If the word takes a dismissed member back, the log has two dismissals that leave no quorum together, and no later election could be won. The next winner now finishes the recall.
+- **A word that is used twice.** We first bound the root's word to the processes that the operator saw. A walk of 215,000 steps used it again after the node had come back, with a twin of one of those.
+  We then bound it to the term as well, and a walk of 2 million steps had the node admitted within that term. It now ends with any admission.
+
+Two other counterexamples were the model's own: it gave up a node that answered, and one that had not joined yet.
+
+The simulator's `--repairs` found one stall, in 2 of its first 600 seeds. The last answer of a node that had died since was not from a process that the word named, and made the word void.
+
+## What is left
+- A pair cannot lose a member by the word, since one voter is no quorum. Start the node empty, as before.
+- A damaged replica that settles for what its peers have still waits to hear from a dismissed voter.
+- In the model a node that is given up stays a home's one bad disk for as long as the word stands, so no walk puts an old disk beside it.
