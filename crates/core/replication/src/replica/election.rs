@@ -311,10 +311,14 @@ impl Election {
     fn successor<M: StateMachine>(&self, core: &Core, machine: &M, cx: &Host<M::Shared>) -> Option<NodeId> {
         let wanted = cx.wanted(core.group);
         // Unless a majority is ahead of this disk right now, the election would wait for disks that are as slow.
-        let impairment = cx
-            .health
-            .impairment
-            .filter(|&it| it != Impairment::StuckDisk || core.raft.committed() > core.raft.flushed());
+        // And unless that majority has been well, its disks are as erratic, so this one leads on while it can hold the backlog.
+        let is_well = |node| core.peers.get(node).is_some_and(|peer| peer.well_since.is_some());
+        let are_others_quicker = || {
+            core.raft.committed() > core.raft.flushed()
+                && (cx.health.disk_behind || core.members().has_quorum(is_well))
+        };
+        let impairment =
+            cx.health.impairment.filter(|&it| it != Impairment::StuckDisk || are_others_quicker());
         // Only the first choice is worth a hand-over from a leader that is sound and wanted.
         let stays = impairment.is_none() && wanted.contains(&cx.me());
         let probation = match impairment {
