@@ -69,3 +69,7 @@ The test for lost packets was [later made sharper, and the first two of these we
 - A lossy compute node, or a single lossy link: no other leader would do better, or it cannot be told which would.
 - Loss among only two nodes, for the same reason.
 - The simulator has no TCP, so its tests feed the samples in by hand.
+
+## One lucky follower
+The test of erratic disks passed by its seed: in 8 of 40 variants of it, a leader handed over. Its flush had taken two seconds, a majority was ahead of it at that instant, and one follower had so far
+escaped a stall. The other had only just come out of one, so the successor was no better off. A stuck leader now hands over only if a majority has been well, or if it can no longer hold its backlog. None of the 40 does so now.
