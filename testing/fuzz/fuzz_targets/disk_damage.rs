@@ -8,14 +8,14 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use holdfast_storage::{Config, Disk, Identity, MemoryDisk, Storage};
 use holdfast_wire::GroupId;
-use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record, Remains, Replay};
+use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Record, Remains, Replay};
 use holdfast_wire::ids::Position;
 
 const IDENTITY: Identity = Identity { cluster: 1, node: 0 };
 const GROUP: GroupId = GroupId::Root;
 
 fn base(file: Option<u64>) -> Record {
-    Record::Base { group: GROUP, file, at: Position::default(), members: Members::default() }
+    Record::Base { group: GROUP, file, at: Position::default(), members: Box::default() }
 }
 
 /// The `index`-th record after the base, and the `index`-th chunk.

@@ -170,7 +170,7 @@ pub enum Record {
         /// The last entry whose effect is in the checkpoint.
         at: Position,
         /// The configuration as of that entry.
-        members: Members,
+        members: Box<Members>,
     },
     /// Raft's hard state. `blank`: this replica lost data that it may have vouched for, and knows it.
     State {

@@ -69,7 +69,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         storage.submit(DiskOp::Seal { file })?;
         report("its seal");
         let (at, members) = (Position::default(), Members::default());
-        let records = vec![Record::Base { group: GroupId::Home(home), file: Some(file), at, members }];
+        let records = vec![Record::Base {
+            group: GroupId::Home(home),
+            file: Some(file),
+            at,
+            members: Box::new(members),
+        }];
         storage.submit(DiskOp::Append { batch, records })?;
     }
     for batch in batches.take((bytes / ENTRY_BYTES / ENTRIES_PER_FLUSH) as usize) {

@@ -170,7 +170,7 @@ impl Replay for Tally {
             Record::Base { at, members, .. } => {
                 report.base = at;
                 report.last = at;
-                report.members = members;
+                report.members = *members;
             }
             Record::State { term, blank, .. } => {
                 report.term = term;

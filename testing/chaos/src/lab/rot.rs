@@ -189,7 +189,7 @@ fn share_of(mut places: impl Iterator<Item = usize> + Clone, share: f64) -> Opti
 #[cfg(test)]
 mod tests {
     use holdfast_storage::{Config, Disk, Identity, MemoryDisk, Storage};
-    use holdfast_wire::disk::{DiskEvent, Entry, Members, Remains, Replay};
+    use holdfast_wire::disk::{DiskEvent, Entry, Remains, Replay};
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
 
@@ -218,7 +218,7 @@ mod tests {
         let disk = MemoryDisk::new(0);
         let mut storage = open(&disk);
         let base =
-            |group| Record::Base { group, file: None, at: Position::default(), members: Members::default() };
+            |group| Record::Base { group, file: None, at: Position::default(), members: Box::default() };
         let entry = |group, index| {
             let entry =
                 Entry { at: Position { term: 1, index }, reconfigures: false, data: vec![7; 4000].into() };

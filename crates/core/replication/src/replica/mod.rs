@@ -982,7 +982,7 @@ impl<M: StateMachine> Replica<M> {
         let makes_whole = self.repair.end_damage(&cx.disk);
         self.durability.note_base(makes_whole);
         cx.room.note_base(group);
-        cx.disk.log(Record::Base { group, file, at, members });
+        cx.disk.log(Record::Base { group, file, at, members: Box::new(members) });
         for entry in self.core.log().after(at.index) {
             cx.disk.log(Record::Entry { group, entry: entry.clone() });
         }

@@ -78,7 +78,7 @@ impl Replay for Restore {
         let group = record.group();
         let fits = match (record, self.groups.get_mut(&group)) {
             (Record::Base { at, members, .. }, _) => {
-                self.groups.insert(group, Stored::from_base(group, at, members, &self.cx));
+                self.groups.insert(group, Stored::from_base(group, at, *members, &self.cx));
                 true
             }
             (Record::Entry { entry, .. }, Some(stored)) => {

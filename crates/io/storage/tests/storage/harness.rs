@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_storage::{Config, Disk, Identity, Result, Storage};
-use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record, Remains, Replay};
+use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Record, Remains, Replay};
 use holdfast_wire::ids::Position;
 use holdfast_wire::{GroupId, Now};
 use rand::rngs::SmallRng;
@@ -169,7 +169,7 @@ impl Driver {
 
     fn base(&mut self, group: GroupId, file: Option<u64>, chunks: Vec<Bytes>) -> Result<()> {
         let at = Position { term: 1, index: self.random.random() };
-        self.append(vec![Record::Base { group, file, at, members: Members::default() }], chunks)
+        self.append(vec![Record::Base { group, file, at, members: Box::default() }], chunks)
     }
 
     /// Writes a checkpoint and queues its base, unless there is no room for it.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use holdfast_storage::disk::File;
 use holdfast_storage::{Checkpoints, Config, Disk, Keeper, Log, MemoryDisk, Neighbours, RealDisk, Storage};
 use holdfast_wire::GroupId;
-use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record};
+use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Record};
 use holdfast_wire::ids::Position;
 use holdfast_wire::room::{Demand, Size};
 
@@ -207,7 +207,7 @@ impl Node {
 
     fn log_base(&mut self, file: Option<u64>) {
         let at = Position { term: 1, index: self.batch };
-        assert!(self.append(Record::Base { group: GROUP, file, at, members: Members::default() }));
+        assert!(self.append(Record::Base { group: GROUP, file, at, members: Box::default() }));
     }
 
     fn write_chunk(&mut self) {

@@ -31,7 +31,7 @@ fn open(disk: &MemoryDisk) -> (Storage, Collected) {
 /// A log of many segments, whose base is in a frame with entries that it restates, and in which a term replaces another's entries.
 fn logged() -> (MemoryDisk, Vec<Entry>) {
     let record = |term, index| Record::Entry { group: GROUP, entry: entry(term, index) };
-    let base = |at| Record::Base { group: GROUP, file: None, at, members: Members::default() };
+    let base = |at| Record::Base { group: GROUP, file: None, at, members: Box::default() };
     let mut batches = vec![vec![base(Position::default()), record(1, 1), record(1, 2)]];
     batches.push(vec![record(1, 3), base(entry(1, 1).at), record(1, 2), record(1, 3)]);
     for (term, indexes) in [(1, 4..22), (3, 16..40)] {
@@ -91,7 +91,7 @@ fn a_bad_bit_in_the_last_frame_costs_no_entry_before_it_and_none_of_another_grou
     let (original, _) = logged();
     let (mut storage, _) = open(&original);
     let others = [GroupId::Home(1), GroupId::Home(2)];
-    let base = |group| Record::Base { group, file: None, at: entry(3, 50).at, members: Members::default() };
+    let base = |group| Record::Base { group, file: None, at: entry(3, 50).at, members: Box::default() };
     let record = |group, term, index| Record::Entry { group, entry: entry(term, index) };
     storage.log.append(1, others.map(base).into());
     storage.run(Default::default()).unwrap();
@@ -269,7 +269,7 @@ fn a_large_catalogue_is_not_written_with_every_flush() {
         group: GroupId::Home(home),
         file: None,
         at: Position::default(),
-        members: Members::default(),
+        members: Box::default(),
     };
     let entries = (1..=500).map(|index| vec![Record::Entry { group: GROUP, entry: entry(1, index) }]);
     for (batch, records) in (1..).zip([(0..1000).map(base).collect()].into_iter().chain(entries)) {
@@ -307,8 +307,7 @@ fn power_losses_leave_every_flushed_entry_and_then_a_beginning_of_the_others() {
         let disk = MemoryDisk::new(seed);
         let mut random = SmallRng::seed_from_u64(seed);
         let (mut storage, _) = open(&disk);
-        let base =
-            |group| Record::Base { group, file: None, at: entry(1, 0).at, members: Members::default() };
+        let base = |group| Record::Base { group, file: None, at: entry(1, 0).at, members: Box::default() };
         storage.log.append(1, GROUPS.map(base).into());
         storage.run(Default::default()).unwrap();
         let mut flushed = 0;
@@ -354,8 +353,7 @@ fn a_power_loss_during_the_rescue_of_the_last_frame_costs_no_entry() {
         for changes in 0.. {
             let disk = MemoryDisk::new(seed);
             let (mut storage, _) = open(&disk);
-            let base =
-                Record::Base { group: GROUP, file: None, at: entry(1, 0).at, members: Members::default() };
+            let base = Record::Base { group: GROUP, file: None, at: entry(1, 0).at, members: Box::default() };
             let entries: Vec<Record> =
                 (1..=5).map(|index| Record::Entry { group: GROUP, entry: entry(1, index) }).collect();
             for (batch, records) in [(1, vec![base]), (2, entries.clone())] {
@@ -397,7 +395,7 @@ fn whole_frames_behind_a_hole_that_no_catalogue_follows_give_loose_entries() {
         group: GroupId::Home(home),
         file: None,
         at: entry(3, 50).at,
-        members: Members { voters: (0..200).collect(), ..Members::default() },
+        members: Box::new(Members { voters: (0..200).collect(), ..Members::default() }),
     };
     storage.log.append(1, (0..200).map(base).collect());
     storage.run(Default::default()).unwrap();
@@ -431,7 +429,7 @@ fn a_base_that_was_reported_as_flushed_never_passes_for_torn() {
         storage.submit(DiskOp::Chunk { file, bytes: vec![file as u8; 100].into() }).unwrap();
         storage.submit(DiskOp::Seal { file }).unwrap();
         let at = entry(3, 50 + file).at;
-        let base = Record::Base { group: GROUP, file: Some(file), at, members: Members::default() };
+        let base = Record::Base { group: GROUP, file: Some(file), at, members: Box::default() };
         storage.log.append(file, vec![base]);
         assert!(storage.run(Default::default()).unwrap().contains(&DiskEvent::Flushed { batch: file }));
     }
@@ -453,7 +451,7 @@ fn queue_base(storage: &mut Storage, file: u64) {
     storage.submit(DiskOp::Chunk { file, bytes: vec![file as u8; 100].into() }).unwrap();
     storage.submit(DiskOp::Seal { file }).unwrap();
     let at = entry(3, 49 + file).at;
-    let base = Record::Base { group: GROUP, file: Some(file), at, members: Members::default() };
+    let base = Record::Base { group: GROUP, file: Some(file), at, members: Box::default() };
     storage.log.append(file, vec![base]);
 }
 
