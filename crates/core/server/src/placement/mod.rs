@@ -1,7 +1,7 @@
 //! The planner: one pure function from what is true now to the next step towards what should be.
 //!
 //! It keeps no plan, so a new leader of the root carries on where the last one stopped, and a command can tell when nothing is
-//! left to do. The root and the homes go through the same rules, and differ only in their [`Goal`]. In order of urgency:
+//! left to do. The root and the homes go through the same rules, and differ only in their `Goal`. In order of urgency:
 //!
 //! 1. Each group has its size, on nodes that stay and that it can reach (`mend`).
 //! 2. Its preferred leader is one that may lead (`leaders`).
