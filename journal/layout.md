@@ -105,3 +105,15 @@ Eight were right, one was half right, and one was wrong.
 ## Is BOX slower?
 By 4%: a median of 68,400 sections a second at `fcb54d7` against 71,500 at `4b9fc77`, before the split, and slower in each of three rounds. Calls, the cache of lines and fair waiting came in between
 too, so this does not say which of them costs it.
+
+So the layout's three stretches of commits were timed apart, in four rounds of 8 s (sitting `layout-by-commit` in [box.csv](../bench/results/box.csv)). The host's speed
+varied by a third between rounds, so each round's two runs are compared with each other.
+
+| stretch | after, over before, in each round | geometric mean |
+|---|---|---|
+| the split, the leader and the coordinator: `4b9fc77` to `874cfd4` | 0.94; 0.98; 1.05; 0.96 | 0.98 |
+| the root and the node: `86c983f` to `30856cb` | 0.94; 0.98; 1.05; 1.00 | 0.99 |
+| the replica: `cee6566` to `b4d70f5` | 1.12; 0.98; 0.97; 0.97 | 1.01 |
+
+The twelve pairs average 0.99, with a standard error of 0.015. **No slowing shows, but these runs could not have shown one of a few per cent:** nine pairs lean that way, and the
+three means multiply to 0.98, give or take 0.04. The counts of instructions above, which are exact, moved by 0.3% at most. [Most of the loss](winning-back-box.md) lies elsewhere.
