@@ -889,7 +889,7 @@ The census itself held: we found no claim, seal, number or time that puts a slot
 | **`force --root` deleted an intact replica, and left a healthy home `LOST`.** It took the home's members from the survivor of an order that the root knew to be withdrawn, since that generation is the highest. | No test forced the root on after a withdrawal. | Such replicas are not salvaged. No node drops a replica for members whose order the root has not seen in effect. |
 | The view kept a void order's members for good, if the other side answered the census. The home could then neither change its members nor recover from a power loss. | In the one test of a forgotten order, the operator did not see the survivor. | A leader's members replace those of a later generation than its own. |
 
-**Open: a failed order comes back to life if a forced root has forgotten its withdrawal.** The survivor obeys and dies unheard, and the other two go on for days. After a power loss the root is forced on from a copy
+**[Fixed since](forced-root.md#orders-die-with-their-root): a failed order comes back to life if a forced root has forgotten its withdrawal.** The survivor obeys and dies unheard, and the other two go on for days. After a power loss the root is forced on from a copy
 that lacks the withdrawal. The survivor elects itself alone, and voids the two intact replicas. `force` had said that no home's data is touched. Now it names both sides and the loss, and emptying the survivor first keeps everything.
 A rule could prevent it: a survivor that has never served holds no acknowledged write of its own, so it need not win. That takes a mark in its log, a field in its status, and a `force` that prefers the other side. We have not built it.
 

@@ -34,7 +34,7 @@ and the special cases for calling off and ending moves under a forced root. The 
 | 2 | 2 | 2 | 1 | 7,796,045 | |
 | 2 | 2 | 2 | 2 | 74,729,118 | |
 
-Left out: a second slot, since no rule relates two; times; zeroes; and a root that forgets that a home was forced on.
+Those counts are from before [intact homes went on again](#intact-homes-go-on-again). Left out: a second slot, since no rule relates two; times; and zeroes.
 
 ## What else a forced root remembers
 Epochs, members and the marks of restores already rested on leaps and on the nodes' notes, and we found nothing new there. The stamps now also leap past every home's ceiling
@@ -56,3 +56,34 @@ After the one fix above, seeds 0 to 5,999 passed. It still adds and removes no n
 
 The staged tests of the twelve readings remain. Those in which a program wrote while a home was lost now show that it waits, and that its write stays. Those that staged a moment of a contest
 stage the like moment of a census.
+
+## Orders die with their root
+A survivor that had obeyed an order and died unheard could come back under a root that had forgotten the withdrawal, elect itself, and void two intact replicas.
+Its log now says whether it ever served ([orphans](../docs/internals/recovery.md#forcing)).
+
+| option | verdict |
+|---|---|
+| Drop a survivor without the mark when the root is forced on. | It may be the only copy. The model fails. |
+| Keep it, as an empty disk, until the home has answered. | Taken. If the others cannot elect, it costs a second `force`, which compares the logs as they were before the order. |
+| Let the forced root forget the orders that took effect too. | Then every discarded replica could answer the census, and not only those whose order is forgotten. |
+
+`testing/model/src/orders.rs` fails without any one of four rules. It was written after the code, not before.
+
+## Intact homes go on again
+The census had narrowed P5. Now a home that is sure of its slots is resumed without the others. There are still no contests, since no doubtful slot is served.
+The model has five more rules, and fails without each. It has no times, zeroes or routes, so the three guards for those rest on one staged test each.
+
+The model also shows the price. Replicas that an order discarded look intact to a root that has forgotten the order. If the survivor gave a slot to a home that is now away,
+they serve their old copy of it, where the whole census would have found the later one. No rule has both: those replicas see just what an intact home sees.
+We kept P5. The root first gives the whole census two seconds, and heeds every claim that it has heard, so the loss needs that home to be away as well.
+
+A program that attaches while a home is `LOST` is refused once that home is forced on, like any other. Three staged tests had such a program wait and then succeed. They now
+check that its section had no effect, and that the next program's write stays.
+
+## A restore's receipts
+The reviewer's suspicion was right: with the root in doubt about a restore's end, and the home of its one note forced on, another run erased every home.
+A restore now leaves a receipt in every slot before it opens the cluster. A slot that has a program's commit has the receipt too.
+
+## The ledger of `--forces`
+It excused a loss after any change of a home's generation. Now a rise needs an order that did not fail, and a fall needs a later root. That at once showed a false excuse:
+when the nodes with the newest view died, an older view passed for a home that had gone back. Three sections in ten now use two slots. Such a write may be undone if the other's home is forced on.

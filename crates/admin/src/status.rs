@@ -35,7 +35,7 @@ pub struct Status {
     pub used_bytes: u64,
     /// A restore has begun and not ended, so programs cannot attach.
     pub restoring: bool,
-    /// The root was forced on, and some home has yet to tell it which slots it has. Nothing is served until all have.
+    /// The root was forced on, and some home has yet to tell it which slots it has. Until all have, only intact homes serve.
     pub awaiting_homes: bool,
     /// The nodes that are down, and that a group without a leader waits for although a majority of it answers.
     pub awaited: Vec<NodeId>,

@@ -35,7 +35,7 @@ impl Status {
         } else if self.awaiting_homes && self.root.leader.is_some() {
             let word = if lost > 0 { "LOST" } else { "UNAVAILABLE" };
             format!(
-                "{word}: the root was forced on, and nothing is served until every home has answered it. {} of {all} have \
+                "{word}: the root was forced on, and only intact homes serve until every home has answered it. {} of {all} have \
                  no leader. Bring their nodes back, or see `holdfast force --help`.",
                 lost + leaderless
             )

@@ -117,7 +117,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(names.is_empty(), "still no leader for {}. See `holdfast status`", names.join(", "));
     if is_root {
         crate::print(
-            "Programs can attach once every home has answered the root. `holdfast status` says if some cannot.\n",
+            "Intact homes serve now, and the others once every home has answered the root. `holdfast status` says if some cannot.\n",
         )?;
     }
     crate::print("Done. Other replicas are copied from these; `holdfast status` shows the progress.\n")
@@ -187,10 +187,10 @@ impl fmt::Display for Remains {
             (GroupId::Root, _) => write!(
                 f,
                 "{group}: goes on from node {node}, at log entry {entry}. It learns from the homes where the data is, and \
-                 NOTHING IS SERVED until every home has answered or has been forced on. It may forget orders and restores \
+                 ONLY INTACT HOMES SERVE until every home has answered or has been forced on. It may forget orders and restores \
                  that none of the answering nodes heard of. No home's data is touched, unless that home was once \
                  forced on, and the replicas which that discarded remain. If the root forgets that order, either side \
-                 may be kept, and what the other has committed since is LOST."
+                 may be kept, and what the other has committed since is LOST. So are the slots that it gave to homes which are away now."
             )?,
             (_, 0) => write!(
                 f,

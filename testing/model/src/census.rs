@@ -5,6 +5,8 @@
 //! which may still answer the root, and it is the copy from which the home is forced on. What the forcing discards takes its
 //! place, so a second forcing brings the discarded disks back. A report, once true, may reach the root at any later time.
 //!
+//! Any home may stay away for as long as it likes. One that is sure of the slot gets it without waiting for the others.
+//!
 //! The old root needs no steps of its own after the forcing. The new one takes nothing from it, so whatever it might still do
 //! with the homes that are not yet sealed, it could have done before.
 
@@ -16,6 +18,8 @@ pub const WRITE_STAYS: &str = "a write stays";
 pub const ONE_HOME_SERVES: &str = "one home serves";
 /// Whenever nothing is left to do, the home that the map names serves the slot.
 pub const SLOT_IS_SERVED: &str = "the slot is served in the end";
+/// A home that holds the slot, and is sure of that, serves it whatever the other homes do.
+pub const INTACT_HOME_DOES_NOT_WAIT: &str = "an intact home does not wait";
 
 const HOMES: usize = 3;
 /// A history's numbers begin at this many times its generation.
@@ -40,6 +44,16 @@ pub enum Rule {
     KeptPagesComeFirst,
     /// A home that has dropped the pages says where they went.
     GiverNamesTheTaker,
+    /// A home that is sure of the slot gets it before the others have answered.
+    SureHomeResumes,
+    /// A home that is forced on is no longer sure.
+    ForcingEndsCertainty,
+    /// It is sure again only once it has logged what the map says.
+    CertaintyFollowsTheMap,
+    /// Only a slot that the home holds is resumed, and not one that it gave and has kept.
+    OnlyHeldSlotsResume,
+    /// The last map leaves a resumed slot as it is.
+    ResumedSlotStays,
 }
 
 /// How much may happen.
@@ -53,6 +67,8 @@ pub struct Scope {
     pub forced_homes: u8,
     /// How many times a replica stops following.
     pub stragglers: u8,
+    /// Whether the replicas that a forcing discarded may answer a root that has forgotten it.
+    pub forgets_orders: bool,
     /// The rule that is left out.
     pub without: Option<Rule>,
 }
@@ -92,6 +108,12 @@ pub enum Step {
     Answer(usize),
     /// The root hears the answer of the replica that has stopped following.
     AnswerStale(usize),
+    /// The root gives the slot to the home that is sure of it.
+    Resume(usize),
+    /// The home logs that its records agree with the map.
+    Agree(usize),
+    /// The replicas that the home's forcing discarded are the home again, since the root has forgotten that.
+    GoBack(usize),
     /// The root logs the new map.
     Map,
     /// The home gets a leader that has only the former root's last view.
@@ -123,6 +145,8 @@ struct Replica {
     has_last_write: bool,
     sealed_in: u8,
     generation: u8,
+    /// It was forced on, and has not agreed with a map since.
+    is_unsure: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -136,10 +160,18 @@ struct Move {
 struct View {
     history: u8,
     is_in_census: bool,
+    /// The census has placed the slot, and is not over.
+    is_resumed: bool,
     home: u8,
     /// Of the slot's entry in the map.
     number: u8,
     open: Option<Move>,
+}
+
+impl View {
+    fn has_map(self) -> bool {
+        !self.is_in_census || self.is_resumed
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -162,6 +194,8 @@ pub struct World {
     /// The last move that its old home has logged as given.
     given: u8,
     answers: [Option<Ownership>; HOMES],
+    /// For each answer, whether the home said that it is sure.
+    is_sure: [bool; HOMES],
     /// The homes that have had the slot since the last write.
     has_had: [bool; HOMES],
     may_be_lost: bool,
@@ -177,7 +211,7 @@ pub struct World {
 impl World {
     fn serves(&self, home: usize) -> bool {
         let Home { log, view, is_unheard, .. } = self.homes[home];
-        !is_unheard && !view.is_in_census && matches!(log.ownership, Ownership::Held(it) if it >= view.number)
+        !is_unheard && view.has_map() && matches!(log.ownership, Ownership::Held(it) if it >= view.number)
     }
 
     /// The move that the home's view has it ship.
@@ -218,7 +252,7 @@ impl World {
         let is_own = usize::from(view.home) == home;
         let has_arrived = is_own && log.ownership == Ownership::Arriving(view.number);
         let is_news = log.ownership.number() < view.number && (is_own || log.ownership != Ownership::Never);
-        (!view.is_in_census && (has_arrived || is_news)).then(|| {
+        (view.has_map() && (has_arrived || is_news)).then(|| {
             log.ownership = if is_own {
                 Ownership::Held(view.number)
             } else {
@@ -265,8 +299,45 @@ impl Scope {
         // Until the root has heard of a forcing, it believes the discarded replicas.
         let Home { log, is_unheard, .. } = world.homes[home];
         let is_believed = (replica.generation == log.generation) != is_unheard;
-        (world.root.is_in_census && is_sealed && is_believed)
-            .then(|| world.answers[home] = Some(replica.ownership))
+        (world.root.is_in_census && is_sealed && is_believed).then(|| {
+            world.answers[home] = Some(replica.ownership);
+            world.is_sure[home] = !replica.is_unsure;
+        })
+    }
+
+    /// The code also waits a while, and heeds a better claim that it has heard. Nothing may rest on either.
+    fn resume(&self, world: &mut World, home: usize) -> Option<()> {
+        let has_slot = match world.answers[home]? {
+            Ownership::Held(_) => true,
+            Ownership::Given(_, _, true) => !self.has(Rule::OnlyHeldSlotsResume),
+            _ => false,
+        };
+        let is_due = has_slot && world.is_sure[home] && !world.root.has_map();
+        (is_due && self.has(Rule::SureHomeResumes)).then(|| {
+            let number = world.next_number();
+            world.map_to(home as u8, number);
+            world.root.is_resumed = true;
+        })
+    }
+
+    fn agree(&self, world: &mut World, home: usize) -> Option<()> {
+        let Home { log, view, .. } = &mut world.homes[home];
+        let is_stranger = log.ownership == Ownership::Never && usize::from(view.home) != home;
+        let has_caught_up = log.ownership.number() >= view.number || is_stranger;
+        (!view.is_in_census && (has_caught_up || !self.has(Rule::CertaintyFollowsTheMap)))
+            .then(|| log.is_unsure = false)
+    }
+
+    /// It counts as another forcing of the home. The root then hears of no survivor, and of no answer from before.
+    fn go_back(&self, world: &mut World, home: usize) -> Option<()> {
+        let Home { log, straggler, .. } = world.homes[home];
+        let discarded = straggler.filter(|it| it.generation < log.generation)?;
+        let is_forgotten = world.root.is_in_census && log.sealed_in < world.root.history;
+        (self.forgets_orders && is_forgotten).then(|| {
+            world.homes[home] = Home { log: discarded, view: world.root, ..Home::default() };
+            world.may_be_lost |= world.has_had[home];
+            world.answers[home] = None;
+        })
     }
 
     fn force_root(&self, world: &mut World) {
@@ -274,7 +345,7 @@ impl Scope {
             world.former_view = Some(world.root);
         }
         let history = world.root.history + 1;
-        world.root = View { history, is_in_census: true, home: 0, number: 0, open: world.last_ordered };
+        world.root = View { history, is_in_census: true, open: world.last_ordered, ..View::default() };
         world.last_number = history * LEAP;
         world.answers = [None; HOMES];
     }
@@ -283,6 +354,10 @@ impl Scope {
         let needed = if self.has(Rule::AllHomesAnswer) { HOMES } else { HOMES - 1 };
         (world.root.is_in_census && world.answers.iter().flatten().count() >= needed).then_some(())?;
         let home = self.choose(&std::mem::take(&mut world.answers));
+        if std::mem::take(&mut world.root.is_resumed) && self.has(Rule::ResumedSlotStays) {
+            world.root.is_in_census = false;
+            return Some(());
+        }
         let number = match world.homes[usize::from(home)].log.ownership {
             Ownership::Held(number) if !self.has(Rule::EverySlotIsRenumbered) => number,
             _ => world.next_number(),
@@ -355,7 +430,8 @@ impl Scope {
                 world.forced_homes += 1;
                 let home = &mut world.homes[home];
                 let survivor = home.straggler.replace(home.log)?;
-                home.log = Replica { generation: home.log.generation + 1, ..survivor };
+                let is_unsure = self.has(Rule::ForcingEndsCertainty);
+                home.log = Replica { generation: home.log.generation + 1, is_unsure, ..survivor };
                 home.has_delivered = false;
                 home.is_unheard = true;
                 home.view = View::default();
@@ -372,6 +448,9 @@ impl Scope {
             }
             Step::Answer(home) => self.answer(world, home, world.homes[home].log)?,
             Step::AnswerStale(home) => self.answer(world, home, world.homes[home].straggler?)?,
+            Step::Resume(home) => self.resume(world, home)?,
+            Step::Agree(home) => self.agree(world, home)?,
+            Step::GoBack(home) => self.go_back(world, home)?,
             Step::Map => self.map(world)?,
             Step::ElectByFormerView(home) => world.homes[home].view = world.former_view?,
         }
@@ -380,7 +459,10 @@ impl Scope {
 
     /// What no longer matters would only tell states apart.
     fn tidy(&self, world: &mut World) {
-        let may_force = world.forced_homes < self.forced_homes;
+        let may_force = world.forced_homes < self.forced_homes || self.forgets_orders;
+        for (is_sure, answer) in world.is_sure.iter_mut().zip(world.answers) {
+            *is_sure &= answer.is_some() && !world.root.has_map();
+        }
         if world.may_be_lost || !(may_force || world.homes.iter().any(|home| home.is_unheard)) {
             world.has_had = [false; HOMES];
         }
@@ -401,12 +483,12 @@ impl Scope {
 
     /// The steps that the cluster takes by itself.
     fn own_steps(world: &World) -> impl Iterator<Item = Step> {
-        use Step::{Answer, Deliver, Follow, Give, Hear, Learn, Purge, Seal, Ship};
+        use Step::{Agree, Answer, Deliver, Follow, Give, Hear, Learn, Purge, Resume, Seal, Ship};
         let of_home = |home: usize| {
             let steps: &[fn(usize) -> Step] = if world.homes[home].is_unheard {
                 &[Learn]
             } else {
-                &[Hear, Ship, Deliver, Give, Follow, Purge, Seal, Answer]
+                &[Hear, Ship, Deliver, Give, Follow, Purge, Seal, Answer, Resume, Agree]
             };
             steps.iter().map(move |step| step(home))
         };
@@ -426,10 +508,12 @@ impl Model for Scope {
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        use Step::{AnswerStale, ElectByFormerView, ForceHome, Order, Straggle, Write};
+        use Step::{AnswerStale, ElectByFormerView, ForceHome, GoBack, Order, Straggle, Write};
         steps.extend(Scope::own_steps(world));
         for home in 0..HOMES {
-            steps.extend([Write, Straggle, ForceHome, AnswerStale, ElectByFormerView].map(|step| step(home)));
+            steps.extend(
+                [Write, Straggle, ForceHome, AnswerStale, ElectByFormerView, GoBack].map(|step| step(home)),
+            );
             // Homes 1 and 2 are alike until the first move.
             steps.extend((world.moves > 0 || home == 1).then_some(Order(home)));
         }
@@ -449,12 +533,23 @@ impl Model for Scope {
                 world.may_be_lost
                     || (0..HOMES).all(|home| !world.serves(home) || world.homes[home].log.has_last_write)
             }),
-            Property::always(ONE_HOME_SERVES, |_, world: &World| {
-                (0..HOMES).filter(|&home| world.serves(home)).count() <= 1
+            Property::always(ONE_HOME_SERVES, |scope: &Scope, world: &World| {
+                // A root that has forgotten an order has two lines of owners, and the former root's is served until it hears.
+                scope.forgets_orders || (0..HOMES).filter(|&home| world.serves(home)).count() <= 1
             }),
             Property::always(SLOT_IS_SERVED, |scope: &Scope, world: &World| {
                 (world.serves(usize::from(world.root.home)) && world.root.open.is_none())
                     || Scope::own_steps(world).any(|step| scope.next_state(world, step).is_some())
+            }),
+            Property::always(INTACT_HOME_DOES_NOT_WAIT, |scope: &Scope, world: &World| {
+                let waits = |home: usize| {
+                    let Home { log, is_unheard, .. } = world.homes[home];
+                    let steps = [Step::Hear, Step::Seal, Step::Answer, Step::Resume, Step::Follow];
+                    matches!(log.ownership, Ownership::Held(_))
+                        && !(log.is_unsure || is_unheard || world.serves(home))
+                        && steps.iter().all(|step| scope.next_state(world, step(home)).is_none())
+                };
+                scope.forgets_orders || !(0..HOMES).any(waits)
             }),
             Property::sometimes(
                 "a moved slot is served after every forcing",

@@ -8,6 +8,7 @@ use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::generation;
 use holdfast_wire::message::{FeedCursor, HomeRequest, Led, RootReply, RootRequest, Subscriber};
+use holdfast_wire::space::PAGES_PER_RUN;
 use holdfast_wire::time::Time;
 use holdfast_wire::view::forcing::Survivor;
 use holdfast_wire::view::orders::Step;
@@ -54,7 +55,7 @@ fn is_in_census(world: &World) -> bool {
     world.view().is_some_and(|view| view.forcing.is_in_census)
 }
 
-/// A new program runs the section as soon as it is let in. That must not be yet, since some home has not answered the root.
+/// A new program runs the section as soon as it is let in. It must not end yet, since its slot may be at a home that has not answered.
 fn begin_waiting<T: 'static>(
     world: &mut World,
     mode: Mode,
@@ -66,7 +67,7 @@ fn begin_waiting<T: 'static>(
         run(&program, mode, body).await
     });
     world.run_for(SECOND);
-    assert!(is_in_census(world) && !section.is_done(), "a program is served before there is a map");
+    assert!(is_in_census(world) && !section.is_done(), "a slot is served before it is placed");
     section
 }
 
@@ -294,6 +295,7 @@ fn a_forced_home_takes_no_write_to_a_slot_that_may_yet_be_found_elsewhere() {
     (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     force_root_from_node_2(&mut world, 6);
     force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 1, "an intact home does not wait");
     let adder = begin_waiting(&mut world, Mode::Writing, async |attempt| {
         let value = get(attempt, X).await?;
         attempt.write(X, &(value + 1).to_le_bytes())
@@ -319,12 +321,20 @@ fn stage_slot_at_a_lost_home() -> World {
     world
 }
 
+/// The section has waited for its slot. Its program attached before that `force`, so it is refused, and must have had no effect.
+fn force_home_2_under(world: &mut World, section: Job<Result<(), Failure>>) -> Peer {
+    force_home_from(world, 2, 8);
+    assert_eq!(world.finish(section), Err(Failure::OtherHistory));
+    assert_eq!([X, 3 * Y].map(|at| fresh_read(world, at)), [10, 0]);
+    world.attach()
+}
+
 #[test]
 fn forcing_a_lost_home_brings_back_a_slot_that_nobody_has_written_meanwhile() {
     let mut world = stage_slot_at_a_lost_home();
     let writer = begin_waiting_write(&mut world, 3 * Y, 20);
-    force_home_from(&mut world, 2, 8);
-    assert_eq!(world.finish(writer), Ok(()));
+    let newcomer = force_home_2_under(&mut world, writer);
+    write(&mut world, newcomer, 3 * Y, 20);
     world.run_for(3 * SECOND);
     assert_eq!([X, 3 * Y].map(|at| fresh_read(&mut world, at)), [10, 20]);
 }
@@ -347,8 +357,8 @@ fn a_write_that_races_with_the_return_of_a_lost_home_is_not_lost() {
 fn forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile() {
     let mut world = stage_slot_at_a_lost_home();
     let writer = begin_waiting_write(&mut world, X, 20);
-    force_home_from(&mut world, 2, 8);
-    assert_eq!(world.finish(writer), Ok(()));
+    let newcomer = force_home_2_under(&mut world, writer);
+    write(&mut world, newcomer, X, 20);
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, X), 20);
 }
@@ -409,7 +419,11 @@ fn a_sealed_home_gives_no_page_to_a_cache() {
 fn forcing_a_lost_home_takes_back_no_slot_that_was_zeroed_meanwhile() {
     let mut world = stage_slot_at_a_lost_home();
     let zeroer = begin_waiting(&mut world, Mode::Writing, async |attempt| attempt.zero(0, 1));
-    force_home_from(&mut world, 2, 8);
+    let newcomer = force_home_2_under(&mut world, zeroer);
+    let zeroer = world.spawn(newcomer, async |program| {
+        holdfast_sim::load::join(&program).await;
+        run(&program, Mode::Writing, async |attempt| attempt.zero(0, 1)).await
+    });
     assert_eq!(world.finish(zeroer), Ok(()));
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, X), 0);
@@ -1078,4 +1092,84 @@ fn a_forced_root_takes_a_homes_members_from_the_side_that_answers_its_census() {
     start_all(&mut world, 0..9);
     await_whole(&mut world);
     assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// Node 2 missed that slot 5 went from home 2 to home 1. The root and home 0 are forced on from it, while home 2 is away.
+fn stage_home_2_away() -> World {
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    write(&mut world, a, W, 3);
+    write(&mut world, a, 5 * Y, 4);
+    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 5, to: 1 });
+    assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[5] == 1)));
+    world.run_for(SECOND);
+    (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    force_root_from_node_2(&mut world, 6);
+    force_home_0(&mut world);
+    world
+}
+
+#[test]
+fn an_intact_home_serves_its_slots_while_another_is_away() {
+    let mut world = stage_home_2_away();
+    assert_eq!([Y, 5 * Y].map(|at| fresh_read(&mut world, at)), [1, 4], "an intact home does not wait");
+    let program = world.attach();
+    write(&mut world, program, Y, 20);
+    let zeroer = world.spawn(program, async |program| {
+        run(&program, Mode::Writing, async |attempt| attempt.zero(5 * PAGES_PER_RUN, 1)).await
+    });
+    assert_eq!(world.finish(zeroer), Ok(()));
+    assert!(is_in_census(&world));
+
+    start_all(&mut world, 6..9);
+    assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)));
+    assert_eq!(read(&mut world, program, [Y, 5 * Y, W]), Ok([20, 0, 3]));
+}
+
+/// Home 1 was forced on long before the root, and has agreed with a map since.
+#[test]
+fn a_home_that_was_once_forced_on_is_intact_again() {
+    let (mut world, _) = stage_three_homes();
+    stage_an_order_in_effect(&mut world);
+    [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
+    world.run_for(5 * SECOND);
+    (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    force_root_from_node_2(&mut world, 6);
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert!(is_in_census(&world));
+}
+
+/// The root's copy has [`Y`] at home 1, which has given it to home 2. A zero names a range, so home 1 could say yes and erase nothing.
+#[test]
+fn an_intact_home_takes_no_zero_for_a_slot_that_is_not_placed() {
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    world.run_for(SECOND);
+    (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    force_root_from_node_2(&mut world, 6);
+    force_home_0(&mut world);
+    let zeroer = begin_waiting(&mut world, Mode::Writing, async |attempt| attempt.zero(PAGES_PER_RUN, 1));
+    start_all(&mut world, 6..9);
+    assert_eq!(world.finish(zeroer), Ok(()));
+    assert_eq!(fresh_read(&mut world, Y), 0);
+}
+
+/// Home 2 has slept through it all, and hears programs but not the root. Its clock is ahead of the stamps.
+#[test]
+fn no_program_reads_at_a_home_that_has_not_been_sealed() {
+    let mut world = force_a_stale_root(3);
+    world.intercept(|it| matches!((it.from, it.to), (Peer::Node(..6), Peer::Node(6..))));
+    world.run_for(SECOND);
+    start_all(&mut world, 3..6);
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 1);
+    let reader = begin_waiting(&mut world, Mode::Writing, async |attempt| get(attempt, W).await);
+    (6..9).for_each(|node| world.resume(Peer::Node(node)));
+    world.run_for(SECOND);
+    assert!(!reader.is_done());
+    world.stop_intercepting();
+    assert_eq!(world.finish(reader), Ok(2));
 }

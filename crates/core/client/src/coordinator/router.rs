@@ -172,6 +172,9 @@ impl Router {
         if term < route.term && !is_forgotten || generation(term) < generation(by_view) {
             return;
         }
+        if !self.view.trusts(home, term) {
+            return;
+        }
         if (route.leader, route.term) != (Some(node), term) {
             self.reroute(home, Some(node), term, clock);
         }
@@ -221,6 +224,7 @@ impl Router {
         for home in 0..self.routes.len() as HomeId {
             if let Some((leader, term)) = self.view.homes[home as usize].leader
                 && term > self.term(home)
+                && self.view.trusts(home, term)
             {
                 self.reroute(home, Some(leader), term, clock);
             }

@@ -191,6 +191,12 @@ impl Versions {
         self.pinned.first().copied()
     }
 
+    /// No reader with an earlier stamp is told of the past any more.
+    pub fn refuse_readers_before(&mut self, time: Time) {
+        self.complete_from = self.complete_from.max(time);
+        self.pinned.retain(|&stamp| stamp >= time);
+    }
+
     pub fn horizon(&self) -> Time {
         self.horizon
     }

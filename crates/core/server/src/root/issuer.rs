@@ -95,8 +95,10 @@ impl Issuer {
     pub fn note_change(&mut self, change: &Change, state: &State) {
         self.leases.follow_view(&state.view);
         self.leap_past_leases();
-        if let (Change::Moved { since, .. } | Change::Mapped { since, .. }, Some(issued)) =
-            (change, &mut self.issued)
+        if let (
+            Change::Moved { since, .. } | Change::Mapped { since, .. } | Change::Resumed { since, .. },
+            Some(issued),
+        ) = (change, &mut self.issued)
         {
             *issued = since.stamp_count().max(*issued);
         }

@@ -44,7 +44,7 @@ impl Leader {
             marks: Marks::new(cx.clock.now),
             supervisor: Supervisor::new(cx),
             balancer: Balancer::default(),
-            census: Census::default(),
+            census: Census::new(cx.clock.now),
             activity: Activity::default(),
         };
         if !state.view.history.is_founded() {
@@ -60,7 +60,7 @@ impl Leader {
                 self.issuer.note_change(change, state);
                 self.log.note_applied(change);
                 if let Change::Mapped { .. } = change {
-                    self.census = Census::default();
+                    self.census = Census::new(cx.clock.now);
                 }
                 if let Change::Joined(compute, _) = change {
                     self.members.note_joined(compute.peer, state, cx);
@@ -129,8 +129,9 @@ impl Leader {
         if let Some(joined) = state.joined(peer, view_version) {
             return Some(joined);
         }
-        // There is no map to give it. It asks again, as when the root has no leader.
-        if state.view.forcing.is_in_census {
+        // No home could serve it, and a restore needs them all. It asks again, as when the root has no leader.
+        let forcing = &state.view.forcing;
+        if forcing.is_in_census && (forcing.resumed.is_empty() || purpose != Purpose::Program) {
             return None;
         }
         if !state.view.admits(purpose) {
@@ -259,19 +260,27 @@ impl Leader {
                 tracing::info!(?change, "tending the nodes");
                 self.log.propose(change);
             }
-            self.end_census(state);
+            self.advance_census(state, cx);
             self.balance(state, cx);
         }
         self.log.take_entries(leadership)
     }
 
-    fn end_census(&mut self, state: &State) {
-        if self.log.is_idle()
-            && let Some((slots, since)) = self.census.result(&state.view)
+    fn advance_census(&mut self, state: &State, cx: &Host) {
+        if !state.view.forcing.is_in_census || !self.log.is_idle() {
+            return;
+        }
+        if let Some((slots, since)) = self.census.result(&state.view) {
+            if self.issuer.prepare_leap(since, state) {
+                tracing::warn!("every home has said which slots it has");
+                self.log.propose(Change::Mapped { slots, since });
+            }
+        } else if self.census.is_overdue(cx)
+            && let Some((homes, since)) = self.census.sure_homes(&state.view)
             && self.issuer.prepare_leap(since, state)
         {
-            tracing::warn!("every home has said which slots it has");
-            self.log.propose(Change::Mapped { slots, since });
+            tracing::warn!(count = homes.len(), "intact homes go on without those that have not answered");
+            self.log.propose(Change::Resumed { homes, since });
         }
     }
 

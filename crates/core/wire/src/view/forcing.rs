@@ -35,6 +35,11 @@ pub fn milestone_before(time: Time) -> Time {
 /// The low bits of a home's generation count the orders. The high ones put it above any that a forced root has forgotten.
 const ORDER_BITS: u32 = 20;
 
+/// The generation of the history whose root gave the order of this generation.
+pub fn history_of_order(ordered: u64) -> u64 {
+    ordered >> ORDER_BITS
+}
+
 /// The replica that the operator was shown. If it has restarted or found a leader since, the order does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survivor {
@@ -64,6 +69,12 @@ pub struct Forcing {
     pub salvaged_time: Time,
     /// The root was forced on, and has yet to hear from every home. Until then, slots and homes may not be where the view says.
     pub is_in_census: bool,
+    /// The homes that the last census has let serve, each with the term of its leader then.
+    pub resumed: BTreeMap<HomeId, Term>,
+    /// The version of the map in which a census last placed slots. An older map may name a home that has never heard of its slot.
+    pub placed_at: u64,
+    /// Any lower epoch is a former root's.
+    pub first_epoch: Epoch,
     /// The root was forced on with [`View::restoring`] set. It may have forgotten that the restore ended, and programs have written since.
     pub doubts_restore: bool,
 }
@@ -117,7 +128,7 @@ impl View {
         let GroupId::Home(home) = group else { return false };
         let withdrawn = self.forcing.withdrawn.get(&home);
         withdrawn.is_some_and(|&last| self.generation_of(group) < ordered && ordered <= last)
-            || (self.is_forgotten(group, ordered) && !self.forcing.is_in_census)
+            || (self.is_forgotten(group, ordered) && self.has_resumed(group))
     }
 
     /// That of the group's last leader that the root has heard of.

@@ -6,6 +6,8 @@
 //! - The home that has the word's slot is forced on.
 //! - The root is forced on, and so is a home that has had the slot since the write, in either order.
 //!
+//! A section that wrote two words may also be undone in one, if the other's home is forced on without its vote.
+//!
 //! So a write that is acknowledged after the last `force` always stays, and forcing the root alone loses none.
 
 use std::collections::BTreeSet;
@@ -37,6 +39,9 @@ struct Word {
     homes_since_write: BTreeSet<HomeId>,
     /// They become `homes_since_write` if the write that began last is acknowledged.
     homes_since_try: BTreeSet<HomeId>,
+    /// The homes that may have voted on the write, if its section had another word. And what the word may have held before.
+    voters: BTreeSet<HomeId>,
+    overwritten: BTreeSet<u64>,
     is_older_than_root: bool,
     /// One of `homes_since_write` has been forced on since the write.
     is_older_than_a_home: bool,
@@ -115,7 +120,8 @@ impl Ledger {
 
     pub fn acknowledge(&mut self, slot: usize, value: u64) {
         let word = &mut self.words[slot];
-        word.allowed = [value].into();
+        word.overwritten = std::mem::replace(&mut word.allowed, [value].into());
+        word.voters.clear();
         word.being_written = None;
         word.homes_since_write.clone_from(&word.homes_since_try);
         word.is_older_than_root = false;
@@ -123,15 +129,23 @@ impl Ledger {
         word.forces_since_write = 0;
     }
 
+    /// The write that was just acknowledged was of one section with the word of `partner`.
+    pub fn note_partner(&mut self, slot: usize, partner: usize) {
+        self.words[slot].voters = &self.words[slot].homes_since_try | &self.words[partner].homes_since_try;
+    }
+
     pub fn note_forced_home(&mut self, home: HomeId) {
         for word in &mut self.words {
+            if word.voters.contains(&home) {
+                word.allowed.extend(&word.overwritten);
+            }
             word.forces_since_write += 1;
             word.is_older_than_a_home |= word.homes_since_write.contains(&home);
         }
         self.words.iter_mut().filter(|word| word.depends_on(home)).for_each(Word::give_up);
         self.suspects.retain(|suspect| {
             let word = &self.words[suspect.slot];
-            !word.depends_on(home) || !word.allowed.contains(&suspect.value)
+            !(word.depends_on(home) || word.voters.contains(&home)) || !word.allowed.contains(&suspect.value)
         });
     }
 

@@ -7,6 +7,7 @@
 //! and the [`ledger`] judges every value that they read.
 
 mod ledger;
+mod orders;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,9 +25,10 @@ use holdfast_wire::view::forcing::Forcing;
 use holdfast_wire::{GroupId, HomeId, NodeId, Peer, View};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use self::ledger::Ledger;
+use self::orders::Orders;
 use super::RECOVERY_LIMIT;
 use crate::world::{Death, Job, Program};
 use crate::{MILLI, Micros, SECOND, Setup, World, spread};
@@ -53,8 +55,11 @@ struct Script<'a> {
     history: History,
     /// For each home, the last that a view has shown.
     generations: Vec<u64>,
-    /// The section that uses each slot's word. It ends with whether it succeeded.
-    sections: BTreeMap<usize, Job<bool>>,
+    /// That of the newest view so far.
+    view_version: u64,
+    orders: Orders,
+    /// The open sections, each with the slots whose words it uses. One ends with whether it succeeded.
+    sections: Vec<(Vec<usize>, Job<bool>)>,
     paused: BTreeSet<NodeId>,
     /// The disks that were lost and may yet come back.
     mislaid: BTreeMap<NodeId, Mislaid>,
@@ -102,7 +107,9 @@ pub fn run(world: &mut World) {
         ledger: Rc::new(RefCell::new(Ledger::new(SLOTS))),
         history: world.note(0).history.clone(),
         generations: vec![0; world.setup.layout.homes as usize],
-        sections: BTreeMap::new(),
+        view_version: 0,
+        orders: Orders::default(),
+        sections: Vec::new(),
         paused: BTreeSet::new(),
         mislaid: BTreeMap::new(),
         cut: Vec::new(),
@@ -463,6 +470,7 @@ impl Script<'_> {
             replicas.iter().map(|(_, it)| generation(it.term)).max()
         };
         let before = newest(self.world);
+        self.orders.note_given(home);
         self.world.force_among(GroupId::Home(home), reached);
         for _ in 0..200 {
             if newest(self.world) == before {
@@ -496,10 +504,14 @@ impl Script<'_> {
     /// Tells the ledger where the slots are, and which homes have been forced on.
     fn look(&mut self) {
         self.forget_old_disks();
-        let Some(view) = self.world.view() else { return };
+        for node in self.world.nodes().filter_map(|node| self.world.node(node)) {
+            self.orders.follow(node.view());
+        }
+        // The nodes that had the newest view may have died, and an older one would look like a home that has gone back.
+        let Some(view) = self.world.view().filter(|view| view.version >= self.view_version) else { return };
+        self.view_version = view.version;
         let mut ledger = self.ledger.borrow_mut();
-        let has_map = !view.forcing.is_in_census;
-        for slot in (0..SLOTS).filter(|_| has_map) {
+        for slot in (0..SLOTS).filter(|&slot| view.has_placed(slot as SlotId)) {
             ledger.note_mapped(slot, view.slots[slot]);
             view.moves.get(&(slot as SlotId)).into_iter().for_each(|to| ledger.note_home(slot, to.home));
         }
@@ -507,8 +519,10 @@ impl Script<'_> {
         for (home, (place, known)) in (0..).zip(view.homes.iter().zip(&mut self.generations)) {
             let shown = place.leader.map_or(0, |(_, term)| generation(term));
             // A root that has forgotten a home's forcing may go on from the replicas which that discarded, and `force` says so.
-            let has_gone_back = shown < *known && has_map && view.history == self.history;
+            let has_gone_back =
+                shown < *known && view.has_resumed(GroupId::Home(home)) && view.history == self.history;
             if shown > *known || has_gone_back {
+                self.orders.check_change(home, *known, shown, view);
                 *known = shown;
                 ledger.note_forced_home(home);
                 was_any_forced = true;
@@ -539,27 +553,35 @@ impl Script<'_> {
         }
         let old = self.world.computes().choose(&mut self.world.rng).copied();
         let program = old.filter(|_| self.chance(0.7)).unwrap_or_else(|| self.world.attach());
-        self.sections.retain(|_, section| !section.is_done());
-        for slot in 0..SLOTS {
-            if self.sections.contains_key(&slot) {
-                continue;
-            }
-            let value = if self.chance(0.25) { 0 } else { self.ledger.borrow_mut().new_value() };
-            let value = self.chance(self.write_share).then_some(value);
-            let section = self.begin_section(program, slot, value);
-            self.sections.insert(slot, section);
+        self.sections.retain(|(_, section)| !section.is_done());
+        let is_free = |slot: &usize| self.sections.iter().all(|(slots, _)| !slots.contains(slot));
+        let mut free = Vec::from_iter((0..SLOTS).filter(is_free));
+        free.shuffle(&mut self.world.rng);
+        while !free.is_empty() {
+            // Only a section with two participants stays in doubt.
+            let count = if self.chance(0.3) { 2 } else { 1 };
+            let slots = free.split_off(free.len().saturating_sub(count));
+            let writes = self.chance(self.write_share);
+            let mut draw = |slot: &usize| {
+                let value = if self.chance(0.25) { 0 } else { self.ledger.borrow_mut().new_value() };
+                (*slot, writes.then_some(value))
+            };
+            let accesses = slots.iter().map(&mut draw).collect();
+            let section = self.begin_section(program, accesses);
+            self.sections.push((slots, section));
         }
         self.look();
     }
 
-    fn begin_section(&mut self, program: Peer, slot: usize, value: Option<u64>) -> Job<bool> {
-        self.world.say(format_args!("*** {program:?} reads slot {slot}, and writes {value:?}"));
-        self.ledger.borrow_mut().begin_section(slot);
+    fn begin_section(&mut self, program: Peer, accesses: Vec<Access>) -> Job<bool> {
+        self.world.say(format_args!("*** {program:?} reads and writes these slots: {accesses:?}"));
+        accesses.iter().for_each(|&(slot, _)| self.ledger.borrow_mut().begin_section(slot));
+        let writes = accesses.iter().any(|(_, value)| value.is_some());
         let ledger = self.ledger.clone();
         self.world.spawn(program, async move |program| {
-            let mut attempt = program.begin(if value.is_some() { Mode::Writing } else { Mode::ReadOnly });
+            let mut attempt = program.begin(if writes { Mode::Writing } else { Mode::ReadOnly });
             loop {
-                match access(&mut attempt, slot, value, &ledger).await {
+                match access(&mut attempt, &accesses, &ledger).await {
                     Err(Failure::Conflict(_) | Failure::Fenced) if attempt.retry().await.is_ok() => {}
                     result => return result.is_ok(),
                 }
@@ -583,7 +605,7 @@ impl Script<'_> {
         self.stop_programs();
         let program = self.world.attach();
         for slot in 0..SLOTS {
-            let section = self.begin_section(program, slot, None);
+            let section = self.begin_section(program, vec![(slot, None)]);
             let has_read = self.world.finish(section);
             self.ledger.borrow().judge();
             assert!(has_read, "no progress: slot {slot} is not served\n{}", self.world.describe());
@@ -598,29 +620,39 @@ fn describe_map(view: &View) -> String {
     format!("map {slots:?}, moving {moves:?}, in census {is_in_census}, {losses} losses")
 }
 
+/// A slot whose word is read, and what is then written there.
+type Access = (usize, Option<u64>);
+
 /// One try. A writer reads first, so one whose outcome is unknown cannot commit after a later write. It writes 0 by zeroing the page.
 async fn access(
     attempt: &mut Try<Program>,
-    slot: usize,
-    value: Option<u64>,
+    accesses: &[Access],
     ledger: &RefCell<Ledger>,
 ) -> Result<(), Failure> {
-    let at = slot as u64 * RUN_BYTES;
-    let mut word = [0; 8];
-    attempt.read(at, &mut word).await?;
-    let found = u64::from_le_bytes(word);
-    let Some(value) = value else {
-        attempt.commit().await?;
-        ledger.borrow_mut().note_read(slot, found);
-        return Ok(());
-    };
-    match value {
-        0 => attempt.zero(slot as u64 * PAGES_PER_RUN, 1)?,
-        _ => attempt.write(at, &value.to_le_bytes())?,
+    let mut found = Vec::new();
+    for &(slot, value) in accesses {
+        let at = slot as u64 * RUN_BYTES;
+        let mut word = [0; 8];
+        attempt.read(at, &mut word).await?;
+        found.push(u64::from_le_bytes(word));
+        match value {
+            None => {}
+            Some(0) => attempt.zero(slot as u64 * PAGES_PER_RUN, 1)?,
+            Some(value) => attempt.write(at, &value.to_le_bytes())?,
+        }
     }
-    ledger.borrow_mut().begin_write(slot, value);
+    for &(slot, value) in accesses {
+        value.into_iter().for_each(|value| ledger.borrow_mut().begin_write(slot, value));
+    }
     attempt.commit().await?;
-    ledger.borrow_mut().note_read(slot, found);
-    ledger.borrow_mut().acknowledge(slot, value);
+    let mut ledger = ledger.borrow_mut();
+    for (&(slot, value), found) in accesses.iter().zip(found) {
+        ledger.note_read(slot, found);
+        let Some(value) = value else { continue };
+        ledger.acknowledge(slot, value);
+        for &(partner, _) in accesses.iter().filter(|&&(other, _)| other != slot) {
+            ledger.note_partner(slot, partner);
+        }
+    }
     Ok(())
 }

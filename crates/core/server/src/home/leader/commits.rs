@@ -307,18 +307,30 @@ impl Leader {
         if let Some(prepare) = self.second_look.remove(key) {
             self.interests.release(prepare.age);
         }
-        self.decide(key, decision, state);
+        self.decide(key, decision, state, cx);
     }
 
     /// Works out the decision without the coordinator.
     pub(super) fn settle(&mut self, key: TryKey, state: &mut State, cx: &mut Host) {
         if let Some(decision) = self.settler.inquire(key, &mut self.tries, state, cx) {
-            self.decide(key, decision, state);
+            self.decide(key, decision, state, cx);
         }
     }
 
-    pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State) {
+    pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State, cx: &Host) {
+        // A try from before the root was forced on may have its time from a home that the stamps have yet to leap past.
+        let former_time = match decision {
+            Decision::Commit(time) if key.epoch < cx.view.forcing.first_epoch => Some(time),
+            _ => None,
+        };
+        let is_ahead = former_time.is_some_and(|time| time.stamp_count() > self.clock.time().stamp_count());
+        if is_ahead && cx.view.forcing.is_in_census {
+            // What is written here afterwards would be ahead of the stamps too. The try is settled again later.
+            return;
+        }
         if self.tries.decide(key, decision, |access| self.reads.stir(access, &mut self.interests)) {
+            // It may have been acknowledged before a reader began whose stamp is lower.
+            former_time.into_iter().for_each(|time| self.retention.versions.refuse_readers_before(time));
             self.log.push(Command::Decide(key, decision));
             if decision == Decision::Abort {
                 self.calls.note_abort(key);

@@ -249,7 +249,7 @@ impl Leader {
                 if let Some(decision) =
                     self.settler.handle_testimony(key, from, testimony, &mut self.tries, state, cx)
                 {
-                    self.decide(key, decision, state);
+                    self.decide(key, decision, state, cx);
                 }
             }
         }

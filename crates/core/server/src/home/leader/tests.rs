@@ -138,9 +138,40 @@ fn a_census_hands_no_slot_to_a_home_that_has_a_zero_in_doubt() {
     bench.map_to(0, 1, 5, START);
     bench.round();
     assert_eq!(bench.state.books.ownership_table.of_slot(1), Ownership::Never);
-    bench.leader.decide(key, Decision::Commit(START), &mut bench.state);
+    bench.leader.decide(key, Decision::Commit(START), &mut bench.state, &bench.cx);
     bench.round();
     assert!(matches!(bench.state.books.ownership_table.of_slot(1), Ownership::Held { .. }));
+}
+
+/// The other participant has not answered the census, and its clock is ahead of all that the root knows.
+#[test]
+fn a_former_roots_try_is_enacted_only_behind_the_stamps_and_hides_from_no_reader() {
+    let mut bench = Bench::new(1);
+    let mut ops = OpsBuilder::default();
+    ops.push(Op::Zero { first: 0, count: 1 });
+    let key = TryKey { epoch: 1, order: 1, tag: 0 };
+    bench.state.pages.write(0, 0, &[1], Time::of_stamp(1));
+    bench.state.keep(Yes {
+        key,
+        proposal: START,
+        participants: [0, 1].into_iter().map(|home| Participant { home, term: 1 }).collect(),
+        witness: None,
+        report: None,
+        returns: Vec::new(),
+        ops: ops.finish(),
+    });
+    bench.leader = Leader::new(0, 1, START, &bench.state, &bench.cx);
+    bench.cx.view.next_epoch = 2;
+    bench.cx.view.begin_census();
+    let ahead = Time::of_stamp(1 << 34);
+    bench.leader.decide(key, Decision::Commit(ahead), &mut bench.state, &bench.cx);
+    assert_eq!((bench.leader.tries.count(), bench.leader.clock.time()), (1, START));
+
+    bench.leader.clock.raise(ahead);
+    bench.leader.decide(key, Decision::Commit(ahead), &mut bench.state, &bench.cx);
+    assert_eq!(bench.leader.tries.count(), 0);
+    let versions = &bench.leader.retention.versions;
+    assert!(!versions.read_past(Extent::whole(0), START, &bench.state.pages, &mut Vec::new()));
 }
 
 #[test]
