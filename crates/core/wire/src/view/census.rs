@@ -9,7 +9,7 @@
 //! 5. Each home logs what the map says of its slots, and serves again.
 //!
 //! Intact homes need not wait for step 4. A slot leaves a home only by an entry in that home's log, so a home whose log has lost
-//! nothing is [sure](Holdings::is_sure) of the slots that it holds. The root [resumes](View::resume) it with those. Programs are
+//! nothing is [sure](Holdings::is_sure) of the slots that it holds. The root [resumes](super::Change::Resumed) it with those. Programs are
 //! admitted from then on, and talk only to the homes that were resumed.
 //!
 //! A root that is forced on again begins again, and needs to know nothing of how far the last one got.
