@@ -67,6 +67,9 @@ Its log now says whether it ever served ([orphans](../docs/internals/recovery.md
 | Keep it, as an empty disk, until the home has answered. | Taken. If the others cannot elect, it costs a second `force`, which compares the logs as they were before the order. |
 | Let the forced root forget the orders that took effect too. | Then every discarded replica could answer the census, and not only those whose order is forgotten. |
 
+At first an orphan voted as a node without a replica does. Three `--forces` seeds of 2,000 then never recovered: the others had two voters, one of them the orphan,
+and won elections for ever without a quorum. It now gives its log up for a candidate's that is as good.
+
 `testing/model/src/orders.rs` fails without any one of four rules. It was written after the code, not before.
 
 ## Intact homes go on again

@@ -10,7 +10,7 @@ use stateright::{Model, Property};
 pub const FAILED_ORDER_COSTS_NOTHING: &str = "a failed order costs nothing";
 /// What the survivor has served is lost only if the others answer a root that has forgotten the order.
 pub const SURVIVORS_WRITE_STAYS: &str = "the survivor's write stays";
-/// A side is dropped only for one that the root has heard from.
+/// A side is dropped only for one that has shown that it can go on.
 pub const A_COPY_IS_KEPT: &str = "a copy is kept";
 
 /// A rule that can be left out.
@@ -52,6 +52,8 @@ pub enum Step {
     Write,
     /// The root hears that the others have a majority.
     OthersAnswer,
+    /// The others stand in a recovery election, and an orphan gives way to them.
+    OthersStand,
     /// The others learn that the order took effect, and are dropped.
     DropOthers,
     /// The survivor's node drops it.
@@ -92,7 +94,7 @@ pub struct World {
     are_others_dropped: bool,
     /// Under the root that gave the order.
     took_effect: bool,
-    /// Under any root.
+    /// Under any root, or by standing for election.
     have_others_answered: bool,
 }
 
@@ -107,6 +109,7 @@ impl Scope {
         let is_forgotten = |view: View| view.history > 0 && view.fate == Fate::Unknown;
         let is_open = world.root.fate == Fate::Pending || is_forgotten(world.root);
         let is_alive = world.has_obeyed && !world.is_survivor_dropped;
+        let is_orphan = is_forgotten(world.survivors_view) && !world.is_marked;
         let is_shown = world.survivors_view.fate == Fate::InEffect;
         match step {
             Step::Order => {
@@ -133,9 +136,13 @@ impl Scope {
                 world.root.fate = Fate::Void;
                 world.have_others_answered = true;
             }
+            Step::OthersStand => {
+                only_if(is_alive && is_orphan && !world.are_others_dropped)?;
+                world.is_survivor_dropped = true;
+                world.have_others_answered = true;
+            }
             Step::DropOthers => world.are_others_dropped |= world.root.fate == Fate::InEffect,
             Step::DropSurvivor => {
-                let is_orphan = is_forgotten(world.survivors_view) && !world.is_marked;
                 only_if(
                     world.survivors_view.fate == Fate::Void || is_orphan && !self.has(Rule::OrphanIsKept),
                 )?;
@@ -164,7 +171,7 @@ impl Model for Scope {
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         use Step::{DropOthers, DropSurvivor, Hear, Mark, Obey, Order, OthersAnswer, Report, Write};
         steps.extend([Order, Hear, Obey, Report(false), Report(true), Mark, Write]);
-        steps.extend([OthersAnswer, DropOthers, DropSurvivor]);
+        steps.extend([OthersAnswer, Step::OthersStand, DropOthers, DropSurvivor]);
         steps.extend([Fate::Unknown, Fate::Pending, Fate::InEffect, Fate::Void].map(Step::ForceRoot));
     }
 

@@ -1173,3 +1173,29 @@ fn no_program_reads_at_a_home_that_has_not_been_sealed() {
     world.stop_intercepting();
     assert_eq!(world.finish(reader), Ok(2));
 }
+
+/// Home 1 has two voters, so the survivor must rejoin before the other can commit anything.
+#[test]
+fn a_survivor_that_never_served_gives_way_to_a_replica_that_needs_its_vote() {
+    let (mut world, a, _) = stage_with(Setup::new(5, 2, 2));
+    write(&mut world, a, Y, 1);
+    let [other, survivor] = world.view().unwrap().homes[1].members[..] else { unreachable!() };
+    world.pause(Peer::Node(other));
+    world.intercept(|it| led_of(it, 1).is_some_and(|led| generation(led.term) > 0));
+    world.run_for(2 * SECOND);
+    force_home_from(&mut world, 1, survivor);
+    world.run_for(SECOND);
+    assert!(!world.intercepted().is_empty(), "{}", world.describe());
+    let root = world.view().unwrap().root.members.clone();
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    for node in root.into_iter().filter(|node| ![other, survivor].contains(node)) {
+        world.drive(node).disk = MemoryDisk::new(1);
+    }
+    start_all(&mut world, 0..5);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    world.run_for(5 * SECOND);
+    assert!(world.leader(GroupId::Home(1)).is_some(), "{}", world.describe());
+    assert_eq!(fresh_read(&mut world, Y), 1);
+}

@@ -338,8 +338,7 @@ impl<M: StateMachine> Replica<M> {
     /// Takes a message from the group's replica on the node `from`.
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, cx: &mut Host<M::Shared>) {
         if self.is_orphan(cx) {
-            answer_as_absent(from, &message, cx);
-            return offer_nothing(from, &message, cx);
+            return self.handle_as_orphan(from, &message, cx);
         }
         let is_for_this_incarnation = message.to == self.core.admission.incarnation();
         if is_for_this_incarnation && message.seen_batch > cx.disk.batch() && !planted(Bug::OldDiskVotes) {
@@ -1087,6 +1086,19 @@ impl<M: StateMachine> Replica<M> {
             return self.start_over_if_any(draft, cx);
         }
         self.go_on_alone(generation, command, cx);
+    }
+
+    /// The others stand only if they have enough whole disks. They may then need this node as a voter, which it can be only
+    /// with their log. So it gives its own up for one that is as good, and votes for no other.
+    fn handle_as_orphan(&mut self, from: NodeId, message: &ReplicaMessage, cx: &mut Host<M::Shared>) {
+        if let ReplicaBody::Probe { candidacy: Some(candidacy), .. } = message.body {
+            if Some(candidacy.last) >= self.core.latest_members().forced_from {
+                self.lineage.make_obsolete();
+            }
+            return;
+        }
+        answer_as_absent(from, message, cx);
+        offer_nothing(from, message, cx);
     }
 
     /// An orphan's round. It only finishes what it had begun on its disk.

@@ -110,7 +110,7 @@ impl View {
 
     /// Whether a replica with these members was forced on by a former root's order that never took effect, for all that anybody
     /// knows. The others may have gone on without it, so it counts as an empty disk. But it may be the best copy, so it is kept
-    /// until the home has answered the census, and the operator can force the home on from it again.
+    /// until the others stand for election or answer the census, and the operator can force the home on from it again.
     pub fn is_orphan(&self, group: GroupId, members: &Members) -> bool {
         members.forced_from.is_some() && self.is_forgotten(group, generation(members.changed_at.term))
     }
