@@ -28,7 +28,7 @@ pub use replication::*;
 pub use section::*;
 
 /// Raised whenever the encoding of a message changes.
-pub const WIRE_VERSION: u32 = 28;
+pub const WIRE_VERSION: u32 = 29;
 /// The most that one try may write, in bytes of packed ops over all its homes.
 pub const MAX_TRY_BYTES: usize = 60 << 20;
 /// No encoded message is longer.
