@@ -107,9 +107,10 @@ impl<P: Port> Try<P> {
         self.this.reads.drop_pieces();
         let buffer = self.this.reads.lend_buffer();
         let (mut shares, ops) = self.pack(buffer);
-        if ops.len() > MAX_TRY_BYTES {
+        if ops.full_len_bytes() > MAX_TRY_BYTES {
             return Err(TOO_LARGE);
         }
+        let ops = ops.into_packed();
         if self.history.failed_tries > 0 {
             self.claim_blind_writes().await?;
         }
@@ -153,7 +154,7 @@ impl<P: Port> Try<P> {
         Ok(())
     }
 
-    fn pack(&self, mut buffer: Vec<u8>) -> (Shares, Vec<u8>) {
+    fn pack(&self, mut buffer: Vec<u8>) -> (Shares, OpsBuilder) {
         let (slot_map, reads, writes) = (&self.this.slot_map, &self.this.reads, &self.this.writes);
         let mut parts = SmallVec::<[(HomeId, Part); 24]>::new();
         for pages in writes.zeroed() {
@@ -188,7 +189,7 @@ impl<P: Port> Try<P> {
             }
             shares.push((share[0].0, (ops.len_bytes() - start) as u32));
         }
-        (shares, ops.into_packed())
+        (shares, ops)
     }
 
     /// Only a read can claim, so a retry that writes without reading reads just for that, and ignores the bytes.

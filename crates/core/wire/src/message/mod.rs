@@ -27,10 +27,10 @@ pub use repair::*;
 pub use replication::*;
 pub use section::*;
 
+pub use crate::ops::MAX_TRY_BYTES;
+
 /// Raised whenever the encoding of a message changes.
-pub const WIRE_VERSION: u32 = 29;
-/// The most that one try may write, in bytes of packed ops over all its homes.
-pub const MAX_TRY_BYTES: usize = 60 << 20;
+pub const WIRE_VERSION: u32 = 30;
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 

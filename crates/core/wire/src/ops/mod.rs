@@ -10,6 +10,9 @@
 //! | 3, add | start (2), the amount (8) |
 //! | 4, zero | the number of pages (8) |
 //! | 5, scatter; 6, read and scatter | the lines' mask (8), length (2), the [`Runs`] |
+//! | 7, write zeroes; 8, read and write zeroes | start (2), length (2) |
+//!
+//! The last two are for frees, which clear 512 bytes of the heap's books for each page. They decode as ordinary writes.
 
 mod runs;
 
@@ -21,6 +24,17 @@ pub use self::runs::{Runs, RunsBuilder};
 use crate::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 
 const _: () = assert!(OFFSET_LIMIT / PAGE_BYTES as u64 == 1 << 32, "a page's number fills four bytes");
+
+/// The most that one try may write, in bytes of packed ops over all its homes, with any zeroes written out.
+pub const MAX_TRY_BYTES: usize = 60 << 20;
+
+static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
+/// Whether these bytes, of one page, are all zero.
+#[inline]
+pub fn are_zeroes(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&0) && ZEROES.starts_with(bytes)
+}
 
 /// One access. A try's ops take effect in the order in which they are packed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,15 +152,19 @@ impl<B: AsRef<[u8]>> Ops<B> {
         std::iter::from_fn(move || take_op(&mut rest))
     }
 
-    /// Whether every op decodes and lies within the space. Check whatever a peer sent before acting on it.
+    /// Whether every op decodes and lies within the space, and they write no more than a try may. Check whatever a peer sent before
+    /// acting on it.
     pub fn is_valid(&self) -> bool {
         let mut rest = self.packed();
+        let mut written_bytes = 0;
         while !rest.is_empty() {
-            if !take_op(&mut rest).is_some_and(|op| op.is_valid()) {
-                return false;
+            match take_op(&mut rest).filter(Op::is_valid) {
+                Some(Op::Write { bytes, .. }) => written_bytes += bytes.len(),
+                Some(_) => {}
+                None => return false,
             }
         }
-        true
+        written_bytes <= MAX_TRY_BYTES
     }
 
     /// The bytes as they go over the wire and into the log.
@@ -155,7 +173,7 @@ impl<B: AsRef<[u8]>> Ops<B> {
         self.0.as_ref()
     }
 
-    /// Their packed size, which is what [`MAX_TRY_BYTES`](crate::message::MAX_TRY_BYTES) limits.
+    /// Their packed size.
     #[inline]
     pub fn len_bytes(&self) -> usize {
         self.packed().len()
@@ -187,36 +205,54 @@ fn take_op<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
             let len = u16::from_le_bytes(take(rest)?);
             Op::Scatter { lines, read: kind == 6, runs: Runs(rest.split_off(..usize::from(len))?) }
         }
+        7 | 8 => {
+            let start = u16::from_le_bytes(take(rest)?);
+            let len = u16::from_le_bytes(take(rest)?);
+            Op::Write { page, start, read: kind == 8, bytes: ZEROES.get(..usize::from(len))? }
+        }
         _ => return None,
     })
 }
 
 /// Packs [`Op`]s one after another.
 #[derive(Debug, Default)]
-pub struct OpsBuilder(Vec<u8>);
+pub struct OpsBuilder {
+    packed: Vec<u8>,
+    /// The zeroes that it has left out.
+    omitted_bytes: usize,
+}
 
 impl OpsBuilder {
     /// Appends to `buffer`.
     #[inline]
     pub fn within(buffer: Vec<u8>) -> OpsBuilder {
-        OpsBuilder(buffer)
+        OpsBuilder { packed: buffer, omitted_bytes: 0 }
     }
 
     /// The buffer's length so far, with whatever it held at the start.
     #[inline]
     pub fn len_bytes(&self) -> usize {
-        self.0.len()
+        self.packed.len()
+    }
+
+    /// What [`MAX_TRY_BYTES`] limits. Zeroes count, since a home has as much work with them as with other bytes.
+    pub fn full_len_bytes(&self) -> usize {
+        self.packed.len() + self.omitted_bytes
     }
 
     /// Appends an op, which takes effect after those before it. Panics if its page cannot exist.
     pub fn push(&mut self, op: Op<'_>) {
         let mut pack = |kind: u8, page: PageNo, fields: &[&[u8]]| {
-            self.0.push(kind);
-            self.0.extend(u32::try_from(page).expect("the page exists").to_le_bytes());
-            fields.iter().for_each(|field| self.0.extend_from_slice(field));
+            self.packed.push(kind);
+            self.packed.extend(u32::try_from(page).expect("the page exists").to_le_bytes());
+            fields.iter().for_each(|field| self.packed.extend_from_slice(field));
         };
         match op {
             Op::Read(Lines { page, mask }) => pack(0, page, &[&mask.to_le_bytes()]),
+            Op::Write { page, start, read, bytes } if are_zeroes(bytes) => {
+                pack(7 + u8::from(read), page, &[&start.to_le_bytes(), &(bytes.len() as u16).to_le_bytes()]);
+                self.omitted_bytes += bytes.len();
+            }
             Op::Write { page, start, read, bytes } => {
                 pack(
                     1 + u8::from(read),
@@ -236,12 +272,40 @@ impl OpsBuilder {
     /// Copies the whole buffer into a list that can be shared.
     #[inline]
     pub fn finish(self) -> Ops {
-        Ops::from_packed(&self.0)
+        Ops::from_packed(&self.packed)
     }
 
     /// Gives the buffer back, to be cut up with [`Ops::from_packed`] or used again.
     #[inline]
     pub fn into_packed(self) -> Vec<u8> {
-        self.0
+        self.packed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(bytes: &[u8], read: bool) -> Op<'_> {
+        Op::Write { page: 3, start: 0, read, bytes }
+    }
+
+    #[test]
+    fn zeroes_take_no_room_and_come_back_as_they_were() {
+        let ops = [write(&[0; 512], true), write(&[0, 0, 1], false), write(&ZEROES, false)];
+        let mut builder = OpsBuilder::default();
+        ops.into_iter().for_each(|op| builder.push(op));
+        assert_eq!((builder.len_bytes(), builder.full_len_bytes()), (30, 30 + 512 + PAGE_BYTES));
+        assert!(builder.finish().iter().eq(ops));
+    }
+
+    #[test]
+    fn but_they_count_toward_what_a_try_may_write() {
+        let is_valid = |pages| {
+            let mut builder = OpsBuilder::default();
+            (0..pages).for_each(|_| builder.push(write(&ZEROES, false)));
+            builder.finish().is_valid()
+        };
+        assert_eq!([0, 1].map(|more| is_valid(MAX_TRY_BYTES / PAGE_BYTES + more)), [true, false]);
     }
 }

@@ -7,7 +7,7 @@ use holdfast_replication::Leadership;
 use holdfast_replication::host::{Shortage, Taker};
 use holdfast_wire::ids::{GroupId, HomeId};
 use holdfast_wire::message::{Refusal, SlotPart};
-use holdfast_wire::ops::{Op, Ops};
+use holdfast_wire::ops::{Op, Ops, are_zeroes};
 use holdfast_wire::room::Claim;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Now;
@@ -32,9 +32,7 @@ impl Appetite {
         for op in ops.iter() {
             let (page, stores) = match op {
                 Op::Read(_) | Op::Zero { .. } => continue,
-                Op::Write { page, bytes, .. } => {
-                    (page, appetite.stores || bytes.iter().any(|&byte| byte != 0))
-                }
+                Op::Write { page, bytes, .. } => (page, appetite.stores || !are_zeroes(bytes)),
                 Op::Scatter { lines, .. } => (lines.page, true),
                 Op::Add { page, delta, .. } => (page, delta > 0),
             };
