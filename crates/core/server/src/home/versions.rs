@@ -112,6 +112,11 @@ impl Overwritten {
     const FETCHED_AHEAD_BYTES: usize = 1 << 10;
 
     fn push(&mut self, bytes: &[u8]) -> u64 {
+        // Many frees of one size replace the same entries, and first writes the same zeroes.
+        if let Some(block) = self.blocks.back().filter(|block| block.ends_with(bytes)) {
+            let last_block = self.first_block + self.blocks.len() as u64 - 1;
+            return last_block * Self::BLOCK_BYTES as u64 + (block.len() - bytes.len()) as u64;
+        }
         if self.blocks.back().is_none_or(|block| block.len() + bytes.len() > Self::BLOCK_BYTES) {
             self.blocks.push_back(self.spare.take().unwrap_or_else(|| Vec::with_capacity(Self::BLOCK_BYTES)));
         }
@@ -429,6 +434,14 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn bytes_that_are_overwritten_many_times_in_a_row_are_kept_once() {
+        let mut overwritten = Overwritten::default();
+        let places = Vec::from_iter((0..1000).map(|_| overwritten.push(&[7; 512])));
+        places.iter().for_each(|&place| overwritten.drop_before(place));
+        assert_eq!((overwritten.blocks[0].len(), overwritten.get(places[999], 512)), (512, &[7; 512][..]));
     }
 
     fn change(bytes: &mut [u8], time: Time, added: Option<i64>) {
