@@ -1,0 +1,28 @@
+# Large homes
+
+Freeing 6 GiB stalled a node for seconds, and so did dropping a replica of that size, or freeing 80,000 pages in one section. [The cluster](../docs/internals/cluster.md#large-homes) says what happens now.
+The runs are in [large-homes.csv](../bench/results/large-homes.csv), all on a machine with a load of 65 to 100 from other work.
+
+| | before | after |
+|---|---|---|
+| another thread's slowest section, while 6 GiB are freed | 1,454 ms | 38 ms |
+| dropping the pages of a replica of 6 GiB | 1.2 s | 0.05 ms, and then 205 steps of 2.8 ms, the longest 32 ms |
+| another thread's wait, while one section frees 80,000 pages | 1,756 ms and 7 elections, on three nodes | 166 ms on one node, and no election on three |
+
+Reading found more steps that grew: the hash table's growth, opening a stream, a sweep, a leader stepping down, dropping a slot, and a backup's listing.
+
+## A zero is a note
+We weighed enacting a large zero in slices under its lock. Then a follower, a checkpoint and a new leader would each have to know of a half-enacted try, and readers would wait for seconds.
+A note in the pages is invisible to all of those. It says exactly which pages are still to be visited, and a write cuts its page out. Telling them by their times would be wrong for a slot that
+arrives with older ones.
+
+Freeing on another thread was the plain way for a dropped replica. But the core has no threads, a node with one core has no helper, and a copy could have been loaded faster than the old state was freed.
+
+## Wrong guesses
+- **That putting chores off costs no memory.** A follower that applied "write, free, write elsewhere" in one go would have held it all. A write that needs a page now empties one.
+- **That any write may do so.** A slot's arrival then emptied pages that a leader's readers still needed. The oracle failed 17 wide seeds of 200.
+- **That the quadratic unlocking was all of the 80,000 frees.** With it gone, `large-free` still had two and four elections. Each page has 512 bytes in the heap's books, so the try had 43 MB, and the leader's
+  longest round took 454 ms. Zeroes now take no room in the ops, which made that 214 ms. Most of the rest was touching fresh memory for old versions, which were all alike, and are now kept once.
+
+## Open
+A step still grows with the size of one try, up to its 60 MiB: a leader validates it in one round, and enacts it in one. At 43 MB that took 0.45 s here, which can cost an election.
