@@ -842,7 +842,7 @@ Fetching a call's lost lines together was the other cure for the first. They fal
 Followed on paper, with no result: the spans of extras under a deposed leader, a move and an old map; leads that arrive while a batch's line is lost; cancelling a call that has not been admitted;
 recalls that outlive their line; a dismissed read of a held line; and the oracle's check of reruns.
 
-Left as it is: a call that waits longer than the failover time for one line counts as stuck, and yields the others. If each of its lines takes that long, younger sections still starve it: the first test fails at round trips of 60 ms, with the default failover time.
+A call that waited longer than the failover time for one line counted as stuck, and yielded the others. If each of its lines took that long, younger sections still starved it. Now that time doubles for a call whenever it has got on after all.
 
 ## The interfaces, with calls: a second reading
 This closed the two cases that were left open above, and found two more wrong answers beside them. None needs a fault or `force`.

@@ -37,6 +37,9 @@ pub struct Queued {
     /// What stopped its last run, and when it was first stopped by that.
     last_stop: Option<Stop>,
     got_on_at: Now,
+    /// After this long without getting on it counts as stuck. That doubles whenever it proves wrong, or no call would end where
+    /// every miss is slow.
+    patience: Duration,
     pub is_in_batch: bool,
     /// If the process has a slow log.
     trace: Option<Box<Trace>>,
@@ -52,6 +55,8 @@ impl Queued {
     /// A call that is stopped by the same thing again is not getting on, however often it runs.
     pub fn note_stop(&mut self, stop: Option<Stop>, now: Now) {
         if std::mem::replace(&mut self.last_stop, stop) != stop {
+            let was_stuck = self.farthest > 0 && now >= self.got_on_at + self.patience;
+            self.patience *= 1 + u32::from(was_stuck);
             self.got_on_at = now;
         }
     }
@@ -140,6 +145,7 @@ impl Queue {
                 farthest: 0,
                 last_stop: None,
                 got_on_at: self.now,
+                patience: self.patience,
                 losses: 0,
                 is_in_batch: false,
                 trace,
@@ -220,7 +226,7 @@ impl Queue {
     /// Whether the call is here, is getting on, has not yet run to its end, and is older than `rival`.
     pub fn is_gathering(&self, ticket: Ticket, rival: Age) -> bool {
         self.calls.get(&ticket).is_some_and(|queued| {
-            !queued.is_in_batch && queued.age < rival && self.now < queued.got_on_at + self.patience
+            !queued.is_in_batch && queued.age < rival && self.now < queued.got_on_at + queued.patience
         })
     }
 

@@ -181,6 +181,16 @@ fn a_call_that_gathers_for_longer_than_a_hold_lasts_is_not_starved_by_younger_se
 }
 
 #[test]
+fn nor_is_one_whose_every_miss_takes_longer_than_a_failover() {
+    let (mut world, executor, other) = stage_with(Setup { latency: 40 * MILLI, ..Setup::new(5, 2, 3) });
+    start_executor(&mut world, executor);
+    let call = send_walk(&mut world, executor);
+    world.run_for(400 * MILLI);
+    keep_raising(&mut world, other);
+    assert_eq!(world.finish(call), Ok(Some(1)));
+}
+
+#[test]
 fn a_call_that_is_postponed_again_and_again_does_not_keep_its_lines() {
     let (mut world, executor, other) = stage();
     start_executor(&mut world, executor);
