@@ -72,10 +72,26 @@ The first run on FLEET offered 60,000 calls a second to a cold executor, and set
 five seconds before the run; it took every address for crowded, and so fetched whole pages around each missed truck; the owners recalled all that; and every round looked at every open recall. The backlog itself
 made the calls dear. Now a call is taken up only when no older one can run, fetching neighbours has to be paid for by their use, and a recall that must wait is looked at again only when something may have changed.
 
+## FLEET
+With that, FLEET carried 46,100 sections a second, 13,700 of them in the executor, with a p99 of 770 ms and a slowest call of 2.1 s. The executor's thread used 82% of a core, or 60 µs a call, on a machine that also ran a node and 625 threads.
+Its profile is flat: a fifth is the procedures' own reads, which miss the processor's cache.
+
+A faulty run followed, offering about 36,000 a second. We shut its machines down a few seconds before it reported, so it has no rate and is not verified. Its slow log remains. The first executor was on a slower machine and
+fell 1.3 s behind. When it was killed, calls took up to 4.9 s, and its successor spent up to 2.8 s on one. Two power losses, a cut and a pause of other machines each cost under 2 s.
+
+So one executor is not enough there. We weighed several on paper, and built none.
+
+| option | why not yet |
+|---|---|
+| Count fewer lines as busy. | The tail is heavy. Doubling the threshold takes about an eighth of the calls off the executor. |
+| One executor for each group of witnesses | Other executors' calls would want the busiest head some 50 times a second, and each would keep it for a batch of 100 ms. |
+| A full executor gives up its least busy witnesses, and a call that meets a busier executor's line moves there. | The most promising. It also needs executors to give up a shipment that a call has moved to another's queue, or that queue stalls on it later. |
+| A standby that watches the busiest lines without holding them | It would cure the cold start, and not the rate. |
+
 ## Runs
 They are in [bench/results/linked.csv](../bench/results/linked.csv). Each is a single run.
 
 ## Left to do
 - One executor serves all busy lines of a procedure. Many queues need many executors.
 - A C++ call that throws runs again in its caller, and takes the line from the executor meanwhile ([lambdas](lambdas.md)).
-- Nothing has run on FLEET.
+- A successor starts cold.
