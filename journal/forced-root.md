@@ -74,7 +74,8 @@ and won elections for ever without a quorum. It now gives its log up for a candi
 
 ## Intact homes go on again
 The census had narrowed P5. Now a home that is sure of its slots is resumed without the others. There are still no contests, since no doubtful slot is served.
-The model has five more rules, and fails without each. It has no times, zeroes or routes, so the three guards for those rest on one staged test each.
+The model has five more rules, and fails without each. It has no times, zeroes or routes, so the guards for those rest on staged tests.
+The test of zeroes passes without its guard, since an older check refuses that zero too.
 
 The model also shows the price. Replicas that an order discarded look intact to a root that has forgotten the order. If the survivor gave a slot to a home that is now away,
 they serve their old copy of it, where the whole census would have found the later one. No rule has both: those replicas see just what an intact home sees.

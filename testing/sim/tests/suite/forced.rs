@@ -1168,7 +1168,8 @@ fn no_program_reads_at_a_home_that_has_not_been_sealed() {
     assert_eq!(fresh_read(&mut world, Y), 1);
     let reader = begin_waiting(&mut world, Mode::Writing, async |attempt| get(attempt, W).await);
     (6..9).for_each(|node| world.resume(Peer::Node(node)));
-    world.run_for(SECOND);
+    let asks = |it: &Envelope| matches!((it.from, &it.message), (Peer::Compute(_), Message::ToHome(2, _)));
+    assert!(world.run_until_sent(SECOND, asks).is_none());
     assert!(!reader.is_done());
     world.stop_intercepting();
     assert_eq!(world.finish(reader), Ok(2));
