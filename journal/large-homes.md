@@ -28,5 +28,5 @@ Freeing on another thread was the plain way for a dropped replica. But the core 
 A step still grows with the size of one try, up to its 60 MiB: a leader validates it in one round, and enacts it in one. At 43 MB that took 0.45 s here, which can cost an election.
 
 `large-free` with one home and 2 GiB does not pass reliably on a crowded machine. With the zeroes left out it passed at a load of 66, had two elections at 100, and two calls of over 2 s at 248.
-It has not been run since old versions are kept once. In three runs several nodes had a round of 0.45 to 0.7 s in the same minute. A profile of one of them shows no such burst of work, so the threads were waiting:
+Since old versions are kept once it has run once, and passed. In three runs several nodes had a round of 0.45 to 0.7 s in the same minute. A profile of one of them shows no such burst of work, so the threads were waiting:
 for a core, for the kernel's memory, or for a helper that had the state. We have not found out which.
