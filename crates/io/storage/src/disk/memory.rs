@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -35,8 +36,9 @@ struct State {
     /// How many more changes succeed before the power fails.
     changes_left: Option<u64>,
     fail_next_flush: bool,
-    /// How many more reads succeed before all fail.
-    reads_left: Option<u64>,
+    /// How many reads were asked for, and which ones fail.
+    reads: u64,
+    failing_reads: Range<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -84,7 +86,8 @@ impl MemoryDisk {
             capacity_bytes: 1 << 40,
             changes_left: None,
             fail_next_flush: false,
-            reads_left: None,
+            reads: 0,
+            failing_reads: 0..0,
         })))
     }
 
@@ -127,7 +130,14 @@ impl MemoryDisk {
 
     /// Lets this many more reads succeed, and fails all that follow until [`MemoryDisk::read_well`].
     pub fn fail_reads_after(&self, reads: u64) {
-        self.0.lock().reads_left = Some(reads);
+        self.fail_reads(reads..u64::MAX);
+    }
+
+    /// Fails these reads, counted from now. So a block may be given once and refused a moment later, or the other way round.
+    pub fn fail_reads(&self, reads: Range<u64>) {
+        let mut state = self.0.lock();
+        state.reads = 0;
+        state.failing_reads = reads;
     }
 
     /// Makes the block with this byte unreadable, until it is written again or [`MemoryDisk::read_well`].
@@ -141,7 +151,7 @@ impl MemoryDisk {
     /// Ends all read errors.
     pub fn read_well(&self) {
         let mut state = self.0.lock();
-        state.reads_left = None;
+        state.failing_reads = 0..0;
         state.contents.values_mut().for_each(|content| content.bad_blocks.clear());
     }
 
@@ -326,8 +336,10 @@ impl File for MemoryFile {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         assert_whole_blocks(offset, buffer.len());
         let mut state = self.disk.0.lock();
-        if let Some(left) = &mut state.reads_left {
-            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the disk does not answer"))?;
+        let read = state.reads;
+        state.reads += 1;
+        if state.failing_reads.contains(&read) {
+            return Err(io::Error::other("the disk does not answer"));
         }
         let content = state.content(self.inode, 0)?;
         let blocks = offset as usize / BLOCK_BYTES..(offset as usize + buffer.len()) / BLOCK_BYTES;

@@ -4,6 +4,7 @@ mod crashes;
 mod damage;
 mod directory;
 mod harness;
+mod histories;
 mod moments;
 mod room;
 mod salvage;

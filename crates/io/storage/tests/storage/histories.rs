@@ -1,0 +1,510 @@
+//! Random histories of many starts on one disk, with every kind of fault in between and inside them.
+//!
+//! The test plays a follower, and knows each entry that it has acknowledged. At every start it demands that
+//!
+//! - a group that lacks such an entry does not count as whole, and admits that it may have had it
+//! - each such entry that no fault has hit is still on the disk, unless an acknowledged base covers it
+//! - and that it can be read back, if the disk refuses nothing.
+//!
+//! `HISTORIES=0..500000` runs those seeds in place of the sample. A single one tells its story.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use holdfast_storage::{Config, Disk, MemoryDisk, Result, Storage};
+use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record, Remains, Replay};
+use holdfast_wire::ids::Position;
+use holdfast_wire::{GroupId, Now};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::harness::{IDENTITY, names};
+
+const SAMPLE: Range<u64> = 0..3000;
+const THREADS: usize = 4;
+const STARTS: usize = 8;
+const GROUPS: [GroupId; 2] = [GroupId::Home(0), GroupId::Home(1)];
+const HEADER_BYTES: usize = 24;
+
+/// Each group has one history, which its peers can always supply.
+fn position(index: u64) -> Position {
+    Position { term: index.div_ceil(13), index }
+}
+
+fn label(group: usize, index: u64) -> String {
+    format!("<{group}/{index:04}>")
+}
+
+fn entry(group: usize, index: u64) -> Entry {
+    let padding = [0, 30, 0, 200, 10, 700, 60][(index as usize + group) % 7];
+    let data = label(group, index) + &".".repeat(padding);
+    Entry { at: position(index), reconfigures: false, data: data.into() }
+}
+
+/// The entries that begin in these bytes.
+fn labels_in(bytes: &[u8]) -> impl Iterator<Item = (usize, u64)> {
+    bytes.windows(8).filter(|it| it[0] == b'<' && it[2] == b'/' && it[7] == b'>').filter_map(|it| {
+        let text = str::from_utf8(it).ok()?;
+        Some((text.get(1..2)?.parse().ok()?, text.get(3..7)?.parse().ok()?))
+    })
+}
+
+fn number_of(group: GroupId) -> usize {
+    GROUPS.iter().position(|&it| it == group).unwrap()
+}
+
+/// What a start says of one group.
+#[derive(Debug, Default)]
+struct Said {
+    /// The base's index and the last entry's, if it mentions the group.
+    log: Option<(u64, u64)>,
+    loose: BTreeSet<u64>,
+    torn: Option<Position>,
+    remains: Option<Remains>,
+}
+
+#[derive(Debug, Default)]
+struct Start {
+    groups: [Said; 2],
+    end_is_unknown: bool,
+    may_hide_entries: bool,
+}
+
+impl Replay for Start {
+    fn end_is_unknown(&mut self) {
+        self.end_is_unknown = true;
+    }
+
+    fn may_hide_entries(&mut self) {
+        self.may_hide_entries = true;
+    }
+
+    fn record(&mut self, record: Record) {
+        let group = number_of(record.group());
+        let log = &mut self.groups[group].log;
+        match record {
+            Record::Base { at, .. } => *log = Some((at.index, at.index)),
+            Record::Entry { entry: found, .. } => {
+                let (_, last) = log.as_mut().unwrap();
+                *last += 1;
+                assert_eq!(found, entry(group, *last));
+            }
+            _ => {}
+        }
+    }
+
+    fn loose_entry(&mut self, group: GroupId, found: Entry) {
+        assert_eq!(found, entry(number_of(group), found.at.index));
+        self.groups[number_of(group)].loose.insert(found.at.index);
+    }
+
+    fn torn(&mut self, group: GroupId, last: Position) {
+        self.groups[number_of(group)].torn = Some(last);
+    }
+
+    fn chunk(&mut self, _: GroupId, _: Bytes) {}
+
+    fn pages_lost(&mut self, _: GroupId, _: Vec<u64>) {}
+
+    fn checkpoint_damaged(&mut self, _: GroupId) {}
+
+    fn set_aside(&mut self, group: GroupId, remains: Remains) {
+        self.groups[number_of(group)].remains = Some(remains);
+    }
+}
+
+/// What the node has vouched for, of one group.
+#[derive(Debug, Default)]
+struct Promised {
+    /// The last entry.
+    last: u64,
+    /// The entries that no base covers and that no fault has hit.
+    intact: BTreeSet<u64>,
+}
+
+/// The faults of one history. Most have only some, so that one kind does not hide another.
+#[derive(Debug)]
+struct Faults {
+    refusals: bool,
+    /// Reads begin or cease to fail in the middle of a start.
+    flickers: bool,
+    flips: bool,
+    full: bool,
+    lost_files: bool,
+}
+
+struct History {
+    disk: MemoryDisk,
+    random: SmallRng,
+    faults: Faults,
+    promised: [Promised; 2],
+    is_refusing: bool,
+    has_flipped: bool,
+    has_lost_a_segment: bool,
+    story: Vec<String>,
+}
+
+/// One run of the node.
+struct Life {
+    storage: Storage,
+    now: Now,
+    /// The base and the last entry of each group that may log.
+    logs: [Option<(u64, u64)>; 2],
+    is_torn: [bool; 2],
+    is_in_doubt: bool,
+    batches: u64,
+    unflushed: VecDeque<(u64, Vec<Record>)>,
+}
+
+impl Life {
+    fn append(&mut self, records: Vec<Record>) {
+        self.batches += 1;
+        self.unflushed.push_back((self.batches, records.clone()));
+        self.storage.log.append(self.batches, records);
+    }
+}
+
+type Verdict = std::result::Result<(), &'static str>;
+
+impl History {
+    fn new(seed: u64) -> History {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let [refusals, flickers, flips, full, lost_files] =
+            [0.6, 0.3, 0.6, 0.4, 0.2].map(|odds| random.random_bool(odds));
+        History {
+            disk: MemoryDisk::new(seed),
+            random,
+            faults: Faults { refusals, flickers, flips, full, lost_files },
+            promised: Default::default(),
+            is_refusing: false,
+            has_flipped: false,
+            has_lost_a_segment: false,
+            story: Vec::new(),
+        }
+    }
+
+    fn chance(&mut self, odds: f64) -> bool {
+        self.random.random_bool(odds)
+    }
+
+    fn run(&mut self) -> Verdict {
+        for _ in 0..STARTS {
+            if self.chance(0.25) {
+                self.disk.fail_after(self.random.random_range(0..12));
+            }
+            if let Some(mut life) = self.start()? {
+                self.disk.mend();
+                if self.chance(0.6) {
+                    self.disk.fail_after(self.random.random_range(0..40));
+                }
+                let _stopped = self.live(&mut life);
+            }
+            if self.chance(0.7) {
+                self.story.push("power loss".into());
+                self.disk.crash();
+            }
+            self.disk.mend();
+            self.harm();
+        }
+        self.disk.read_well();
+        self.is_refusing = false;
+        self.disk.set_capacity(u64::MAX);
+        self.start()?.map(drop).ok_or("a sound disk does not start")
+    }
+
+    fn start(&mut self) -> std::result::Result<Option<Life>, &'static str> {
+        let mut start = Start::default();
+        self.story.push(format!("files {:?}", self.disk.list().unwrap()));
+        let opened = Storage::open(self.disk.clone(), IDENTITY, Config::tiny(), &mut start);
+        self.story.push(format!("start {:?}: {start:?}\n  promised {:?}", opened.as_ref().err(), self.promised));
+        let Ok(mut storage) = opened else { return Ok(None) };
+        self.check_files()?;
+        let mut logs = [None; 2];
+        for (group, said) in start.groups.iter().enumerate() {
+            self.check_claims(group, &start)?;
+            self.check_reads(group, said, &mut storage)?;
+            logs[group] = said.log.filter(|_| said.remains.is_none());
+            // It vouches for what it has found, too.
+            let promised = &mut self.promised[group];
+            let (base, last) = logs[group].unwrap_or_default();
+            promised.last = promised.last.max(last);
+            promised.intact.retain(|&index| index > base);
+        }
+        Ok(Some(Life {
+            storage,
+            now: Now::ZERO,
+            logs,
+            is_torn: start.groups.each_ref().map(|said| said.torn.is_some()),
+            is_in_doubt: start.end_is_unknown,
+            batches: 0,
+            unflushed: VecDeque::new(),
+        }))
+    }
+
+    fn check_claims(&mut self, group: usize, start: &Start) -> Verdict {
+        let said = &start.groups[group];
+        let promised = &mut self.promised[group];
+        let is_whole = said.log.is_some() && said.remains.is_none();
+        let admitted = match (said.log, &said.remains) {
+            (_, Some(remains)) => remains.may_have_held.index,
+            (Some((_, last)), None) => last,
+            (None, None) if start.may_hide_entries => u64::MAX,
+            (None, None) => 0,
+        };
+        let admitted = admitted.max(said.torn.map_or(0, |at| at.index));
+        if admitted >= promised.last {
+            return Ok(());
+        }
+        // The stated limits: nothing tells what a lost file held, nor that it is lost if the frame that leads to it is damaged.
+        if self.has_lost_a_segment && (!is_whole || self.has_flipped) {
+            promised.last = admitted;
+            return Ok(());
+        }
+        Err(if is_whole { "whole without an entry" } else { "an entry is denied" })
+    }
+
+    fn check_files(&self) -> Verdict {
+        let files: Vec<_> = names(&self.disk, "log").iter().map(|name| self.disk.peek(name)).collect();
+        let found: BTreeSet<_> = files.iter().flat_map(|bytes| labels_in(bytes)).collect();
+        let is_kept = |group: usize| self.promised[group].intact.iter().all(|&it| found.contains(&(group, it)));
+        if (0..GROUPS.len()).all(is_kept) { Ok(()) } else { Err("an intact entry is deleted") }
+    }
+
+    fn check_reads(&self, group: usize, said: &Said, storage: &mut Storage) -> Verdict {
+        // An entry is of no use without a catalogue that knows its group.
+        let is_unknown = said.log.is_none() && (self.has_flipped || self.has_lost_a_segment);
+        if self.is_refusing || is_unknown {
+            return Ok(());
+        }
+        for &index in &self.promised[group].intact {
+            if said.log.is_some_and(|(_, last)| index <= last) || said.loose.contains(&index) {
+                continue;
+            }
+            let read = storage.recall.read(GROUPS[group], index, 1);
+            if !matches!(read, DiskEvent::Read { entries, .. } if entries == [entry(group, index)]) {
+                return Err("an intact entry cannot be read");
+            }
+        }
+        Ok(())
+    }
+
+    fn live(&mut self, life: &mut Life) -> Result<()> {
+        let steps = *[0, 2, 6, 12, 40].choose(&mut self.random).unwrap();
+        for _ in 0..steps {
+            let group = self.random.random_range(0..GROUPS.len());
+            match (self.random.random_range(0..100), life.logs[group]) {
+                (0..8, _) => life.storage.log.mark_end_lazily()?,
+                (8..12, _) => life.storage.log.mark_end()?,
+                (12..22, _) | (22..50, None) => self.rebase(life, group)?,
+                (_, Some((base, last))) => {
+                    let next = last + self.random.random_range(1..4);
+                    self.story.push(format!("append {group}: {}..={next}", last + 1));
+                    life.logs[group] = Some((base, next));
+                    life.append(records(group, last, next).collect());
+                }
+                (_, None) => {}
+            }
+            if self.chance(0.7) {
+                self.flush(life)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A checkpoint, or the good copy that ends a repair. Either has all that was promised, in the base or behind it.
+    fn rebase(&mut self, life: &mut Life, group: usize) -> Result<()> {
+        let (base, last) = life.logs[group].unwrap_or_default();
+        let last = last.max(self.promised[group].last);
+        let at = last.saturating_sub(self.random.random_range(0..3)).max(base);
+        let file = self.chance(0.5).then(|| self.random.random());
+        if let Some(file) = file {
+            life.storage.submit(DiskOp::Chunk { file, bytes: vec![1; 100].into() })?;
+            if life.storage.submit(DiskOp::Seal { file })? != Some(DiskEvent::Sealed { file }) {
+                return Ok(());
+            }
+        }
+        self.story.push(format!("base {group}: {at}, to {last}"));
+        let base = Record::Base { group: GROUPS[group], file, at: position(at), members: Members::default() };
+        life.logs[group] = Some((at, last));
+        life.append([base].into_iter().chain(records(group, at, last)).collect());
+        Ok(())
+    }
+
+    fn flush(&mut self, life: &mut Life) -> Result<()> {
+        for _ in 0..2 {
+            life.now += Duration::from_millis(300);
+            life.storage.keeper.tend(life.now)?;
+            while let Some(DiskEvent::Flushed { batch }) = life.storage.log.flush()? {
+                self.story.push(format!("flushed {batch}"));
+                while let Some((_, records)) = life.unflushed.pop_front_if(|(it, _)| *it <= batch) {
+                    records.iter().for_each(|record| self.acknowledge(record));
+                }
+            }
+        }
+        if !life.unflushed.is_empty() {
+            return Ok(());
+        }
+        for (number, group) in GROUPS.into_iter().enumerate() {
+            let has_caught_up = life.logs[number].is_some_and(|(_, last)| last >= self.promised[number].last);
+            if has_caught_up && std::mem::take(&mut life.is_torn[number]) {
+                self.story.push(format!("caught up {number}"));
+                life.append(vec![Record::Torn { group, last: None }]);
+            }
+        }
+        if life.is_in_doubt && life.logs.iter().all(Option::is_some) && self.chance(0.3) {
+            self.story.push("forget".into());
+            life.is_in_doubt = false;
+            life.storage.submit(DiskOp::ForgetUnreadable)?;
+        }
+        Ok(())
+    }
+
+    fn acknowledge(&mut self, record: &Record) {
+        let promised = &mut self.promised[number_of(record.group())];
+        match record {
+            Record::Base { at, .. } => promised.intact.retain(|&index| index > at.index),
+            Record::Entry { entry, .. } => {
+                promised.intact.insert(entry.at.index);
+                promised.last = promised.last.max(entry.at.index);
+            }
+            _ => {}
+        }
+    }
+
+    /// What befalls the disk between two starts.
+    fn harm(&mut self) {
+        if self.chance(0.6) {
+            self.story.push("reads well".into());
+            self.disk.read_well();
+            self.is_refusing = false;
+        }
+        if self.faults.full {
+            let room = *[0, 256, 600, 5000, 1 << 30, 1 << 30].choose(&mut self.random).unwrap();
+            self.story.push(format!("room {room}"));
+            self.disk.set_capacity(self.disk.used_bytes() + room);
+        }
+        while self.faults.flips && self.chance(0.4) {
+            self.flip();
+        }
+        while self.faults.refusals && self.chance(0.4) {
+            self.refuse();
+        }
+        if self.faults.flickers && self.chance(0.4) {
+            let first = self.random.random_range(0..40);
+            let reads = first..first + *[2, 5, 20, 60, 1 << 40].choose(&mut self.random).unwrap();
+            self.story.push(format!("reads {reads:?} fail"));
+            self.disk.fail_reads(reads);
+            self.is_refusing = true;
+        }
+        if self.faults.lost_files && self.chance(0.2) {
+            self.lose_a_file();
+        }
+    }
+
+    /// Mostly near the last thing that was written to a segment, and mostly in the newest ones.
+    fn pick_place(&mut self) -> Option<(String, Vec<u8>, usize)> {
+        let files: BTreeMap<_, _> =
+            names(&self.disk, "log").into_iter().map(|name| (name.clone(), self.disk.peek(&name))).collect();
+        let (name, bytes) = files.into_iter().rev().find(|(_, bytes)| {
+            let is_used = bytes.iter().any(|&byte| byte != 0);
+            !bytes.is_empty() && self.chance(if is_used { 0.6 } else { 0.1 })
+        })?;
+        let end = bytes.iter().rposition(|&byte| byte != 0).map_or(1, |last| last + 1);
+        let reach = *[200, 600, 1500, end].choose(&mut self.random).unwrap();
+        let at = self.random.random_range(end.saturating_sub(reach)..end);
+        Some((name, bytes, at))
+    }
+
+    fn flip(&mut self) {
+        let Some((name, bytes, mut at)) = self.pick_place() else { return };
+        let is_header = |&at: &usize| {
+            [b"RECS", b"ANEW", b"NEXT", b"MARK", b"MFST", b"CTLG"].iter().any(|it| bytes[at..].starts_with(*it))
+        };
+        if self.chance(0.5) {
+            at = (0..=at).rfind(is_header).map_or(at, |start| (start + 10).min(bytes.len() - 1));
+        }
+        for cell in (0..=at).filter(|&start| bytes[start..].starts_with(b"CELL")) {
+            let length = bytes[cell + 4..].first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+            let end = (cell + HEADER_BYTES + length as usize).min(bytes.len());
+            if at < end {
+                self.spoil(&bytes[cell..end]);
+            }
+        }
+        self.story.push(format!("flip {name} at {at}"));
+        self.has_flipped = true;
+        let bit = 1 << self.random.random_range(0..8);
+        self.disk.tamper(&name, |bytes| bytes[at] ^= bit);
+    }
+
+    fn refuse(&mut self) {
+        let Some((name, bytes, at)) = self.pick_place() else { return };
+        let refused = match self.random.random_range(0..5) {
+            0 => 0..bytes.len(),
+            1 => at..bytes.len(),
+            2 => at + 256..at + 257,
+            _ => at..at + 1,
+        };
+        self.story.push(format!("refuse {name} at {refused:?}"));
+        self.is_refusing = true;
+        refused.step_by(128).for_each(|at| self.disk.refuse_block(&name, at));
+    }
+
+    fn lose_a_file(&mut self) {
+        let files = [names(&self.disk, "log"), names(&self.disk, "checkpoint")].concat();
+        let Some(name) = files.choose(&mut self.random) else { return };
+        self.spoil(&self.disk.peek(name));
+        self.has_lost_a_segment |= name.starts_with("log");
+        if self.chance(0.5) {
+            self.story.push(format!("empty {name}"));
+            self.disk.tamper(name, Vec::clear);
+        } else {
+            self.story.push(format!("remove {name}"));
+            self.disk.remove(name).unwrap();
+            self.disk.flush_names().unwrap();
+        }
+    }
+
+    fn spoil(&mut self, bytes: &[u8]) {
+        labels_in(bytes).for_each(|(group, index)| _ = self.promised[group].intact.remove(&index));
+    }
+}
+
+fn records(group: usize, after: u64, last: u64) -> impl Iterator<Item = Record> {
+    (after + 1..=last).map(move |index| Record::Entry { group: GROUPS[group], entry: entry(group, index) })
+}
+
+/// What went wrong, and with which faults.
+fn fault_of(seed: u64, tells_story: bool) -> Option<String> {
+    let mut history = History::new(seed);
+    let verdict = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| history.run()));
+    if tells_story {
+        println!("{}", history.story.join("\n"));
+    }
+    verdict.unwrap_or(Err("a panic")).err().map(|fault| format!("{fault}, with {:?}", history.faults))
+}
+
+#[test]
+fn no_history_of_starts_denies_or_deletes_an_acknowledged_entry() {
+    let seeds = std::env::var("HISTORIES").map_or(SAMPLE, |text| {
+        let (first, end) = text.split_once("..").expect("a range of seeds");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let tells_story = seeds.end == seeds.start + 1;
+    let mut failures = BTreeMap::<String, Vec<u64>>::new();
+    std::thread::scope(|scope| {
+        let threads: [_; THREADS] = std::array::from_fn(|thread| {
+            let share = seeds.clone().skip(thread).step_by(THREADS);
+            scope.spawn(move || Vec::from_iter(share.filter_map(|it| Some((fault_of(it, tells_story)?, it)))))
+        });
+        for (fault, seed) in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {
+            failures.entry(fault).or_default().push(seed);
+        }
+    });
+    for (fault, seeds) in &failures {
+        println!("{} times: {fault}: {:?}", seeds.len(), &seeds[..seeds.len().min(4)]);
+    }
+    assert!(failures.is_empty());
+}
