@@ -173,6 +173,10 @@ impl Reader {
         first.is_some_and(|&block| block < bytes.end)
     }
 
+    pub fn refused_blocks(&self) -> impl Iterator<Item = u64> {
+        self.refused.iter().copied()
+    }
+
     pub fn header(&mut self, offset: u64) -> Option<Header> {
         let seed = self.directory.seed;
         let name = self.name;
@@ -201,7 +205,7 @@ impl Reader {
     }
 
     /// Whether the bytes at `offset` are that kind's tag, but for one bit at most.
-    fn reads_as(&mut self, offset: u64, kind: Kind) -> bool {
+    pub fn reads_as(&mut self, offset: u64, kind: Kind) -> bool {
         let bad_bits = |tag| (u32::from_le_bytes(tag) ^ u32::from_le_bytes(*kind.tag())).count_ones();
         self.bytes(offset, HEADER_BYTES as u64)
             .and_then(<[u8]>::first_chunk)
@@ -309,11 +313,23 @@ impl Reader {
 
         let offset = start + kept as u64;
         let fresh = &mut self.window[kept..];
-        if let Ok(count) = self.file.read(offset, fresh) {
+        let mut written_off = self.directory.written_off.as_ref().map(|blocks| blocks.lock());
+        let blocks = (self.name, offset)..(self.name, offset + fresh.len() as u64);
+        if written_off.as_ref().is_none_or(|it| it.range(blocks).next().is_none())
+            && let Ok(count) = self.file.read(offset, fresh)
+        {
             return fresh[count..].fill(0);
         }
         for (offset, block) in (offset..).step_by(block_bytes).zip(fresh.chunks_mut(block_bytes)) {
+            if written_off.as_ref().is_some_and(|it| it.contains(&(self.name, offset))) {
+                self.refused.insert(offset);
+                block.fill(0);
+                continue;
+            }
             let count = self.file.read(offset, block).unwrap_or_else(|error| {
+                if let Some(written_off) = &mut written_off {
+                    written_off.insert((self.name, offset));
+                }
                 if self.refused.is_empty() {
                     tracing::warn!(file = %self.name, offset, %error, "cannot read a block");
                 }

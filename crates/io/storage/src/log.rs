@@ -34,6 +34,8 @@ const BUSY_PERIOD: Duration = Duration::from_millis(1);
 /// A catalogue up to this size is in every frame. That is some 30 groups. A larger one waits until as much has been logged since the
 /// last, or the log falls quiet.
 const SMALL_CATALOGUE_BYTES: usize = 4 << 10;
+/// The node numbers its batches from 1.
+const OWN_BATCH: u64 = 0;
 /// Short enough that the disk does not pass for a stuck one.
 const LONGEST_BRAKE: Duration = Duration::from_millis(100);
 
@@ -48,6 +50,8 @@ pub struct Log {
     frame: Frame,
     /// The start could not see the log's end, and nothing has been written since.
     begins_anew: bool,
+    /// The last frame's catalogue may not show which groups the start found whole.
+    owes_catalogue: bool,
     /// The size of the last catalogue, and of the frames that have gone without one since.
     catalogue_bytes: usize,
     uncatalogued_bytes: usize,
@@ -189,14 +193,21 @@ impl Log {
             queue: VecDeque::new(),
             frame: Frame::default(),
             begins_anew,
+            owes_catalogue: false,
             catalogue_bytes: 0,
             uncatalogued_bytes: 0,
         }
     }
 
+    /// Has the catalogue written in a frame of its own before any record is. A start reads a frame's records by the catalogue
+    /// before them, and would ignore those of a group that is set aside there.
+    pub(crate) fn owe_catalogue(&mut self) {
+        self.owes_catalogue = true;
+    }
+
     /// Writes a frame without records, if there is room. Once a log has one, a directory without any frame is known to be damaged.
     pub(crate) fn write_empty_frame(&mut self) -> Result<()> {
-        self.append(0, Vec::new());
+        self.append(OWN_BATCH, Vec::new());
         self.flush()?;
         self.queue.clear();
         self.ledger.lock().waiting = None;
@@ -204,8 +215,8 @@ impl Log {
     }
 
     /// Flushes the records as bare cells at `from` or later, where the frame that they are about to get will not reach. They are no
-    /// part of the log, and only a [rescue](crate::rescue) finds them. On a full disk it does nothing.
-    pub(crate) fn back_up(&mut self, records: &[Record], from: u64) -> Result<()> {
+    /// part of the log, and only a [rescue](crate::rescue) finds them. Returns false if the disk is full.
+    pub(crate) fn back_up(&mut self, records: &[Record], from: u64) -> Result<bool> {
         // The catalogue is only measured. With one, what a power loss leaves of the copy could pass for a frame of the log.
         self.frame.truncate(HEADER_BYTES);
         self.put_catalogue();
@@ -221,7 +232,7 @@ impl Log {
             from.max(end + (self.catalogue_bytes + self.frame.len()) as u64).next_multiple_of(block_bytes);
         let written = head.write_durably(&self.directory, Kind::Cell, &mut self.frame);
         head.offset = end;
-        written.map(drop)
+        written
     }
 
     /// Queues a batch for [`Log::flush`].
@@ -258,6 +269,9 @@ impl Log {
             if self.head.is_none() && !self.start_segment()? {
                 return Ok(self.wait_for_segment());
             }
+            if self.owes_catalogue && !self.queue[0].1.is_empty() {
+                self.queue.push_front((OWN_BATCH, Vec::new()));
+            }
             let batches = self.encode();
             // A segment is ended only once the next exists, or a start would take that one for lost.
             if batches == 0 && self.ledger.lock().spare.is_empty() {
@@ -276,6 +290,9 @@ impl Log {
             if batches > 0 {
                 self.begins_anew = false;
                 let Written { batch, has_beginning } = self.account(batches, payload_end);
+                if std::mem::take(&mut self.owes_catalogue) && batch == OWN_BATCH {
+                    continue;
+                }
                 if !has_beginning {
                     return Ok(Some(DiskEvent::Flushed { batch }));
                 }
@@ -313,6 +330,11 @@ impl Log {
         *ledger.written.back_mut().expect("the head is in the ledger") = head.segment;
         ledger.mark = ledger.head_spot();
         Ok(())
+    }
+
+    /// What the last frame or mark takes on the disk.
+    pub(crate) fn last_write_bytes(&self) -> u64 {
+        self.frame.len() as u64
     }
 
     /// Whether there is nothing for [`Log::mark_end_lazily`] to do.
@@ -363,8 +385,9 @@ impl Log {
     /// one in any case, and stretches the segment if need be.
     fn encode(&mut self) -> usize {
         let begins_segment = self.head.as_ref().is_some_and(|head| head.offset == 0);
-        let has_catalogue =
-            begins_segment || self.catalogue_bytes <= SMALL_CATALOGUE_BYTES + self.uncatalogued_bytes;
+        let has_catalogue = begins_segment
+            || self.owes_catalogue
+            || self.catalogue_bytes <= SMALL_CATALOGUE_BYTES + self.uncatalogued_bytes;
         let head = self.head.as_ref().expect("a segment was started");
         let block_bytes = self.directory.block_bytes();
         let mut room_bytes =
@@ -375,7 +398,7 @@ impl Log {
         }
         drop(ledger);
         let least = usize::from(begins_segment);
-        let mut batches = self.batches_for_a_full_flush();
+        let mut batches = if self.owes_catalogue { 1 } else { self.batches_for_a_full_flush() };
         // The first manifest depends on how many fit, so a segment's last frame is encoded twice.
         while batches > 0 {
             let fitting = self.put_batches(batches, has_catalogue, room_bytes).max(least);

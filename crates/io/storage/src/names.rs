@@ -75,12 +75,34 @@ pub(crate) struct Directory {
     /// Seeds every header's checksum, so that no other node's frames pass for this one's.
     pub seed: u64,
     /// Some of the blocks that the disk has refused to read.
-    pub refused: Arc<Mutex<BTreeSet<(Name, u64)>>>,
+    pub refused: Blocks,
+    /// During a start, all of them. They stay refused, so that no pass over the log takes a block for empty that another could not read.
+    pub written_off: Option<Blocks>,
 }
+
+/// Each by its file and offset.
+type Blocks = Arc<Mutex<BTreeSet<(Name, u64)>>>;
 
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>, seed: u64) -> Directory {
-        Directory { disk, seed, refused: Arc::default() }
+        Directory { disk, seed, refused: Arc::default(), written_off: None }
+    }
+
+    /// The same directory, in which a block that is refused once stays so.
+    pub fn for_a_start(&self) -> Directory {
+        Directory { written_off: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Repeats `read` until it meets no block that is newly refused, so that all its passes have seen the same bytes.
+    pub fn read_steadily<T>(&self, mut read: impl FnMut() -> Result<T>) -> Result<T> {
+        let count = || self.written_off.as_ref().map_or(0, |blocks| blocks.lock().len());
+        loop {
+            let before = count();
+            let found = read()?;
+            if count() == before {
+                return Ok(found);
+            }
+        }
     }
 
     pub fn block_bytes(&self) -> u64 {

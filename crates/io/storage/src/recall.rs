@@ -88,7 +88,9 @@ impl Recall {
         let mut bookmark = None;
         // The base's frame may have an entry both before the base and restated behind it. Later ones are in order.
         let mut frame = base.place.spot;
-        'segments: while spot.segment <= base.last_spot.segment {
+        // Behind an unknown end, a base that cannot be read may have restated the entry.
+        let new_log = self.ledger.lock().catalogue.doubt.as_ref().map_or(0, |doubt| doubt.before);
+        'segments: while spot.segment <= base.last_spot.segment || spot.segment < new_log {
             let mut reader = self.open(spot);
             while let Some(reader) = &mut reader
                 && let Some(entry) = next_entry(reader, group, &mut spot, &mut frame)
@@ -97,8 +99,12 @@ impl Recall {
                 if base.outline.position(entry.at.index) != Some(entry.at) {
                     continue;
                 }
-                if entry.at.index > wanted && frame == base.place.spot {
+                if entry.at.index > wanted && (frame == base.place.spot || spot.segment < new_log) {
                     continue;
+                }
+                // It may be in an earlier log's damaged last frame, and a new log may have the wanted one again.
+                if entry.at.index > wanted && entries.is_empty() {
+                    break;
                 }
                 if entry.at.index > wanted {
                     break 'segments;

@@ -41,6 +41,14 @@ fn is_refused(directory: &Directory, spot: Spot, segment_bytes: u64) -> Result<b
     Ok(reader.header(spot.offset).is_none() && reader.was_refused(spot.offset..spot.offset + 1))
 }
 
+/// Whether a damaged frame at `spot` may lead on to a segment whose first block is refused.
+fn may_lead_to_refused(directory: &Directory, listing: &Listing, spot: Spot) -> Result<bool> {
+    let next = Spot { segment: spot.segment + 1, offset: 0 };
+    let Some(&next_bytes) = listing.segments.get(&next.segment) else { return Ok(false) };
+    let mut reader = Reader::open(directory, Name::Segment(spot.segment), listing.segments[&spot.segment])?;
+    Ok(reader.reads_as(spot.offset, Kind::Next) && is_refused(directory, next, next_bytes)?)
+}
+
 /// Behind a mark.
 const NOWHERE: Spot = Spot { segment: SegmentNumber::MAX, offset: 0 };
 
@@ -73,8 +81,11 @@ impl Remnants {
             unknown = next;
         }
         let may_hide_a_frame = match listing.segments.get(&unknown.segment) {
-            Some(&bytes) => is_refused(directory, unknown, bytes)?,
-            None => unknown != NOWHERE && remnants.has_refused_blocks,
+            Some(&bytes) if unknown.offset < bytes => {
+                is_refused(directory, unknown, bytes)? || may_lead_to_refused(directory, listing, unknown)?
+            }
+            // The file is gone or cut short.
+            _ => unknown != NOWHERE && remnants.has_refused_blocks,
         };
         remnants.is_accounted_for =
             remnants.last_header < Some(unknown) && !may_hide_a_frame && !may_hide_a_log;

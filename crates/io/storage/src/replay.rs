@@ -32,7 +32,7 @@ pub(crate) fn replay(
     last: (Option<Catalogue>, Tail),
     into: &mut dyn Replay,
 ) -> Result<Replayed> {
-    let Ending { mut catalogue, tail, outdated, may_hide_a_group } =
+    let Ending { mut catalogue, tail, outdated, may_hide_a_group, .. } =
         find_ending(directory, listing, SegmentNumber::MAX, last)?;
     if catalogue.doubt.is_some() {
         into.end_is_unknown();
@@ -162,6 +162,8 @@ struct Ending {
     outdated: Lasts,
     /// That part may also have entries of a group that the catalogue does not.
     may_hide_a_group: bool,
+    /// It is an earlier log, and ends with a frame that no start has rescued. That may have the only copy of a loose entry.
+    has_damaged_last_frame: bool,
 }
 
 /// What the log in the segments before `end` leaves of each group.
@@ -179,8 +181,9 @@ fn find_ending(
     let mut outdated = Lasts::new();
     let mut may_hide_a_group = false;
     if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
-        let earlier =
-            find_ending(directory, listing, before, scan::last_catalogue(directory, listing, before)?)?;
+        let earlier = directory.read_steadily(|| {
+            find_ending(directory, listing, before, scan::last_catalogue(directory, listing, before)?)
+        })?;
         let is_inherited = |group: &GroupId| !renewed.contains(group);
         catalogue.bases.retain(|group, _| !is_inherited(group));
         catalogue.bases.extend(earlier.catalogue.bases.into_iter().filter(|(group, _)| is_inherited(group)));
@@ -192,10 +195,11 @@ fn find_ending(
         }
         outdated.extend(earlier.outdated.into_iter().filter(|(it, _)| is_inherited(it)));
         may_hide_a_group = earlier.may_hide_a_group;
-        if earlier.catalogue.doubt.is_none() {
+        if earlier.catalogue.doubt.is_none() && !earlier.has_damaged_last_frame {
             catalogue.doubt = None;
         }
     }
+    let mut has_damaged_last_frame = false;
     let behind = |from: Spot| Remnants::find(directory, listing, from..Spot { segment: end, offset: 0 });
     match tail {
         Tail::Unknown(from) => {
@@ -214,10 +218,11 @@ fn find_ending(
             for (&group, base) in &catalogue.bases {
                 if remnants.may_have_held(group) > base.outline.last {
                     raise(&mut catalogue.torn, group, remnants.may_have_held(group));
+                    has_damaged_last_frame = true;
                 }
             }
         }
         Tail::At(_) | Tail::Unused => {}
     }
-    Ok(Ending { catalogue, tail, outdated, may_hide_a_group })
+    Ok(Ending { catalogue, tail, outdated, may_hide_a_group, has_damaged_last_frame })
 }

@@ -31,16 +31,21 @@ pub(crate) enum Rescue {
     NoRoom,
 }
 
-/// Writes those records as a whole frame at `end`, where the log seems to end.
+/// What is left behind `end`, where the log seems to end.
+pub(crate) fn remnants_behind(directory: &Directory, listing: &Listing, end: Spot) -> Result<Remnants> {
+    // The frame that ended the segment may be damaged too.
+    Remnants::find(directory, listing, end..Spot { segment: end.segment + 2, offset: 0 })
+}
+
+/// Writes what is worth keeping of them as a whole frame at `end`.
 pub(crate) fn rescue(
     directory: &Directory,
     listing: &Listing,
     catalogue: &Catalogue,
     end: Spot,
+    remnants: &Remnants,
 ) -> Result<Rescue> {
-    // The frame that ended the segment may be damaged too.
-    let remnants = Remnants::find(directory, listing, end..Spot { segment: end.segment + 2, offset: 0 })?;
-    let records = records_for(&remnants, catalogue);
+    let records = records_for(remnants, catalogue);
     if records.is_empty() {
         return Ok(Rescue::Needless);
     }
@@ -54,18 +59,27 @@ pub(crate) fn rescue(
     let ledger = Ledger { catalogue, written, head_offset: end.offset, ..Ledger::default() };
     let mut log = Log::new(directory.clone(), Arc::new(Mutex::new(ledger)), Some(head), false);
     // The new frame overwrites the entries, and may be torn in its turn.
-    log.back_up(&records, remnants.end_in(end.segment))?;
+    if !log.back_up(&records, remnants.end_in(end.segment))? {
+        return Ok(Rescue::NoRoom);
+    }
     log.append(0, records);
     Ok(if log.flush()?.is_some() { Rescue::Written } else { Rescue::NoRoom })
 }
 
 /// Erases the manifests that torn frames and a rescue's copy have left behind the log's `end`, which has been rescued and marked.
 /// One could otherwise speak for a later frame in the same place, and would name the wrong entries.
-pub(crate) fn erase_leftovers(directory: &Directory, listing: &Listing, end: Spot) -> Result<()> {
+pub(crate) fn erase_leftovers(
+    directory: &Directory,
+    listing: &Listing,
+    end: Spot,
+    mark_bytes: u64,
+) -> Result<()> {
     let name = Name::Segment(end.segment);
     let block_bytes = directory.block_bytes();
     let mut reader = Reader::open(directory, name, listing.segments[&end.segment])?;
     let mut blocks = BTreeSet::new();
+    // The mark has just been written, so it may be refused only for the moment.
+    let behind_mark = end.offset + mark_bytes;
     let mut offset = end.offset;
     while let Some((start, header)) = reader.next_header(offset) {
         offset = start + 1;
@@ -73,6 +87,8 @@ pub(crate) fn erase_leftovers(directory: &Directory, listing: &Listing, end: Spo
             blocks.insert(start - start % block_bytes);
         }
     }
+    // Any of these may hold one, and may be given again later.
+    blocks.extend(reader.refused_blocks().filter(|&block| block >= behind_mark));
     if blocks.is_empty() {
         return Ok(());
     }

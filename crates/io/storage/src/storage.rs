@@ -7,7 +7,7 @@ use holdfast_wire::disk::{DiskEvent, DiskOp, Replay};
 use parking_lot::Mutex;
 
 use crate::budget::Config;
-use crate::catalogue::Spot;
+use crate::catalogue::{Catalogue, Spot};
 use crate::checkpoint::{self, Checkpoints};
 use crate::disk::Disk;
 use crate::error::Result;
@@ -17,8 +17,9 @@ use crate::ledger::{Ledger, Meter, Segment};
 use crate::log::{Head, Log};
 use crate::names::{Listing, Name, SegmentNumber};
 use crate::recall::Recall;
+use crate::remnants::Remnants;
 use crate::replay::{Replayed, replay};
-use crate::rescue::{Rescue, erase_leftovers, rescue};
+use crate::rescue::{Rescue, erase_leftovers, remnants_behind, rescue};
 use crate::scan::{Tail, last_catalogue, may_end_with_beginning};
 use crate::scrub::Scrubber;
 
@@ -49,18 +50,24 @@ impl Storage {
         let directory = identity.directory(Arc::new(disk));
         let mut listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
-        let mut last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
+        let reading = directory.for_a_start();
+        let (mut last, remnants) = reading.read_steadily(|| {
+            let last = last_catalogue(&reading, &listing, SegmentNumber::MAX)?;
+            let Tail::At(end) = last.1 else { return Ok((last, Remnants::default())) };
+            Ok((last, remnants_behind(&reading, &listing, end)?))
+        })?;
         if let (Some(catalogue), Tail::At(end)) = &last {
-            match rescue(&directory, &listing, catalogue, *end)? {
+            match rescue(&directory, &listing, catalogue, *end, &remnants)? {
                 Rescue::Needless => {}
                 Rescue::Written => {
                     listing = Listing::read(&*directory.disk)?;
-                    last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
+                    last = last_catalogue(&reading, &listing, SegmentNumber::MAX)?;
                 }
                 Rescue::NoRoom => last.1 = Tail::Unknown(*end),
             }
         }
-        let Replayed { catalogue, holes, tail } = replay(&directory, &listing, last, into)?;
+        let had_damage = last.0.as_ref().is_some_and(Catalogue::has_damage);
+        let Replayed { catalogue, holes, tail } = replay(&reading, &listing, last, into)?;
         for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");
         }
@@ -106,10 +113,13 @@ impl Storage {
         let ledger = Arc::new(Mutex::new(ledger));
         let begins_anew = matches!(tail, Tail::Unknown(_));
         let mut log = Log::new(directory.clone(), ledger.clone(), head.filter(|_| !begins_anew), begins_anew);
+        if had_damage && !begins_anew {
+            log.owe_catalogue();
+        }
         // This overwrites the header of a torn frame, which could name an orphan.
         log.mark_end()?;
         if let Tail::At(end) = tail {
-            erase_leftovers(&directory, &listing, end)?;
+            erase_leftovers(&directory, &listing, end, log.last_write_bytes())?;
         }
 
         // The spares have no frame of this log, but may have some of an earlier one.

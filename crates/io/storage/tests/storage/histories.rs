@@ -48,7 +48,8 @@ fn entry(group: usize, index: u64) -> Entry {
 fn labels_in(bytes: &[u8]) -> impl Iterator<Item = (usize, u64)> {
     bytes.windows(8).filter(|it| it[0] == b'<' && it[2] == b'/' && it[7] == b'>').filter_map(|it| {
         let text = str::from_utf8(it).ok()?;
-        Some((text.get(1..2)?.parse().ok()?, text.get(3..7)?.parse().ok()?))
+        let group = text.get(1..2)?.parse().ok().filter(|&group| group < GROUPS.len())?;
+        Some((group, text.get(3..7)?.parse().ok()?))
     })
 }
 
@@ -134,6 +135,8 @@ struct Faults {
     flips: bool,
     full: bool,
     lost_files: bool,
+    /// No fault, but the catalogue is too large to be in every frame, as on a node with very many groups.
+    crowded: bool,
 }
 
 struct History {
@@ -142,8 +145,10 @@ struct History {
     faults: Faults,
     promised: [Promised; 2],
     is_refusing: bool,
+    is_full: bool,
     has_flipped: bool,
     has_lost_a_segment: bool,
+    has_begun_anew: bool,
     story: Vec<String>,
 }
 
@@ -172,16 +177,18 @@ type Verdict = std::result::Result<(), &'static str>;
 impl History {
     fn new(seed: u64) -> History {
         let mut random = SmallRng::seed_from_u64(seed);
-        let [refusals, flickers, flips, full, lost_files] =
-            [0.6, 0.3, 0.6, 0.4, 0.2].map(|odds| random.random_bool(odds));
+        let [refusals, flickers, flips, full, lost_files, crowded] =
+            [0.6, 0.3, 0.6, 0.4, 0.2, 0.15].map(|odds| random.random_bool(odds));
         History {
             disk: MemoryDisk::new(seed),
             random,
-            faults: Faults { refusals, flickers, flips, full, lost_files },
+            faults: Faults { refusals, flickers, flips, full, lost_files, crowded },
             promised: Default::default(),
             is_refusing: false,
+            is_full: false,
             has_flipped: false,
             has_lost_a_segment: false,
+            has_begun_anew: false,
             story: Vec::new(),
         }
     }
@@ -219,8 +226,13 @@ impl History {
         let mut start = Start::default();
         self.story.push(format!("files {:?}", self.disk.list().unwrap()));
         let opened = Storage::open(self.disk.clone(), IDENTITY, Config::tiny(), &mut start);
-        self.story.push(format!("start {:?}: {start:?}\n  promised {:?}", opened.as_ref().err(), self.promised));
+        let promised = self.promised.each_ref().map(|it| (it.intact.first(), it.intact.len(), it.last));
+        self.story.push(format!("start {:?}: {start:?}\n  promised {promised:?}", opened.as_ref().err()));
         let Ok(mut storage) = opened else { return Ok(None) };
+        // A base may have become durable without being acknowledged.
+        for (said, promised) in start.groups.iter().zip(&mut self.promised) {
+            promised.intact.retain(|&index| index > said.log.map_or(0, |(base, _)| base));
+        }
         self.check_files()?;
         let mut logs = [None; 2];
         for (group, said) in start.groups.iter().enumerate() {
@@ -229,10 +241,9 @@ impl History {
             logs[group] = said.log.filter(|_| said.remains.is_none());
             // It vouches for what it has found, too.
             let promised = &mut self.promised[group];
-            let (base, last) = logs[group].unwrap_or_default();
-            promised.last = promised.last.max(last);
-            promised.intact.retain(|&index| index > base);
+            promised.last = promised.last.max(logs[group].map_or(0, |(_, last)| last));
         }
+        self.has_begun_anew |= start.end_is_unknown;
         Ok(Some(Life {
             storage,
             now: Now::ZERO,
@@ -258,9 +269,11 @@ impl History {
         if admitted >= promised.last {
             return Ok(());
         }
-        // The stated limits: nothing tells what a lost file held, nor that it is lost if the frame that leads to it is damaged.
-        if self.has_lost_a_segment && (!is_whole || self.has_flipped) {
+        // The stated limits: nothing tells what a lost file held, nor that it is lost if the frame that leads to it is damaged,
+        // or if it began a new log.
+        if self.has_lost_a_segment && (!is_whole || self.has_flipped || self.has_begun_anew) {
             promised.last = admitted;
+            promised.intact.retain(|&index| index <= admitted);
             return Ok(());
         }
         Err(if is_whole { "whole without an entry" } else { "an entry is denied" })
@@ -269,7 +282,8 @@ impl History {
     fn check_files(&self) -> Verdict {
         let files: Vec<_> = names(&self.disk, "log").iter().map(|name| self.disk.peek(name)).collect();
         let found: BTreeSet<_> = files.iter().flat_map(|bytes| labels_in(bytes)).collect();
-        let is_kept = |group: usize| self.promised[group].intact.iter().all(|&it| found.contains(&(group, it)));
+        let is_kept =
+            |group: usize| self.promised[group].intact.iter().all(|&it| found.contains(&(group, it)));
         if (0..GROUPS.len()).all(is_kept) { Ok(()) } else { Err("an intact entry is deleted") }
     }
 
@@ -327,8 +341,14 @@ impl History {
             }
         }
         self.story.push(format!("base {group}: {at}, to {last}"));
-        let base = Record::Base { group: GROUPS[group], file, at: position(at), members: Members::default() };
+        let voters = vec![1; if self.faults.crowded { 2100 } else { 0 }];
+        let members = Members { voters, ..Members::default() };
+        let base = Record::Base { group: GROUPS[group], file, at: position(at), members };
         life.logs[group] = Some((at, last));
+        // A stated limit: what a base replaces may have to make room for the frame behind it.
+        if self.is_full {
+            self.promised[group].intact.retain(|&index| index > at);
+        }
         life.append([base].into_iter().chain(records(group, at, last)).collect());
         Ok(())
     }
@@ -384,6 +404,7 @@ impl History {
         if self.faults.full {
             let room = *[0, 256, 600, 5000, 1 << 30, 1 << 30].choose(&mut self.random).unwrap();
             self.story.push(format!("room {room}"));
+            self.is_full = room < 1 << 30;
             self.disk.set_capacity(self.disk.used_bytes() + room);
         }
         while self.faults.flips && self.chance(0.4) {
@@ -420,8 +441,19 @@ impl History {
 
     fn flip(&mut self) {
         let Some((name, bytes, mut at)) = self.pick_place() else { return };
+        // It takes several in one frame to hide what the frame held.
+        let count = *[1, 1, 1, 3].choose(&mut self.random).unwrap();
+        for _ in 0..count {
+            self.flip_near(&name, &bytes, at);
+            at = at.saturating_sub(self.random.random_range(0..200));
+        }
+    }
+
+    fn flip_near(&mut self, name: &str, bytes: &[u8], mut at: usize) {
         let is_header = |&at: &usize| {
-            [b"RECS", b"ANEW", b"NEXT", b"MARK", b"MFST", b"CTLG"].iter().any(|it| bytes[at..].starts_with(*it))
+            [b"RECS", b"ANEW", b"NEXT", b"MARK", b"MFST", b"CTLG"]
+                .iter()
+                .any(|it| bytes[at..].starts_with(*it))
         };
         if self.chance(0.5) {
             at = (0..=at).rfind(is_header).map_or(at, |start| (start + 10).min(bytes.len() - 1));
@@ -436,7 +468,7 @@ impl History {
         self.story.push(format!("flip {name} at {at}"));
         self.has_flipped = true;
         let bit = 1 << self.random.random_range(0..8);
-        self.disk.tamper(&name, |bytes| bytes[at] ^= bit);
+        self.disk.tamper(name, |bytes| bytes[at] ^= bit);
     }
 
     fn refuse(&mut self) {
