@@ -86,6 +86,9 @@ pub(crate) struct Catalogue {
     /// What each group's last [`Record::Torn`] names. It outlasts bases.
     pub torn: Lasts,
     pub doubt: Option<Doubt>,
+    /// The one before it in the log has damage. That one is the last again once a frame overwrites a mark.
+    #[serde(skip)]
+    pub follows_damage: bool,
 }
 
 impl Catalogue {

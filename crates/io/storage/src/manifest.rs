@@ -27,6 +27,8 @@ pub(crate) fn lasts_of<'a>(records: impl Iterator<Item = &'a Record>) -> Lasts {
             Record::Entry { group, ref entry } | Record::Loose { group, ref entry } => {
                 raise(&mut lasts, group, entry.at)
             }
+            // The files that had its entries are about to go.
+            Record::Base { group, at, .. } if at.index > 0 => raise(&mut lasts, group, at),
             // Its frame takes the place of the one that had the entry.
             Record::Torn { group, last: Some(last) } => raise(&mut lasts, group, last),
             _ => {}

@@ -41,11 +41,16 @@ fn is_refused(directory: &Directory, spot: Spot, segment_bytes: u64) -> Result<b
     Ok(reader.header(spot.offset).is_none() && reader.was_refused(spot.offset..spot.offset + 1))
 }
 
-/// Whether a damaged frame at `spot` may lead on to a segment whose first block is refused.
+/// Whether what is left of a header at `spot` leads on to blocks that are refused.
 fn may_lead_to_refused(directory: &Directory, listing: &Listing, spot: Spot) -> Result<bool> {
+    let bytes = listing.segments[&spot.segment];
+    let mut reader = Reader::open(directory, Name::Segment(spot.segment), bytes)?;
+    if reader.reads_as(spot.offset, Kind::Records) {
+        reader.next_header(spot.offset);
+        return Ok(reader.was_refused(spot.offset..bytes));
+    }
     let next = Spot { segment: spot.segment + 1, offset: 0 };
     let Some(&next_bytes) = listing.segments.get(&next.segment) else { return Ok(false) };
-    let mut reader = Reader::open(directory, Name::Segment(spot.segment), listing.segments[&spot.segment])?;
     Ok(reader.reads_as(spot.offset, Kind::Next) && is_refused(directory, next, next_bytes)?)
 }
 
@@ -174,6 +179,7 @@ impl Remnants {
                 raise(&mut self.named, group, entry.at);
                 self.entries.insert((group, entry.at), entry);
             }
+            Record::Base { group, at, .. } if at.index > 0 => raise(&mut self.named, group, at),
             Record::Torn { group, last: Some(last) } => raise(&mut self.named, group, last),
             _ => {}
         }

@@ -46,12 +46,13 @@ pub(crate) fn last_catalogue(
     let lowest = listing.segments.range(..end).next().map_or(1, |(&number, _)| number);
     let first = newest_in_use(directory, listing, end)?.unwrap_or(lowest);
     let mut encoded = None;
+    let mut previous = None;
     let mut records = Vec::new();
     let mut open_hole = None;
     let tail = walk(directory, listing, first..end, |found| {
         match found {
             Found::Catalogue(bytes) => {
-                encoded = Some(bytes.to_vec());
+                previous = encoded.replace(bytes.to_vec());
                 records.clear();
                 open_hole = None;
             }
@@ -74,6 +75,9 @@ pub(crate) fn last_catalogue(
         return Ok((None, if is_unused { Tail::Unused } else { Tail::Unknown(start) }));
     };
     let mut catalogue: Catalogue = take(&mut &encoded[..], first)?;
+    if let Some(previous) = previous {
+        catalogue.follows_damage = take::<Catalogue>(&mut &previous[..], first)?.has_damage();
+    }
     for (place, record) in &records {
         catalogue.note(*place, record);
     }

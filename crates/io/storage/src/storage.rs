@@ -7,7 +7,7 @@ use holdfast_wire::disk::{DiskEvent, DiskOp, Replay};
 use parking_lot::Mutex;
 
 use crate::budget::Config;
-use crate::catalogue::{Catalogue, Spot};
+use crate::catalogue::Spot;
 use crate::checkpoint::{self, Checkpoints};
 use crate::disk::Disk;
 use crate::error::Result;
@@ -66,7 +66,7 @@ impl Storage {
                 Rescue::NoRoom => last.1 = Tail::Unknown(*end),
             }
         }
-        let had_damage = last.0.as_ref().is_some_and(Catalogue::has_damage);
+        let had_damage = last.0.as_ref().is_some_and(|it| it.has_damage() || it.follows_damage);
         let Replayed { catalogue, holes, tail } = replay(&reading, &listing, last, into)?;
         for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");

@@ -24,6 +24,8 @@ use rand::{Rng, SeedableRng};
 use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
+/// Each of these has found a fault, as long as the histories are drawn as they are now.
+const KNOWN: [u64; 7] = [12881, 34275, 47323, 66669, 83604, 96298, 99656];
 const THREADS: usize = 4;
 const STARTS: usize = 8;
 const GROUPS: [GroupId; 2] = [GroupId::Home(0), GroupId::Home(1)];
@@ -239,9 +241,10 @@ impl History {
             self.check_claims(group, &start)?;
             self.check_reads(group, said, &mut storage)?;
             logs[group] = said.log.filter(|_| said.remains.is_none());
-            // It vouches for what it has found, too.
-            let promised = &mut self.promised[group];
-            promised.last = promised.last.max(logs[group].map_or(0, |(_, last)| last));
+            // It vouches for what it has found, too. A stated limit: there may be no room for the frame behind a base.
+            if let Some((_, last)) = logs[group].filter(|_| !self.is_full) {
+                self.promised[group].last = last.max(self.promised[group].last);
+            }
         }
         self.has_begun_anew |= start.end_is_unknown;
         Ok(Some(Life {
@@ -347,7 +350,7 @@ impl History {
         life.logs[group] = Some((at, last));
         // A stated limit: what a base replaces may have to make room for the frame behind it.
         if self.is_full {
-            self.promised[group].intact.retain(|&index| index > at);
+            self.promised[group].intact.clear();
         }
         life.append([base].into_iter().chain(records(group, at, last)).collect());
         Ok(())
@@ -508,12 +511,21 @@ fn records(group: usize, after: u64, last: u64) -> impl Iterator<Item = Record> 
     (after + 1..=last).map(move |index| Record::Entry { group: GROUPS[group], entry: entry(group, index) })
 }
 
+fn headers_in(bytes: &[u8]) -> Vec<String> {
+    let tags = ["RECS", "ANEW", "NEXT", "MARK", "MFST", "CTLG", "CELL"];
+    let tag_at = |at: usize| tags.iter().find(|tag| bytes[at..].starts_with(tag.as_bytes()));
+    (0..bytes.len()).filter_map(|at| Some(format!("{}@{at}", tag_at(at)?))).collect()
+}
+
 /// What went wrong, and with which faults.
 fn fault_of(seed: u64, tells_story: bool) -> Option<String> {
     let mut history = History::new(seed);
     let verdict = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| history.run()));
     if tells_story {
         println!("{}", history.story.join("\n"));
+        for name in names(&history.disk, "log") {
+            println!("{name}: {}", headers_in(&history.disk.peek(&name)).join(" "));
+        }
     }
     verdict.unwrap_or(Err("a panic")).err().map(|fault| format!("{fault}, with {:?}", history.faults))
 }
@@ -525,10 +537,11 @@ fn no_history_of_starts_denies_or_deletes_an_acknowledged_entry() {
         first.parse().unwrap()..end.parse().unwrap()
     });
     let tells_story = seeds.end == seeds.start + 1;
+    let known = if seeds == SAMPLE { &KNOWN[..] } else { &[] };
     let mut failures = BTreeMap::<String, Vec<u64>>::new();
     std::thread::scope(|scope| {
         let threads: [_; THREADS] = std::array::from_fn(|thread| {
-            let share = seeds.clone().skip(thread).step_by(THREADS);
+            let share = seeds.clone().chain(known.iter().copied()).skip(thread).step_by(THREADS);
             scope.spawn(move || Vec::from_iter(share.filter_map(|it| Some((fault_of(it, tells_story)?, it)))))
         });
         for (fault, seed) in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {

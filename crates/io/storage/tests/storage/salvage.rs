@@ -745,6 +745,11 @@ fn a_mark_that_has_lost_its_header_still_shows_that_the_last_frame_was_flushed()
 /// A power loss keeps only the end of a long frame, and a short one with entries 51 and 52 takes its place. Returns where that is,
 /// and the segment as the power loss left it.
 fn with_a_short_frame_over_a_torn_one() -> (MemoryDisk, String, usize, Vec<u8>) {
+    with_a_short_frame_after(|_, _| {})
+}
+
+/// The same, where something befalls the segment for the start in between.
+fn with_a_short_frame_after(harm: impl Fn(&MemoryDisk, &str)) -> (MemoryDisk, String, usize, Vec<u8>) {
     let disk = MemoryDisk::new(0);
     let (mut storage, _) = open(&disk);
     queue_base(&mut storage, 1);
@@ -759,7 +764,9 @@ fn with_a_short_frame_over_a_torn_one() -> (MemoryDisk, String, usize, Vec<u8>) 
     disk.tamper(&segment, |bytes| bytes[place..][..512].copy_from_slice(&marked[place..][..512]));
     let torn = disk.peek(&segment);
 
+    harm(&disk, &segment);
     let (mut storage, _) = open(&disk);
+    disk.read_well();
     storage
         .log
         .append(1, [51, 52].map(|index| Record::Entry { group: GROUP, entry: entry(3, index) }).into());
@@ -866,4 +873,37 @@ fn a_log_that_is_refused_behind_an_emptied_first_segment_does_not_pass_for_unuse
     assert!(doubts(&disk).may_hide_entries);
     disk.read_well();
     assert_eq!(recall(&mut open(&disk).0, 39).first(), entries.last());
+}
+
+#[test]
+fn a_manifest_that_was_refused_when_it_should_be_erased_does_not_speak_for_a_later_frame() {
+    let (disk, segment, place, _) = with_a_short_frame_after(|disk, segment| {
+        disk.refuse_block(segment, disk.peek(segment).windows(4).rposition(|tag| tag == b"MFST").unwrap());
+    });
+    let last = disk.peek(&segment).windows(6).rposition(|it| it == b"<3/52>").unwrap();
+    (place..last + 100).for_each(|at| disk.refuse_block(&segment, at));
+    assert!(doubts(&disk).set_aside >= Some(entry(3, 52).at));
+}
+
+/// The last frame is so near the segment's end that no copy of it fits behind it.
+#[test]
+fn a_rescue_without_room_for_its_copy_loses_no_entry_to_a_power_loss() {
+    for (seed, changes) in (0..20).flat_map(|seed| (0..6).map(move |changes| (seed, changes))) {
+        let disk = MemoryDisk::new(seed);
+        let (mut storage, _) = open(&disk);
+        queue_base(&mut storage, 1);
+        storage.run(Default::default()).unwrap();
+        let long = Entry { data: vec![7; 1900].into(), ..entry(3, 51) };
+        let entries = [long, entry(3, 52)].map(|entry| Record::Entry { group: GROUP, entry });
+        storage.log.append(2, entries.to_vec());
+        storage.run(Default::default()).unwrap();
+        flip_in(&disk, &names(&disk, "log")[0], b"<3/52>");
+
+        disk.set_capacity(disk.used_bytes());
+        disk.fail_after(changes);
+        _ = Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default());
+        disk.crash();
+        disk.set_capacity(u64::MAX);
+        assert!(open(&disk).1.contents[&GROUP].records.contains(&entries[0]), "{seed}, {changes}");
+    }
 }
