@@ -757,6 +757,31 @@ Left, and not staged:
 
 We found nothing by reading how drafts and loose entries count as logs, what a replica does while it loads a copy, or what the keeper deletes.
 
+## Damaged disks: generated histories, and an eleventh reading
+Ten readings had each found a fault that takes several starts, and no test drew such histories. Storage's `histories.rs` now does: nine starts on one disk, with power losses
+at any write, refused blocks, reads that fail only for a moment, bad bits, a full disk and lost files. It knows what was acknowledged. About one history in 150 failed at first.
+
+| what | fix |
+|---|---|
+| **A group that a start had found whole again lost acknowledged entries without a trace.** Only the next frame's catalogue said that it was no longer set aside, so the frame's records were ignored if that was bad. On a node with very many groups the frame has no catalogue, and one passing read error was enough. | After damage, the catalogue gets a frame of its own first. The first version of this took a mark's catalogue for that, which the next frame overwrites. |
+| **Intact entries were denied, or overwritten,** if one pass of a start was refused a block and another was given it. | A refusal lasts for the whole start, and the passes that decide about the end are repeated until they meet no new one. |
+| **A refused segment was taken to hold nothing** if the `NEXT` before it had a bad bit, or if the segment before it was emptied. So were refused blocks behind a frame that had lost every header. | None of these is accounted for. |
+| **The only copy of a loose entry was trimmed.** It lay in an earlier log's last frame, and the doubt ended because that log's end could be read. | The doubt lasts while such a frame does. |
+| **A node denied the entries of a base** that lay behind an unknown end. | Manifests name bases too. |
+| **A rescue with no room for its copy** overwrote the entries, and a power loss lost them. The tenth reading had suspected it. | The end counts as unknown. |
+| **A leftover manifest whose block was refused** was not erased, and spoke for a later frame. It had suspected that too. | Refused blocks behind the mark are zeroed. |
+| Intact entries could not be read back for a repair, if a later one lay before them in an earlier log, or if an unreadable base had restated them. | The search goes on. |
+
+Each needs a fault on a second disk to lose a commit. They were staged in storage alone.
+
+The checker excuses two things, which are stated as limits: what a lost segment held, and what a base replaces or adds while the disk is full.
+It has one history of terms, so no rival entries, and no votes, drops or forfeits. It damages no checkpoint but by losing it, and does not run the scrubber.
+
+Left, and not staged:
+- A block of wrong bytes where a frame began, with refused blocks behind it, still passes for the end of what was written. The end is unknown then, but the node does not claim what is refused.
+- A manifest is not erased on a file system that has no room to overwrite a block.
+- A start that had no room for a rescue still needs a restart once there is room. That is a little more likely now.
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 

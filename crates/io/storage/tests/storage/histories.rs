@@ -345,7 +345,7 @@ impl History {
         }
         self.story.push(format!("base {group}: {at}, to {last}"));
         let voters = vec![1; if self.faults.crowded { 2100 } else { 0 }];
-        let members = Members { voters, ..Members::default() };
+        let members = Box::new(Members { voters, ..Members::default() });
         let base = Record::Base { group: GROUPS[group], file, at: position(at), members };
         life.logs[group] = Some((at, last));
         // A stated limit: what a base replaces may have to make room for the frame behind it.
