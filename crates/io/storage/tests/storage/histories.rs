@@ -362,7 +362,8 @@ impl History {
             life.storage.keeper.tend(life.now)?;
             while let Some(DiskEvent::Flushed { batch }) = life.storage.log.flush()? {
                 self.story.push(format!("flushed {batch}"));
-                while let Some((_, records)) = life.unflushed.pop_front_if(|(it, _)| *it <= batch) {
+                let flushed = life.unflushed.partition_point(|&(it, _)| it <= batch);
+                for (_, records) in life.unflushed.drain(..flushed) {
                     records.iter().for_each(|record| self.acknowledge(record));
                 }
             }
