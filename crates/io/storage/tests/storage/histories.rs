@@ -24,8 +24,6 @@ use rand::{Rng, SeedableRng};
 use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
-/// Each of these has found a fault, as long as the histories are drawn as they are now.
-const KNOWN: [u64; 7] = [12881, 34275, 47323, 66669, 83604, 96298, 99656];
 const THREADS: usize = 4;
 const STARTS: usize = 8;
 const GROUPS: [GroupId; 2] = [GroupId::Home(0), GroupId::Home(1)];
@@ -538,11 +536,10 @@ fn no_history_of_starts_denies_or_deletes_an_acknowledged_entry() {
         first.parse().unwrap()..end.parse().unwrap()
     });
     let tells_story = seeds.end == seeds.start + 1;
-    let known = if seeds == SAMPLE { &KNOWN[..] } else { &[] };
     let mut failures = BTreeMap::<String, Vec<u64>>::new();
     std::thread::scope(|scope| {
         let threads: [_; THREADS] = std::array::from_fn(|thread| {
-            let share = seeds.clone().chain(known.iter().copied()).skip(thread).step_by(THREADS);
+            let share = seeds.clone().skip(thread).step_by(THREADS);
             scope.spawn(move || Vec::from_iter(share.filter_map(|it| Some((fault_of(it, tells_story)?, it)))))
         });
         for (fault, seed) in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {

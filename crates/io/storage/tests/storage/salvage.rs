@@ -907,3 +907,37 @@ fn a_rescue_without_room_for_its_copy_loses_no_entry_to_a_power_loss() {
         assert!(open(&disk).1.contents[&GROUP].records.contains(&entries[0]), "{seed}, {changes}");
     }
 }
+
+/// One start sets the group aside and logs for another. The next finds it whole, and the catalogue goes bad beside its next entry.
+#[test]
+fn a_group_that_is_whole_again_does_not_depend_on_the_catalogue_beside_its_entry() {
+    for starts in 1..3 {
+        let disk = MemoryDisk::new(0);
+        let (mut storage, _) = open(&disk);
+        queue_base(&mut storage, 1);
+        storage.run(Default::default()).unwrap();
+        disk.fail_reads_after(0);
+        let (mut storage, _) = open(&disk);
+        disk.read_well();
+        let at = Position::default();
+        storage
+            .log
+            .append(1, vec![Record::Base { group: GroupId::Root, file: None, at, members: Box::default() }]);
+        storage.run(Default::default()).unwrap();
+
+        // The first of two leaves a mark that says so, which the next frame overwrites.
+        (0..starts).for_each(|_| storage = open(&disk).0);
+        storage
+            .log
+            .append(1, [51, 52].map(|index| Record::Entry { group: GROUP, entry: entry(3, index) }).into());
+        storage.run(Default::default()).unwrap();
+        for name in names(&disk, "log") {
+            disk.tamper(&name, |bytes| {
+                let Some(place) = bytes.windows(6).position(|it| it == b"<3/52>") else { return };
+                let catalogue = bytes[..place].windows(4).rposition(|tag| tag == b"CTLG").unwrap();
+                bytes[catalogue + 10] ^= 1;
+            });
+        }
+        assert_eq!(recall(&mut open(&disk).0, 52), [entry(3, 52)], "{starts}");
+    }
+}
