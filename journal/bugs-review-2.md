@@ -777,7 +777,8 @@ Each needs a fault on a second disk to lose a commit. They were staged in storag
 The checker excuses two things, which are stated as limits: what a lost segment held, and what a base replaces or adds while the disk is full.
 It has one history of terms, so no rival entries, and no votes, drops or forfeits. It damages no checkpoint but by losing it, and does not run the scrubber.
 
-**Still open.** After these fixes 21 of 500,000 further histories fail, so a large run is not clean. Twenty have bad bits. In those that we read, four or more took every header of a last frame,
+**Still open.** After these fixes 21 of 500,000 further histories failed. One was the first fault again, with the earlier catalogue in a hole, which now counts as damage too.
+The other twenty have bad bits, so a large run is not clean. In those that we read, four or more took every header of a last frame,
 or of the frame behind a base, which the limits state and the checker does not excuse. In one, three did, and then a start's torn mark overwrote what was left of the frame behind a group's first base. We did not read them all.
 
 Left, and not staged:

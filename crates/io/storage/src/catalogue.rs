@@ -86,7 +86,7 @@ pub(crate) struct Catalogue {
     /// What each group's last [`Record::Torn`] names. It outlasts bases.
     pub torn: Lasts,
     pub doubt: Option<Doubt>,
-    /// The one before it in the log has damage. That one is the last again once a frame overwrites a mark.
+    /// The one before it in the log has damage, or may have. That one is the last again once a frame overwrites a mark.
     #[serde(skip)]
     pub follows_damage: bool,
 }

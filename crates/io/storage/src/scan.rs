@@ -49,6 +49,7 @@ pub(crate) fn last_catalogue(
     let mut previous = None;
     let mut records = Vec::new();
     let mut open_hole = None;
+    let mut has_hole = false;
     let tail = walk(directory, listing, first..end, |found| {
         match found {
             Found::Catalogue(bytes) => {
@@ -58,7 +59,10 @@ pub(crate) fn last_catalogue(
             }
             Found::Record(place, record) if open_hole.is_none() => records.push((place, record)),
             Found::Record(..) => {}
-            Found::Hole { from, .. } => open_hole = open_hole.or(Some(from)),
+            Found::Hole { from, .. } => {
+                open_hole = open_hole.or(Some(from));
+                has_hole = true;
+            }
         }
         Ok(())
     })?;
@@ -78,6 +82,8 @@ pub(crate) fn last_catalogue(
     if let Some(previous) = previous {
         catalogue.follows_damage = take::<Catalogue>(&mut &previous[..], first)?.has_damage();
     }
+    // A later start may be given a catalogue that this one is refused.
+    catalogue.follows_damage |= has_hole;
     for (place, record) in &records {
         catalogue.note(*place, record);
     }
