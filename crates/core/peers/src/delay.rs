@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_wire::timers::Timers;
 
 const SAMPLES: usize = 12;
-/// So many trips in a row show a grave delay.
+/// So many of them are the latest.
 const LATEST_SAMPLES: usize = 5;
 /// Sound machines differ by a factor of two or three.
 const TIMES_USUAL: u32 = 4;
@@ -25,10 +25,6 @@ impl Delay {
         *self.0.select_nth_unstable(SAMPLES * quarters / 4).1
     }
 
-    fn latest(&self) -> impl Iterator<Item = Duration> {
-        self.0.into_iter().take(LATEST_SAMPLES)
-    }
-
     /// The median.
     pub fn typical(&self) -> Duration {
         self.quarter(2)
@@ -36,12 +32,12 @@ impl Delay {
 
     /// What others are compared with. It rises at once and falls late, so that when all become slow or well together, none stands out.
     pub fn generous(&self) -> Duration {
-        self.latest().fold(self.typical(), Duration::max)
+        self.0.into_iter().take(LATEST_SAMPLES).fold(self.typical(), Duration::max)
     }
 
-    /// Whether the last few trips have all been far longer than is `usual` for others, and long enough to be asked again.
-    pub fn is_grave(&self, usual: Duration, timers: &Timers) -> bool {
-        self.latest().all(|trip| trip > timers.retry.max(usual * TIMES_USUAL))
+    /// Whether the last `count` trips have all been far longer than is `usual` for others, and long enough to be asked again.
+    pub fn is_grave(&self, count: usize, usual: Duration, timers: &Timers) -> bool {
+        self.0.into_iter().take(count).all(|trip| trip > timers.retry.max(usual * TIMES_USUAL))
     }
 
     /// Whether three quarters of the trips have been far longer than is `usual` for others, and half long enough to matter.

@@ -16,6 +16,8 @@ use crate::record::Record;
 
 /// A silence counts only once it is this many times as long as anything has lately been late.
 const TIMES_LATENESS: u32 = 4;
+/// So many gravely slow trips in a row make a peer lag. It takes a stall of nearly half a second to mimic that.
+const LAGGING_TRIPS: usize = 3;
 /// How many bad samples make a link suspect.
 const SUSPECT_SAMPLES: u32 = 2;
 /// A node limps once its worst link has had this many, and its next worst one fewer.
@@ -151,7 +153,7 @@ impl Estimates {
             lower_median(self.heard(now).map(|(_, it)| it.delay.typical())).unwrap_or_default();
         let usual = lower_median(self.heard(now).map(|(_, it)| it.delay.generous()));
         for peer in self.peers.values_mut() {
-            peer.lags = usual.is_some_and(|usual| peer.delay.is_grave(usual, &self.timers));
+            peer.lags = usual.is_some_and(|usual| peer.delay.is_grave(LAGGING_TRIPS, usual, &self.timers));
         }
     }
 
@@ -200,7 +202,7 @@ impl Estimates {
         wait.mul_f64((self.common_lateness * TIMES_LATENESS).clamp(failover, stall).div_duration_f64(stall))
     }
 
-    /// Whether the link to the node has for half a second been gravely slower than this node's others. Either end may be to blame.
+    /// Whether the link to the node has just been gravely slower than this node's others. Either end may be to blame.
     pub fn lags(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.lags)
     }

@@ -13,6 +13,8 @@ use holdfast_wire::timers::Timers;
 /// A section that claims holds its lines for some three round trips, and its earlier tries for two. At this pace that is an eighth
 /// of the time.
 const ROUND_TRIPS_BETWEEN_CLAIMS: u32 = 40;
+/// If all programs have become late, the root's word of that comes within so many beats.
+const GRAVE_TRIPS: usize = 5;
 
 pub struct Lateness {
     timers: Timers,
@@ -54,7 +56,7 @@ impl Lateness {
         let usual = self.usual?;
         let has_lasted =
             self.delay.stands_out(usual, &self.timers) && self.delay.typical() > self.timers.retry;
-        let limps = has_lasted || self.delay.is_grave(usual, &self.timers);
+        let limps = has_lasted || self.delay.is_grave(GRAVE_TRIPS, usual, &self.timers);
         limps.then(|| (self.delay.generous() * ROUND_TRIPS_BETWEEN_CLAIMS).min(self.timers.give_up))
     }
 }

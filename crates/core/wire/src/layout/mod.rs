@@ -119,7 +119,14 @@ impl Layout {
             return placed;
         }
         let start = |home: usize| if homes < nodes { home * nodes / homes } else { home % nodes };
-        (0..homes).map(|home| self.pick(&ring, start(home), self.replicas as usize)).collect()
+        let place = |home| {
+            let mut replicas = self.pick(&ring, start(home), self.replicas as usize);
+            // If a node's homes all had the same heir, its failure would double that one's work.
+            let turn = (home / nodes).checked_rem(replicas.len() - 1).unwrap_or(0);
+            replicas[1..].rotate_left(turn);
+            replicas
+        };
+        (0..homes).map(place).collect()
     }
 
     /// For cells whose machines have several nodes: the ring is one of machines, so that each leads as many homes as the
