@@ -269,7 +269,8 @@ impl Shared {
     }
 
     pub(super) fn set_claim_interval(&self, interval: Option<Duration>) {
-        self.claim_interval_us.store(interval.unwrap_or_default().as_micros() as u64, Relaxed);
+        self.claim_interval_us
+            .store(u64::try_from(interval.unwrap_or_default().as_micros()).unwrap_or(u64::MAX), Relaxed);
     }
 
     /// Whether this process is far later than the others.

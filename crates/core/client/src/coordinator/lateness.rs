@@ -22,13 +22,22 @@ pub struct Lateness {
     /// The quickest since the last beat.
     round_trip: Option<Duration>,
     sampled_at: Option<Now>,
+    /// It has limped for a second or more, and still does.
+    has_lasted: bool,
     /// Of all programs, by the root's last word.
     pub usual: Option<Duration>,
 }
 
 impl Lateness {
     pub fn new(timers: Timers) -> Lateness {
-        Lateness { timers, delay: Delay::default(), round_trip: None, sampled_at: None, usual: None }
+        Lateness {
+            timers,
+            delay: Delay::default(),
+            round_trip: None,
+            sampled_at: None,
+            has_lasted: false,
+            usual: None,
+        }
     }
 
     #[inline]
@@ -36,9 +45,11 @@ impl Lateness {
         self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
     }
 
-    /// Call once a beat. Returns what to tell the root: nothing from an idle process, whose delay may be out of date.
-    pub fn sample(&mut self, now: Now) -> Option<Duration> {
-        if let Some(round_trip) = self.round_trip.take() {
+    /// Call once a beat, with how long the oldest ask has been out. Returns what to tell the root: nothing from an idle process,
+    /// whose delay may be out of date.
+    pub fn sample(&mut self, under_way: Option<Duration>, now: Now) -> Option<Duration> {
+        // Few stamps get through a narrow link. A shorter wait may be for the root's election.
+        if let Some(round_trip) = self.round_trip.take().or(under_way.filter(|&it| it > self.timers.stall)) {
             self.delay.note(round_trip);
             self.sampled_at = Some(now);
         }
@@ -52,11 +63,17 @@ impl Lateness {
     /// Its own sections pay dearly for a verdict, so that takes a far longer delay than a node's does.
     ///
     /// If it limps, how long it must wait between two sections that claim.
-    pub fn claim_interval(&self) -> Option<Duration> {
+    pub fn claim_interval(&mut self) -> Option<Duration> {
         let usual = self.usual?;
         let has_lasted =
             self.delay.stands_out(usual, &self.timers) && self.delay.typical() > self.timers.retry;
-        let limps = has_lasted || self.delay.is_grave(GRAVE_TRIPS, usual, &self.timers);
-        limps.then(|| (self.delay.generous() * ROUND_TRIPS_BETWEEN_CLAIMS).min(self.timers.give_up))
+        // On a narrow link some stamps are quick, so it takes several in a row to show that it is well.
+        self.has_lasted =
+            has_lasted || (self.has_lasted && self.delay.generous() > self.timers.retry.max(usual * 2));
+        let limps = self.has_lasted || self.delay.is_grave(GRAVE_TRIPS, usual, &self.timers);
+        // Claims that take several stalls to use would freeze the others.
+        let is_hopeless = self.delay.generous() > self.timers.stall;
+        let interval = (self.delay.generous() * ROUND_TRIPS_BETWEEN_CLAIMS).min(self.timers.give_up);
+        limps.then_some(if is_hopeless { Duration::MAX } else { interval })
     }
 }

@@ -711,10 +711,12 @@ impl<T> Coordinator<T> {
     }
 
     fn beat(&mut self) {
-        let delay = self.lateness.sample(self.clock.now());
+        let under_way = self.stamper.asking_since().map(|at| self.clock.since(at));
+        let delay = self.lateness.sample(under_way, self.clock.now());
         let limped = self.shared.limps();
         self.shared.set_claim_interval(self.lateness.claim_interval());
         if self.shared.limps() && !limped {
+            tracing::warn!(?delay, "this program limps, and yields to the others");
             self.tries.stand_all_aside(&self.clock, &mut self.router);
             self.rounds.give_up_claims();
         }

@@ -137,6 +137,11 @@ impl Stamper {
         self.asks.front().map(|ask| ask.floor).into_iter().chain(held_back).min()
     }
 
+    /// When the oldest ask was sent that is still out.
+    pub fn asking_since(&self) -> Option<Now> {
+        self.asks.front().map(|ask| ask.sent_at)
+    }
+
     /// The root has a new leader, which has not seen the asks that are out.
     pub fn hurry(&mut self, now: Now) {
         self.ask_again_at = now;

@@ -360,7 +360,10 @@ impl Election {
         let is_able = |node: &NodeId| {
             *node != cx.me() && core.members().voters.contains(node) && self.is_in_step(core, *node, cx)
         };
-        let able = cx.wanted(core.group).iter().copied().filter(is_able).filter(|&it| !cx.estimates.lags(it));
+        // A leader that was deposed for lagging may not know yet that it limps.
+        let accused = self.accused.filter(|&(_, at)| cx.clock.now < at + cx.timers.give_up);
+        let has_lagged = move |node| cx.estimates.lags(node) || accused.is_some_and(|(it, _)| it == node);
+        let able = cx.wanted(core.group).iter().copied().filter(is_able).filter(move |&it| !has_lagged(it));
         able.filter_map(|node| Some((node, core.peers.get(node)?)))
     }
 
