@@ -16,6 +16,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
 - [incarnations](incarnations.md): twins, histories and `force`: admit each start through the log
+- [peer-estimator](peer-estimator.md): machines that limp, and a failover that is quick where all is punctual
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap
 - [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and the changes that did not help

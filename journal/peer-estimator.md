@@ -1,0 +1,63 @@
+# One estimate for each peer, and a quicker failover
+
+[docs/internals/peers.md](../docs/internals/peers.md) has the design. Real figures are from virtual machines, each taken once. The runs are in [limping.csv](../bench/results/limping.csv).
+
+## The problem
+Nothing noticed a machine that was merely late or narrow. We first taught the simulator to make one late, narrow, lossy or starved. With six machines, the others kept
+35% of their rate beside a late one, 41% beside a starved one and 84% beside a narrow one; only the lossy one was dealt with. A late program left the others 13% of a busy line, and a late executor 2% of their calls.
+Now they keep 91 to 100%.
+
+## On 16 machines
+The other machines' rate from 3 s after each fault began, and their slowest section in that time. `rewrite`, 32,000 sections a second, on a slow draw of machines that made about 45,000 at most.
+
+| | before | now |
+|---|---|---|
+| packets 120 ms late | 56% | 103%; 0.49 s, but see [below](#open) |
+| 100 Mbit/s | 3 s at a tenth, then 84% | 96% and 99%; 1.84 s and **2.91 s** |
+| 64 busy loops | | 89%; 1.40 s |
+| 20 disk operations a second | | 96%; 0.79 s |
+
+"Before" counts all machines, since that version did not report each. The other three faults were run before the last changes for the narrow one.
+
+**The narrow link still misses the 2 s.** In 30 s, two sections took longer. Those that were traced waited in one read, at a home that the narrow machine no longer led, until about when that home dropped the narrow program's connection.
+We infer that the program at times took itself for well, since a few of its stamps are quick. It now needs five quick ones in a row. That has not been run on real machines.
+
+Two things had made it worse, at 66% and 4.6 s under a heavier load. Both of a node's homes had the same heir, which then had twice the work; now they differ. And a program's slow commits earned its locks
+an extra second before they were settled, which is meant for a cluster that is slow all over.
+
+## Failover
+A faulty run of `bench/box` on 8 cores, at 9,100 sections a second, had a slowest section of **0.24 s**, through two kills, two cuts and a pause. It was 0.55 s on 32 cores before. A saturated BOX has not been run.
+
+[We had turned down](grey-failures.md#how-long-a-failover-takes) a wait that shrinks while all is quiet, since a virtual machine's first stall has no forerunner. That is still true: in 195 s on 16 busy machines, two leaders were replaced
+after 230 ms of silence with no fault of their own, and got their homes back at once. It cost 0.8 s at most where no other fault was near. On a machine with a load average of 80 to 120, waits grew to 500 ms or more by themselves.
+
+Nodes that are slow by nature also limp now and then, under a load near their limit, and most while data is being loaded. In the three runs, one or two did so in each, and got their homes back 7 s later.
+
+## Wrong guesses
+- **That a limping node can hand over by itself.** Through a link cut to a tenth it took 1.5 s to know, and 0.5 s more to get the word out. Its followers know sooner, and need none of its links. With five slow trips as their test,
+  chaos had sections of 2.03 to 2.10 s; with three, 1.36 to 1.82 s. Its load has sections of 1.0 to 1.6 s with no fault at all.
+- **That the median is what to compare with.** When all machines turned slow together, a node's own trips rose before its peers' word of theirs arrived, and two of six handed over. The figure for comparing now rises at once.
+- **That four times the worst lateness is always a good timeout.** After any hiccup on a busy machine a failover then took 1 s, twice what it had. Peaks now raise it to 500 ms only.
+- **That an answer can wait for the next probe,** if it says how long it waited. That halves the packets, but subtracts one clock's time from another's. With the simulator's clocks, which differ by up to 30%, homes went round for ever.
+- **That taking a program's claims away is enough.** Its tries then lost at once and ran again, and each held locks at its other homes for a round trip: the others kept 64%.
+- **That a program can be compared with any other.** Those that only send calls ask for no stamps, so a late executor was its own standard.
+
+## Stamps, and large sections
+A relay remembered 64 asks and dropped the oldest, so with a late root it dropped each before its answer came. Now a full relay asks once a tick.
+
+A large try was settled at its first home before its last had it. Longer timeouts would hold locks for as long as the link is slow, and no length suits every link. Homes could already set a prepare aside, so we used that.
+
+## What was not done
+- **The code is longer, not shorter:** 1,770 lines where there were 1,280, without tests. The averages of heartbeats and pulses are gone, and the test for losses shares its estimate and its verdict with the one for delay.
+  But late machines and programs had no code at all. Stragglers, receipts and the coordinator's lag keep averages of their own: they work below a millisecond or were tuned on FLEET, and we had no FLEET to check a replacement on.
+- **QUIC was not measured.** `outgoing-loss` and `lossy-compute` had 1.2 to 1.5 s, no more than the same load has without a fault, so nothing showed that TCP sets the tail. The hedged connections, and their need for a recent kernel, remain.
+- **The section of 2.57 s in seed 2301** is not explained. On a quiet machine that seed now passes, with 1.26 s under that fault. The first run had a load average of up to 92.
+- **FLEET** was not run, so its section of 0.6 s every third second is not explained either.
+- A program whose beats queue behind its own large section for over 3 s is fenced. Large messages would have to go in pieces.
+
+## Open
+- Chaos once had sections of up to 3.3 s with no fault, in its first ten seconds on 8 cores. Its logs were not kept.
+- `erratic-disks` four times over breaks the bound on 8 cores, with 2.45 s. It did before this work too, with 2.34 and 2.82 s.
+- In one warm-up on 16 machines, just after the data was loaded, one machine's program had sections of 5.4 s.
+- **In one run on 16 machines a sound program stood still for 10.1 s,** while another machine was late and had long since lost its homes. It began with a hiccup of 0.5 s. Its threads then stuck one by one, as if each
+  at one node, and all went on together when the first reached its timeout. No link was dropped and no leader changed. The other fifteen programs were not affected. It is not explained.
