@@ -161,9 +161,13 @@ fn a_slot_arrives_though_a_zero_in_another_slot_is_in_doubt() {
 #[test]
 fn a_full_disk_is_given_no_replica() {
     let (mut world, ..) = stage_with(Setup::new(7, 14, 3));
-    let disk = &world.drive(2).disk;
-    disk.set_capacity(disk.used_bytes() + (1 << 10));
-    assert!(world.run_until(5 * SECOND, |world| world.node(2).unwrap().status(false).disk_low));
+    // What the node frees meanwhile is taken too, or its disk might never be full.
+    let mut capacity = u64::MAX;
+    assert!(world.run_until(5 * SECOND, |world| {
+        capacity = capacity.min(world.disk(2).used_bytes() + (1 << 10));
+        world.disk(2).set_capacity(capacity);
+        world.node(2).unwrap().status(false).disk_low
+    }));
     resize(&mut world, 0, &[5]);
     await_removal(&mut world, &[5]);
 }
