@@ -331,7 +331,8 @@ impl Keeper {
         let capacity_bytes = self.gauge.capacity_bytes(budget.capacity_bytes, budget.error_bytes, now);
         let will_pass = is_trimming && budget.fits_a_log(capacity_bytes) && !self.low;
         let low = is_out_of_room && !will_pass;
-        ledger.room = Some(budget.room(ledger, capacity_bytes, has_made_way || !is_trimming));
+        ledger.room =
+            ledger.has_demand.then(|| budget.room(ledger, capacity_bytes, has_made_way || !is_trimming));
         if std::mem::replace(&mut self.low, low) != low {
             let free_bytes = ledger.usage.free_bytes;
             match low {

@@ -66,6 +66,8 @@ pub(crate) struct Ledger {
     pub has_failed_checkpoint: bool,
     /// What the node last said that it needs.
     pub demand: Demand,
+    /// It has said so at all. Until then the data's size is only a guess, which is no ground for refusing anything.
+    pub has_demand: bool,
     /// The answer, once the keeper has looked.
     pub room: Option<DiskRoom>,
     /// The data of all the entries that have been flushed.
@@ -208,10 +210,12 @@ pub struct Meter(pub(crate) SharedLedger);
 impl Meter {
     /// Tells the budget of data that has yet to show in a checkpoint.
     pub fn expect(&self, demand: Demand) {
-        self.0.lock().demand = demand;
+        let mut ledger = self.0.lock();
+        ledger.demand = demand;
+        ledger.has_demand = true;
     }
 
-    /// What the node may still write. None until the keeper has looked at the disk.
+    /// What the node may still write. None until the keeper has looked at the disk, and knew what to [expect](Meter::expect).
     pub fn room(&self) -> Option<DiskRoom> {
         self.0.lock().room
     }

@@ -153,11 +153,15 @@ impl History {
         self.claims && !self.has_right_to_claim && self.failed_tries > 1
     }
 
-    /// How long to wait before the next try.
-    pub fn back_off(&self) -> Duration {
+    /// How long to wait before the next try, after one that wrote so much.
+    ///
+    /// The homes that said yes have logged it all. If another had no room in its log, quick retries would fill theirs in turn, and
+    /// no try might ever find room at all of them. So a large one slows down to about a megabyte a second.
+    pub fn back_off(&self, written_bytes: usize) -> Duration {
+        let longest = Duration::from_micros(written_bytes as u64).max(LONGEST_BACK_OFF);
         match self.idle_losses {
             0 | 1 => Duration::ZERO,
-            losses => Duration::from_micros(125 << losses.min(16)).min(LONGEST_BACK_OFF),
+            losses => Duration::from_micros(125 << losses.min(14)).min(longest),
         }
     }
 

@@ -455,10 +455,10 @@ impl<P: Port> Try<P> {
             }
         }
         self.last_home = self.touched_home();
+        let back_off = self.history.back_off(self.this.writes.written_bytes()).min(self.port.timeout());
         self.fail(Failure::Conflict(None));
         self.end();
         let deadline = port::deadline(&self.port);
-        let back_off = self.history.back_off().min(self.port.timeout());
         if back_off > Duration::ZERO {
             let until = self.port.now() + back_off;
             self.wait_for(until, Task::Sleep).await?;

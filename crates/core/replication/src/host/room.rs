@@ -399,9 +399,9 @@ impl<S> Host<S> {
         Err(Shortage::Passing)
     }
 
-    /// How many of these entries a follower should ask room for: those that fit now, and one at least.
+    /// How many of these entries a follower should ask room for: those that are known to fit now, and one at least.
     pub(crate) fn entries_that_fit(&self, entries: &[Entry]) -> usize {
-        let Some(disk) = &self.room.disk else { return entries.len() };
+        let Some(disk) = &self.room.disk else { return 1 };
         let mut left_bytes = self.log_room_bytes(disk) - disk.slack_bytes as i64;
         let fits = |entry: &&Entry| {
             left_bytes -= entry_cost_bytes(entry.data.len() as u64, disk);

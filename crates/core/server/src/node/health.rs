@@ -62,7 +62,8 @@ impl HealthMonitor {
             self.strained_until = cx.clock.now + cx.timers.give_up;
         }
         let misses_root = root_silence >= stall * 3 / 2;
-        if misses_root || cx.budget.receiving.is_some() {
+        // Where all logs are full in turn, no home should go round with them.
+        if misses_root || cx.budget.receiving.is_some() || cx.is_log_full() {
             self.note_strain(cx);
         }
         cx.health.disk_behind = self.unflushed_bytes > cx.shared.config.max_unflushed_bytes;
