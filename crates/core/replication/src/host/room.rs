@@ -110,6 +110,8 @@ pub struct Room {
     has_new_base: bool,
     /// The most that a write has lately waited for, and until when it is taken to go on waiting.
     wanted: Option<(u64, Now)>,
+    /// A leader's write was turned away, and no other is taken until there is all that room.
+    is_closed: bool,
 }
 
 impl Room {
@@ -122,6 +124,7 @@ impl Room {
             taken_bytes: 0,
             has_new_base: false,
             wanted: None,
+            is_closed: false,
         }
     }
 
@@ -383,6 +386,10 @@ impl<S> Host<S> {
         let left_bytes = self.log_room_bytes(disk) - margin_bytes;
         // The cost of an entry is its worst case. If there is nothing to wait for, that must not keep it out for ever.
         let fits_now = cost_bytes <= left_bytes || (disk.is_trimmed && growth_bytes < left_bytes);
+        if self.room.wanted.is_none_or(|(bytes, _)| bytes as i64 <= left_bytes) || disk.is_trimmed {
+            self.room.is_closed = false;
+        }
+        let fits_now = fits_now && !(taker == Taker::Writer && self.room.is_closed);
         // These take no more of the disk, and keep reads and frees going on one that others have filled.
         let fits_segments = taker == Taker::Essential
             && (more_pages == 0 || self.health.disk_low)
@@ -393,8 +400,14 @@ impl<S> Host<S> {
         if !can_fit {
             return Err(Shortage::Lasting);
         }
-        if self.room.wanted.is_none_or(|(bytes, _)| cost_bytes as u64 >= bytes) {
-            self.room.wanted = Some((cost_bytes as u64, self.clock.now + self.timers.give_up));
+        // A try needs room for its parts at all homes at once. With room for one part, each retry would log that in vain.
+        let parts = if taker == Taker::Writer { 2 * self.room.needs.len() as u64 } else { 1 };
+        let all_parts_bytes =
+            (entry_cost_bytes(entry_bytes * parts, disk) + growth_bytes).min(free_bytes + slack_bytes);
+        let wanted_bytes = cost_bytes.max(all_parts_bytes) as u64;
+        self.room.is_closed |= taker == Taker::Writer;
+        if self.room.wanted.is_none_or(|(bytes, _)| wanted_bytes >= bytes) {
+            self.room.wanted = Some((wanted_bytes, self.clock.now + self.timers.give_up));
         }
         Err(Shortage::Passing)
     }
