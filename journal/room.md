@@ -37,6 +37,12 @@ Waiting is by the leader's own log alone. By the fullest, one follower with a sl
 - A follower that was behind was sent 256 KiB at a time, waited for room for all of it, and was let off only when no checkpoint was due. Other writes kept one due. It now takes the entries that fit, and the log
   counts as trimmed once all is gone that was there when the wait began.
 
+Sweeps of 900 seeds then had 3, 7 and 2 stuck, as these were found in turn:
+
+- A large try got a yes at some homes and none at another, again and again, and what it logged in vain kept the logs full. A longer back-off did not cure that. The node had asked storage for one part's room, and the try's first part used it up. It now stays closed until there is room for all.
+- A follower that had fallen behind held a large undecided try, and could not take the home's new size beside it. It now goes on with the entries, and takes the claim when that fits.
+- One seed we did not explain. A node that has just started took entries without limit until storage had looked at the disk, which may have been the cause, and now takes one at a time.
+
 A staged test also showed, by chance, that a free gave no room at an idle follower: it stayed in the backlog until more was written.
 
 ## Commits

@@ -427,7 +427,12 @@ impl<S> Host<S> {
     pub(crate) fn follow_claim(&mut self, group: GroupId, note: RoomNote, entry_bytes: u64) -> bool {
         let RoomNote::Claim { claim, to_learner } = note else { return true };
         let taker = if to_learner { Taker::Learner } else { Taker::Essential };
-        let taken = self.take_room(group, claim, entry_bytes, taker);
+        let mut taken = self.take_room(group, claim, entry_bytes, taker);
+        // The claim fits, and the log is not what is in its way. That leaves tries which only further entries will decide.
+        if taken == Err(Shortage::Passing) && self.room.disk.is_some_and(|disk| disk.is_trimmed) {
+            let known = self.room.needs[&group].claim;
+            taken = self.take_room(group, known, entry_bytes, taker);
+        }
         self.room.needs.entry(group).or_default().is_unhoused = taken == Err(Shortage::Lasting);
         taken.is_ok()
     }
