@@ -43,6 +43,9 @@ Sweeps of 900 seeds then had 3, 7 and 2 stuck, as these were found in turn:
 - A follower that had fallen behind held a large undecided try, and could not take the home's new size beside it. It now goes on with the entries, and takes the claim when that fits.
 - One seed we did not explain. A node that has just started took entries without limit until storage had looked at the disk, which may have been the cause, and now takes one at a time.
 
+**Open.** In the last sweep of 900, seed 174 of `churn_at_the_limits` had a try that still found room at some homes and not at others a minute later. The cluster went on. Waiting in line instead of retrying would cure it, but a leader
+must then hold entries back, which a change of voters does not allow for.
+
 A staged test also showed, by chance, that a free gave no room at an idle follower: it stayed in the backlog until more was written.
 
 ## Commits
