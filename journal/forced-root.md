@@ -91,3 +91,4 @@ A restore now leaves a receipt in every slot before it opens the cluster. A slot
 ## The ledger of `--forces`
 It excused a loss after any change of a home's generation. Now a rise needs an order that did not fail, and a fall needs a later root. That at once showed a false excuse:
 when the nodes with the newest view died, an older view passed for a home that had gone back. Three sections in ten now use two slots. Such a write may be undone if the other's home is forced on.
+Seed 816 of 1,200 then failed by the ledger's fault: the forced home had denied such a vote, and the reader overwrote the word before the ledger's next look. A suspect read now keeps its own voters.

@@ -25,6 +25,8 @@ pub struct Ledger {
 struct Suspect {
     slot: usize,
     value: u64,
+    /// The homes whose forcing could have brought this value back. The reader may overwrite the word before the ledger hears.
+    voters: BTreeSet<HomeId>,
     charge: String,
 }
 
@@ -87,13 +89,15 @@ impl Ledger {
     }
 
     pub fn note_read(&mut self, slot: usize, value: u64) {
-        let Word { allowed, homes_since_write, forces_since_write, .. } = &self.words[slot];
+        let Word { allowed, homes_since_write, forces_since_write, voters, overwritten, .. } =
+            &self.words[slot];
         if !allowed.contains(&value) {
             let charge = format!(
                 "wrong answer: read {value} in slot {slot}, not one of {allowed:?}, which was written \
                  {forces_since_write} forces ago and has been at homes {homes_since_write:?}"
             );
-            self.suspects.push(Suspect { slot, value, charge });
+            let voters = if overwritten.contains(&value) { voters.clone() } else { BTreeSet::new() };
+            self.suspects.push(Suspect { slot, value, voters, charge });
         }
     }
 
@@ -145,7 +149,8 @@ impl Ledger {
         self.words.iter_mut().filter(|word| word.depends_on(home)).for_each(Word::give_up);
         self.suspects.retain(|suspect| {
             let word = &self.words[suspect.slot];
-            !(word.depends_on(home) || word.voters.contains(&home)) || !word.allowed.contains(&suspect.value)
+            let is_given_up = word.depends_on(home) && word.allowed.contains(&suspect.value);
+            !is_given_up && !suspect.voters.contains(&home)
         });
     }
 
