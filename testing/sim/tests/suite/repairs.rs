@@ -161,11 +161,11 @@ fn a_slot_arrives_though_a_zero_in_another_slot_is_in_doubt() {
 #[test]
 fn a_full_disk_is_given_no_replica() {
     let (mut world, ..) = stage_with(Setup::new(7, 14, 3));
-    // What the node frees meanwhile is taken too, or its disk might never be full.
-    let mut capacity = u64::MAX;
+    // The node may have spare segments, which are room too. So the disk shrinks until the node finds it full.
+    let mut capacity = world.disk(2).used_bytes() + (1 << 10);
     assert!(world.run_until(5 * SECOND, |world| {
-        capacity = capacity.min(world.disk(2).used_bytes() + (1 << 10));
         world.disk(2).set_capacity(capacity);
+        capacity = capacity.saturating_sub(1 << 10);
         world.node(2).unwrap().status(false).disk_low
     }));
     resize(&mut world, 0, &[5]);
