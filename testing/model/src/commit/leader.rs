@@ -1,6 +1,7 @@
 //! The leader of one home in one term: how it votes, testifies and answers as a witness.
 
-use super::ledger::{Decision, Entry, Ledger, MAX_TRIES, Marks, Record, Time};
+use super::ledger::{Decision, Entry, Ledger, MAX_TRIES, Record, Time};
+use super::marks::{Mark, Settled};
 use super::{Rule, Scope};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -29,7 +30,7 @@ pub struct Leader {
     pub clock: Time,
     /// In memory only: it accepts no try before this one.
     pub next_order: usize,
-    pub marks: Marks,
+    pub marks: Settled,
     pub knows_fence: bool,
 }
 
@@ -97,6 +98,10 @@ impl Leader {
         term: usize,
         (asker, proposal): (usize, Time),
     ) -> Option<Testimony> {
+        let is_settled = match scope.obeys(Rule::InquiryAboutAnExceptionIsAnswered) {
+            true => self.marks.covers(asker, attempt, proposal),
+            false => self.marks.is_below(asker, proposal),
+        };
         match self.latest.records[attempt] {
             Record::Committed(time) => Some(Testimony::Decided(Decision::Commit(time))),
             Record::Prepared(own) => {
@@ -104,11 +109,7 @@ impl Leader {
                 (durable || !scope.obeys(Rule::TestimonyWaitsForTheLog)).then_some(Testimony::Prepared(own))
             }
             Record::None if self.term < term && scope.obeys(Rule::EarlierLeaderDoesNotTestify) => None,
-            Record::None
-                if proposal < self.marks[asker] && scope.obeys(Rule::InquiryBelowTheMarkIsIgnored) =>
-            {
-                None
-            }
+            Record::None if is_settled && scope.obeys(Rule::InquiryBelowTheMarkIsIgnored) => None,
             Record::None => {
                 if self.term == term && scope.obeys(Rule::InquiryUsesUpTheOrder) {
                     self.next_order = self.next_order.max(attempt + 1);
@@ -140,5 +141,20 @@ impl Leader {
             _ => None,
         });
         undecided.chain(unlogged).chain(in_tail).fold(self.clock + 1, Time::min)
+    }
+
+    /// Like [`Leader::mark`], but not held back by a yes that is durable. That is named instead.
+    pub fn mark_with_exceptions(&self, scope: &Scope, home: usize) -> Mark {
+        let in_tail = self.tail.iter().filter_map(|entry| match *entry {
+            Entry::Yes(_, proposal) if scope.obeys(Rule::AskedMarkStopsAtTheTail) => Some(proposal),
+            _ => None,
+        });
+        let undecided = std::array::from_fn(|attempt| {
+            let is_open = self.latest.proposal(attempt).is_some();
+            self.durable
+                .proposal(attempt)
+                .filter(|_| is_open || scope.obeys(Rule::ExceptionLastsUntilTheDecisionIsLogged))
+        });
+        Mark { home, below: in_tail.fold(self.clock + 1, Time::min), undecided }
     }
 }

@@ -1,13 +1,14 @@
 //! A home's replicated state, and the log entries that change it.
 
+use super::marks::{Mark, Marks, Settled};
 use super::{Rule, Scope};
 
 pub const MAX_HOMES: usize = 3;
 pub const MAX_TRIES: usize = 2;
+/// The home that asks the others for their marks.
+pub const ASKER: usize = 0;
 
 pub type Time = u8;
-/// Each home's settled mark: every try that it proposes below this is durably decided there.
-pub type Marks = [Time; MAX_HOMES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Decision {
@@ -39,13 +40,14 @@ pub enum Entry {
     Close(usize),
     ForgetOutcome(usize),
     ForgetCommit(usize, Marks),
+    ForgetWith(Mark),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ledger {
     pub records: [Record; MAX_TRIES],
     pub bits: [Bits; MAX_TRIES],
-    pub marks: Marks,
+    pub marks: Settled,
 }
 
 impl Ledger {
@@ -62,7 +64,18 @@ impl Ledger {
             Entry::ForgetCommit(attempt, marks) => {
                 self.records[attempt] = Record::None;
                 if scope.obeys(Rule::MarksAreKeptWithTheState) {
-                    self.marks = marks;
+                    self.marks.merge_all(scope, marks);
+                }
+            }
+            Entry::ForgetWith(mark) => {
+                self.marks.merge(scope, mark);
+                for (attempt, record) in self.records.iter_mut().enumerate() {
+                    let mut others = (0..scope.homes).filter(|&home| home != ASKER);
+                    if let Record::Committed(time) = *record
+                        && others.all(|home| self.marks.covers(home, attempt, time))
+                    {
+                        *record = Record::None;
+                    }
                 }
             }
         }

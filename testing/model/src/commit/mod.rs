@@ -10,6 +10,7 @@
 
 mod leader;
 mod ledger;
+mod marks;
 mod world;
 
 /// The rules on which safety rests.
@@ -55,6 +56,16 @@ pub enum Rule {
     InquiryBelowTheMarkIsIgnored,
     /// Whoever inherits a state from which commits were dropped inherits the marks that allowed it.
     MarksAreKeptWithTheState,
+    /// A home that is asked for its mark names a try as an exception until the decision is durable.
+    ExceptionLastsUntilTheDecisionIsLogged,
+    /// A yes that is only in the tail is no exception yet, so the mark stays below it.
+    AskedMarkStopsAtTheTail,
+    /// An older mark may arrive later, and says nothing of a try that was proposed after it.
+    ExceptionOutlastsALowerMark,
+    /// The commit may be forgotten by then, and would be denied to a deposed leader.
+    LateMarkRevivesNoException,
+    /// Its asker is still in doubt, though the try is below its mark.
+    InquiryAboutAnExceptionIsAnswered,
 }
 
 /// How much of the protocol one check covers.
@@ -74,6 +85,8 @@ pub struct Scope {
     pub copies: bool,
     /// Whether participants forget commits.
     pub forgetting: bool,
+    /// How many marks with exceptions the other homes may give the first.
+    pub asked_marks: usize,
     /// A rule to leave out, to see the counterexample that it prevents.
     pub without: Option<Rule>,
 }

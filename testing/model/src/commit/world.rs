@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use stateright::{Model, Property};
 
 use super::leader::{Leader, Reception, Testimony};
-use super::ledger::{Decision, Entry, Ledger, MAX_HOMES, MAX_TRIES, Marks, Record, Time};
+use super::ledger::{ASKER, Decision, Entry, Ledger, MAX_HOMES, MAX_TRIES, Record, Time};
+use super::marks::{Mark, Marks};
 use super::{Rule, Scope};
 
 const WITNESS: usize = 0;
@@ -43,6 +44,8 @@ pub struct World {
     tries: Vec<Try>,
     /// As the root has heard them.
     marks: Marks,
+    /// Every one that was ever given to the asker.
+    asked_marks: BTreeSet<Mark>,
     fenced: bool,
     /// A leader that was elected after the fence accepted a prepare.
     fence_ignored: bool,
@@ -88,6 +91,8 @@ pub enum Act {
     ForgetOutcome(usize),
     ForgetCommit(usize),
     Report,
+    GiveMark,
+    ForgetWith(Mark),
     LearnFence,
 }
 
@@ -211,10 +216,19 @@ impl World {
                 let Record::Committed(time) = leader.latest.records[attempt] else { return None };
                 let settled = (0..scope.homes).all(|other| other == home || self.marks[other] > time);
                 (settled || !scope.obeys(Rule::CommitIsKeptUntilAllHaveSettled)).then_some(())?;
-                leader.marks = self.marks;
+                leader.marks.merge_all(scope, self.marks);
                 leader.append(scope, Entry::ForgetCommit(attempt, self.marks));
             }
             Act::Report => self.marks[home] = self.marks[home].max(leader.mark(scope)),
+            Act::GiveMark => _ = self.asked_marks.insert(leader.mark_with_exceptions(scope, home)),
+            Act::ForgetWith(mark) => {
+                let before = leader.latest;
+                leader.marks.merge(scope, mark);
+                leader.append(scope, Entry::ForgetWith(mark));
+                // Without some rules two marks undo each other, and the tail would have no end.
+                let repeats = leader.tail.iter().filter(|&&entry| entry == Entry::ForgetWith(mark)).count();
+                (leader.latest != before && repeats <= 2).then_some(())?;
+            }
             Act::LearnFence => leader.knows_fence = true,
         }
         Some(())
@@ -259,6 +273,11 @@ impl World {
         if scope.forgetting {
             offer(Act::Report);
         }
+        if home == ASKER {
+            self.asked_marks.iter().for_each(|&mark| offer(Act::ForgetWith(mark)));
+        } else if self.asked_marks.len() < scope.asked_marks {
+            offer(Act::GiveMark);
+        }
         if self.fenced {
             offer(Act::LearnFence);
         }
@@ -275,6 +294,7 @@ impl Model for Scope {
             leaders: vec![vec![Leader::new(0, Ledger::default(), 0, false)]; self.homes],
             tries: Vec::new(),
             marks: Marks::default(),
+            asked_marks: BTreeSet::new(),
             fenced: false,
             fence_ignored: false,
             terms_after_fence: [0; MAX_HOMES],
@@ -372,6 +392,16 @@ impl Model for Scope {
                         .first()
                         .is_some_and(|first| first.logged[..scope.homes].iter().all(Option::is_some))
                         && (0..scope.homes).all(forgot)
+                },
+            ));
+        }
+        if self.asked_marks > 0 {
+            properties.push(Property::sometimes(
+                "the asker forgets a commit",
+                |scope: &Scope, world: &World| {
+                    let is_committed = |first: &Try| first.logged[..scope.homes].iter().all(Option::is_some);
+                    world.tries.first().is_some_and(is_committed)
+                        && world.current(ASKER).durable.records[0] == Record::None
                 },
             ));
         }

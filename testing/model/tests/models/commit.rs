@@ -12,11 +12,13 @@ const PLAIN: Scope = Scope {
     outcomes: false,
     copies: false,
     forgetting: false,
+    asked_marks: 0,
     without: None,
 };
 const FENCING: Scope = Scope { fencing: true, ..PLAIN };
 const OUTCOMES: Scope = Scope { outcomes: true, ..PLAIN };
 const FORGETTING: Scope = Scope { forgetting: true, ..PLAIN };
+const ASKING: Scope = Scope { asked_marks: 2, ..PLAIN };
 
 #[test]
 fn commit_and_fencing_hold() {
@@ -35,6 +37,12 @@ fn forgetting_holds() {
 }
 
 #[test]
+fn marks_with_exceptions_hold() {
+    holds(ASKING, 2);
+    holds(Scope { asked_marks: 2, elections: 0, ..FORGETTING }, 2);
+}
+
+#[test]
 fn two_tries_hold() {
     holds(Scope { tries: 2, elections: 0, fencing: true, ..PLAIN }, 2);
 }
@@ -47,6 +55,7 @@ fn larger_scopes_hold() {
     holds(Scope { fencing: true, outcomes: true, forgetting: true, ..PLAIN }, 8);
     holds(Scope { elections: 2, ..FORGETTING }, 8);
     holds(Scope { elections: 2, ..FENCING }, 8);
+    holds(Scope { asked_marks: 2, ..FORGETTING }, 8);
 }
 
 #[test]
@@ -72,6 +81,11 @@ fn every_rule_is_needed() {
         (Rule::MarkCountsPreparesInTheTail, Scope { elections: 2, ..FORGETTING }),
         (Rule::InquiryBelowTheMarkIsIgnored, FORGETTING),
         (Rule::MarksAreKeptWithTheState, Scope { elections: 2, ..FORGETTING }),
+        (Rule::ExceptionLastsUntilTheDecisionIsLogged, ASKING),
+        (Rule::AskedMarkStopsAtTheTail, ASKING),
+        (Rule::ExceptionOutlastsALowerMark, ASKING),
+        (Rule::LateMarkRevivesNoException, ASKING),
+        (Rule::InquiryAboutAnExceptionIsAnswered, ASKING),
     ] {
         fails(Scope { without: Some(rule), ..scope });
     }
