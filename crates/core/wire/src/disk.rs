@@ -354,7 +354,7 @@ pub enum DiskEvent {
     },
     /// The search for damage has new figures.
     Scrubbed(Scrub),
-    /// A block that the disk refused at the start can be read now, so another start would find more.
+    /// A block that the disk refused at the start can be read now, or there is the room that a rescue lacked. So another start would find more.
     Readable,
 }
 

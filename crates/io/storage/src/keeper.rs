@@ -314,6 +314,9 @@ impl Keeper {
         let mut events = Vec::new();
         let stuck = ledger.spare.is_empty() || ledger.waiting == Some(Waiting::ForRoom);
         let is_out_of_room = stuck || budget.is_low(ledger, self.low);
+        if !is_out_of_room && std::mem::take(&mut ledger.start_lacked_room) {
+            events.push(DiskEvent::Readable);
+        }
         let has_made_way = self.has_made_way(ledger);
         let is_short = is_out_of_room || (budget.is_in_the_way(ledger) && !has_made_way);
         ledger.has_failed_checkpoint &= is_short;

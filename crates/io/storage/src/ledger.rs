@@ -64,6 +64,8 @@ pub(crate) struct Ledger {
     pub failed_checkpoint_bytes: u64,
     /// One has failed, and room has been short ever since.
     pub has_failed_checkpoint: bool,
+    /// The start could not [rescue](crate::rescue) the last frame, and the node has yet to hear that there is room.
+    pub start_lacked_room: bool,
     /// What the node last said that it needs.
     pub demand: Demand,
     /// It has said so at all. Until then the data's size is only a guess, which is no ground for refusing anything.

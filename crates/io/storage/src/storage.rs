@@ -56,6 +56,7 @@ impl Storage {
             let Tail::At(end) = last.1 else { return Ok((last, Remnants::default())) };
             Ok((last, remnants_behind(&reading, &listing, end)?))
         })?;
+        let mut lacked_room = false;
         if let (Some(catalogue), Tail::At(end)) = &last {
             match rescue(&directory, &listing, catalogue, *end, &remnants)? {
                 Rescue::Needless => {}
@@ -63,7 +64,10 @@ impl Storage {
                     listing = Listing::read(&*directory.disk)?;
                     last = last_catalogue(&reading, &listing, SegmentNumber::MAX)?;
                 }
-                Rescue::NoRoom => last.1 = Tail::Unknown(*end),
+                Rescue::NoRoom => {
+                    lacked_room = true;
+                    last.1 = Tail::Unknown(*end);
+                }
             }
         }
         let had_damage = last.0.as_ref().is_some_and(|it| it.has_damage() || it.follows_damage);
@@ -84,6 +88,7 @@ impl Storage {
         let written =
             listing.segments.range(..next_number).map(|(&number, &bytes)| Segment { number, bytes });
         let mut ledger = Ledger { catalogue, written: written.collect(), next_number, ..Ledger::default() };
+        ledger.start_lacked_room = lacked_room;
         let mut unnamed = Vec::new();
         for (&file, &bytes) in &listing.checkpoints {
             if ledger.catalogue.names(file) {

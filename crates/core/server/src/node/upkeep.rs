@@ -8,7 +8,7 @@ use super::Node;
 #[derive(Default)]
 pub(super) struct Upkeep {
     pub scrub: Scrub,
-    /// When the disk gave a block that it had refused at the start.
+    /// When the disk gave a block that it had refused at the start, or the room.
     readable_at: Option<Now>,
 }
 

@@ -801,6 +801,28 @@ fn a_start_on_a_full_disk_deletes_no_entry_that_it_could_not_rescue() {
 }
 
 #[test]
+fn a_start_without_room_for_a_rescue_asks_for_another_once_there_is_some() {
+    let (disk, last) = with_damage_on_both_sides_of_a_segments_end();
+    disk.set_capacity(disk.used_bytes());
+    let (mut storage, _) = open(&disk);
+    let mut asks =
+        || storage.run(Default::default()).unwrap().iter().any(|it| matches!(it, DiskEvent::Readable));
+    assert!(!asks());
+    disk.set_capacity(1 << 30);
+    assert_eq!([asks(), asks()], [true, false]);
+    // Other groups go on in a new log before the node starts again.
+    let base =
+        Record::Base { group: GroupId::Root, file: None, at: Position::default(), members: Box::default() };
+    storage.log.append(1, vec![base]);
+    storage.run(Default::default()).unwrap();
+    drop(storage);
+    let (mut storage, found) = open(&disk);
+    assert_eq!(found.damaged, [].into());
+    assert!(found.loose.contains(&(GROUP, entry(3, last))));
+    assert!(!storage.run(Default::default()).unwrap().iter().any(|it| matches!(it, DiskEvent::Readable)));
+}
+
+#[test]
 fn a_log_that_is_refused_altogether_may_hide_any_entry_also_once_it_is_trimmed() {
     let disk = MemoryDisk::new(0);
     let mut driver = Driver::open(disk.clone(), Config::tiny(), 1).unwrap();
