@@ -71,3 +71,14 @@ while a disk hangs, Raft and we each kept a record of every heartbeat's answer, 
 ## What still grows
 [Ended epochs](outcomes-in-doubt.md#what-cannot-be-had) cannot be forgotten without proof that their programs are dead. A node or a later program on the same machine could give that proof, by the process's id and start time.
 It would not cover a machine that is gone, which is the usual crash, so it would bound nothing, and it is not built. Their first day did cost far more than the rest: 1.3 KB each, or 1.2 GB at ten programs a second. They are now packed after ten minutes, to 100 bytes.
+
+## A review
+An independent reader tried to make a home forget a commit that a partner could still ask about, and could not. Marks with exceptions had no model, and are now in the commit model: it holds, and fails without any one of five rules.
+It has no forced homes.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **One try in doubt stopped its whole home, frees included,** against P5. It took 640 KiB on disks of 4 MiB. The pages that it reserved brought the share for undecided tries below what it held, so every other try waited for the lost home. | The tests of outages had unlimited disks, and those of full disks had no long doubt. | Tries that need none of the awaited homes get an eighth of the share besides. The share allows for a copy in the log, which is a fifth of it, and a try in doubt soon has none. |
+| A start with no room to rescue its last frame left its groups set aside until somebody restarted the node. | It was known. | Storage says when there is room, as it does when a refused block can be read. The node then restarts itself if a replica is still waiting. |
+
+We weighed bounding ended epochs by refusing new programs at a full node. It would refuse overwrites that are promised to go on, and bound nothing: a program that only frees, or is only refused, leaves a record too.

@@ -268,6 +268,32 @@ fn on_disks_that_the_data_has_filled_only_new_pages_are_refused() {
     assert_full_and_serving(&mut world, a, end);
 }
 
+/// P5: they lock none of its lines.
+#[test]
+fn tries_in_doubt_that_hold_all_the_room_for_undecided_ones_stop_no_other_section() {
+    let (mut world, a, b) = with_disks_of(4 << 20, Setup::new(6, 2, 3).on_machines(3));
+    let run_of_home_0 = |nth: u64| 2 * nth * PAGES_PER_RUN..(2 * nth + 1) * PAGES_PER_RUN;
+    let write_across = |world: &mut World, peer, runs: Range<u64>, page_bytes| {
+        let body = async move |it: &mut Try<Program>| {
+            let mut pages = runs.clone().flat_map(run_of_home_0);
+            pages.try_for_each(|page| it.write(page * PAGE, &vec![1; page_bytes])).and(it.write(Y, &[1]))
+        };
+        world.spawn(peer, async move |program| run(&program, Mode::Writing, body).await);
+        world.run_for(SECOND);
+    };
+    assert_eq!(scatter(&mut world, b, run_of_home_0(0), 1), Ok(()));
+    world.intercept(|envelope| is_prepare(envelope, 1) || is_settling(envelope));
+    // The pages that it reserves take the share down to less than it holds.
+    write_across(&mut world, a, 10..20, PAGE_BYTES);
+    assert_eq!(status_of(&world, 0).prepared, 1);
+
+    assert_eq!(scatter(&mut world, b, run_of_home_0(0), 2), Ok(()));
+    assert_eq!(scatter(&mut world, b, run_of_home_0(1), 2), Ok(()));
+    assert_eq!(free(&mut world, b, run_of_home_0(0)), Ok(()));
+    write_across(&mut world, b, 1..2, 8);
+    assert_eq!(status_of(&world, 0).prepared, 1, "one that would be in doubt too must wait");
+}
+
 #[test]
 fn frees_go_on_when_something_else_has_filled_the_disks() {
     let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));

@@ -182,7 +182,8 @@ impl Leader {
     fn reserve_room(&mut self, prepare: &Prepare, state: &State, cx: &mut Host) -> Result<u64, Refusal> {
         let appetite = Appetite::of(&prepare.ops, &state.pages);
         let bytes = payload_bytes(&prepare.ops, prepare.batch.as_ref().map_or(&[], |batch| &batch.returns));
-        self.growth.admit_try(&appetite, bytes, (&self.tries, &state.pages), &self.leadership, cx)?;
+        let home = (&self.tries, &state.pages);
+        self.growth.admit_try(&appetite, bytes, &prepare.participants, home, &self.leadership, cx)?;
         Ok(appetite.new_pages)
     }
 

@@ -3,10 +3,12 @@
 //! A try of 2 MiB can write to a quarter of a million new pages, which is a gigabyte. So it is not enough to stop once a replica says
 //! that it is full. Each try's new pages are counted before the vote, and stay reserved until it is decided.
 
+use std::collections::BTreeSet;
+
 use holdfast_replication::Leadership;
 use holdfast_replication::host::{Shortage, Taker};
 use holdfast_wire::ids::{GroupId, HomeId};
-use holdfast_wire::message::{Refusal, SlotPart};
+use holdfast_wire::message::{Participants, Refusal, SlotPart};
 use holdfast_wire::ops::{Op, Ops, are_zeroes};
 use holdfast_wire::room::Claim;
 use holdfast_wire::space::PAGE_BYTES;
@@ -15,6 +17,9 @@ use holdfast_wire::time::Now;
 use super::tries::Tries;
 use crate::home::pages::Pages;
 use crate::host::Host;
+
+/// Tries in doubt may hold a home's whole share of the disk. Those that can be decided still get this fraction of it besides.
+const SHARE_BESIDE_DOUBT: u64 = 8;
 
 /// What a try asks of this home.
 #[derive(Default)]
@@ -44,6 +49,13 @@ impl Appetite {
     }
 }
 
+/// The tries that wait for another home's word, as of the last tick.
+#[derive(Default)]
+struct Doubt {
+    bytes: u64,
+    awaited: BTreeSet<HomeId>,
+}
+
 pub(super) struct Growth {
     group: GroupId,
     /// The most pages that the parts of slots can bring which are logged and not applied.
@@ -53,11 +65,18 @@ pub(super) struct Growth {
     /// The size that a try has lately waited to bring the home to, and until when it is expected back. A yes does not end that, since
     /// the try may yet lose at another home, and must then find its room at all of them at once.
     wanted: Option<(u64, Now)>,
+    doubt: Doubt,
 }
 
 impl Growth {
     pub fn new(home: HomeId) -> Growth {
-        Growth { group: GroupId::Home(home), arriving_pages: 0, unapplied_bytes: 0, wanted: None }
+        Growth {
+            group: GroupId::Home(home),
+            arriving_pages: 0,
+            unapplied_bytes: 0,
+            wanted: None,
+            doubt: Doubt::default(),
+        }
     }
 
     fn claim(&self, tries: &Tries, pages: &Pages) -> Claim {
@@ -71,11 +90,29 @@ impl Growth {
         cx.room.set_claim(self.group, self.claim(tries, pages));
     }
 
+    pub fn tick(&mut self, tries: &Tries) {
+        self.doubt = Doubt::default();
+        for (_, open) in tries.iter().filter(|(_, open)| !open.decided) {
+            if let Some(settling) = &open.settling {
+                self.doubt.bytes += open.bytes as u64;
+                self.doubt.awaited.extend(settling.unheard.iter().map(|other| other.home));
+            }
+        }
+    }
+
+    /// Whether the undecided tries may come to so many bytes with one more. A lost home must not stop those that do not need it.
+    fn allows_undecided(&self, bytes: u64, participants: &Participants, share_bytes: u64) -> bool {
+        bytes <= share_bytes
+            || (bytes <= self.doubt.bytes + share_bytes / SHARE_BESIDE_DOUBT
+                && !participants.iter().any(|to| self.doubt.awaited.contains(&to.home)))
+    }
+
     /// Reserves room for a try that is about to get a yes, and is `bytes` long. A try that need only wait is told to try again.
     pub fn admit_try(
         &mut self,
         appetite: &Appetite,
         bytes: usize,
+        participants: &Participants,
         (tries, pages): (&Tries, &Pages),
         leadership: &Leadership,
         cx: &mut Host,
@@ -85,9 +122,11 @@ impl Growth {
             return Err(Refusal::Stale);
         }
         let most_bytes = cx.most_undecided_bytes();
+        let fits = tries.bytes() == 0
+            || self.allows_undecided((tries.bytes() + bytes) as u64, participants, most_bytes);
         let taken = match appetite.stores {
             true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
-            _ if tries.bytes() > 0 && (tries.bytes() + bytes) as u64 > most_bytes => Err(Shortage::Passing),
+            _ if !fits => Err(Shortage::Passing),
             // A program that has just freed memory counts on having it.
             true => self
                 .take(appetite.new_pages, bytes, self.claim(tries, pages), leadership, cx)

@@ -396,6 +396,7 @@ impl Leader {
         for key in settle::overdue(&self.tries, cx) {
             self.settle(key, state, cx);
         }
+        self.growth.tick(&self.tries);
         if let Some(step) = self.retention.age(self.witness.undecided(), self.clock.time(), cx) {
             self.log.push(step);
             self.orders.prune(cx);

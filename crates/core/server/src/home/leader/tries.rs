@@ -25,7 +25,7 @@ pub(super) struct Open {
     /// How many pages it would add to the home.
     new_pages: u64,
     /// The size of its yes.
-    bytes: usize,
+    pub bytes: usize,
     /// Its serial, if this home is its witness.
     pub serial: Option<u64>,
     /// None if it was prepared under an earlier leader.
