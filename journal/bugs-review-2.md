@@ -470,6 +470,19 @@ We weighed one table of the process's latest commit to each line, which would ne
 The oracle had held only scribbles to their own compute node's scribbles. It now holds every try that does not commit, calls' runs in their callers too, to all that its process had been told of:
 sections, calls and outcomes, through any coordinator that shares its cache.
 
+### A fourth reading of the cache
+No torn or stale read, and no lost update. One more way to look at a word after a fence without closing its home, with a test in `fences.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **An open try found a word unchanged after its process had seen the aftermath of a fence, and then the fenced write arrived,** at a home that could not hear the root. It was still ordered before the fence. The word had come earlier, as an extra or prefetched. | The first reading's rule was applied where a line leaves the cache, and these are at hand long before they are read. The tests began a new try after the fence. | No line joins a read set with a span that ends before the last leap. Moving up confirms all such lines in one round trip. |
+
+The documents had said that any read closes its home. A second read of the same line and a read of an older snapshot never did, and they now say so.
+
+Zeroes and sweeps that are carried out late had no test of their own against old versions and changes of leader. One now does that, and 30,000 of its seeds found nothing.
+Followed by reading, without finding a fault: those chores against streams, moves and listings; zeroes that take no room in a prepare; the third reading's fixes; an executor's renewed holds; and the quicker failover,
+since no span, ceiling or lease depends on a timer.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

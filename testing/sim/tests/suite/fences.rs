@@ -11,7 +11,7 @@ use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
-use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES, SPACE_BASE};
 use holdfast_wire::{GroupId, Message, NodeId, Peer, Time};
 
 use crate::stage::*;
@@ -318,6 +318,32 @@ fn what_a_try_saw_of_a_fence_in_the_cache_closes_the_homes_too() {
     assert_eq!(look_beside(&mut world, b, Z, taken_over), (7, true));
     assert_eq!(open_and_get(&mut world, b, Mode::Writing, W).1, 5);
     assert_too_late(&mut world, &prepare);
+}
+
+/// The try has had the word at hand since before the fence, as an extra or prefetched. Another of the process's tries sees the aftermath.
+#[test]
+fn nor_is_a_word_that_was_fetched_before_a_fence_first_read_after_it_without_closing_its_home() {
+    for is_prefetched in [false, true] {
+        let (mut world, a, b) = stage_nine();
+        let pointer = W + PAGE_BYTES as u64;
+        write(&mut world, a, pointer, SPACE_BASE + W);
+        let prepare = hold_a_prepare(&mut world, a);
+        part_home_2_from_the_root(&mut world);
+        let mut attempt = world.perform(b, async move |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            match is_prefetched {
+                true => attempt.prefetch(&[(W, 8)]).await.unwrap(),
+                false => _ = get(&mut attempt, pointer).await.unwrap(),
+            }
+            assert!(attempt.glance(W, &mut [0; 8]));
+            attempt
+        });
+        world.detach(a);
+        assert!(world.run_until(100 * MILLI, is_fenced));
+        write(&mut world, b, X, 7);
+        assert_eq!(world.perform(b, async move |_| get(&mut attempt, W).await), Ok(5));
+        assert_too_late(&mut world, &prepare);
+    }
 }
 
 /// The stamps get as far as two days of constant fences would take them.

@@ -21,13 +21,14 @@ use crate::port::{Failure, Port, Query, Question};
 const MAX_LINES_PER_QUESTION: usize = 1 << 15;
 
 impl<P: Port> Try<P> {
-    /// Brings everything that is at hand up to the start of the newest piece.
+    /// Brings everything that is at hand up to the start of the newest piece, and what is unread up to the last leap too.
     pub(super) async fn move_up(&mut self) -> Result<(), Failure> {
         let target = self.this.reads.newest;
-        self.move_up_by_cache(target);
-        let at = target.max(self.shared.latest_seen());
+        let unread_target = target.max(self.this.reads.leapt_at);
+        self.move_up_by_cache(unread_target);
+        let at = unread_target.max(self.shared.latest_seen());
         let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
-        for (lines, until) in self.this.reads.unread_until(target.previous()) {
+        for (lines, until) in self.this.reads.unread_until(unread_target.previous()) {
             unread.entry((self.this.slot_map.home_of(lines.page), until)).or_default().push(lines);
         }
         let mut questions = self.confirmations(target, at);

@@ -46,7 +46,20 @@ impl<P: Port> Try<P> {
     }
 
     /// Reads if that needs no waiting. Otherwise `into` holds nothing of meaning, and [`Try::read`] is next.
-    pub fn read_at_hand(&mut self, offset: u64, mut into: &mut [u8]) -> Result<bool, Failure> {
+    pub fn read_at_hand(&mut self, offset: u64, into: &mut [u8]) -> Result<bool, Failure> {
+        self.note_leaps();
+        self.read_fetched(offset, into)
+    }
+
+    /// Like a cached line, one that was fetched early has not closed its home to the [fences](crate::leaps) since. Call only once
+    /// for each of the program's reads, or a slow one would never catch up with frequent fences.
+    #[inline]
+    fn note_leaps(&mut self) {
+        self.this.reads.leapt_at = self.shared.cache.leaps.last();
+    }
+
+    #[inline]
+    fn read_fetched(&mut self, offset: u64, mut into: &mut [u8]) -> Result<bool, Failure> {
         self.check_range(offset, into.len() as u64)?;
         for extent in Extent::split(offset, into.len() as u64) {
             let (here, rest) = into.split_at_mut(extent.len.into());
@@ -109,12 +122,13 @@ impl<P: Port> Try<P> {
     /// Fills `into` with bytes that agree with all the try's earlier reads, and that show its own writes.
     pub async fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
         self.begin_call()?;
+        self.note_leaps();
         let cacheable = self.is_worth_caching(into.len());
         for (offset, into) in
             (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES))
         {
             self.limit_memory();
-            while !self.read_at_hand(offset, into)? {
+            while !self.read_fetched(offset, into)? {
                 let mut missing = Extents::new();
                 self.find_missing(offset, into.len(), &mut missing);
                 // Lines that have changed since this very try fetched them are not worth caching.

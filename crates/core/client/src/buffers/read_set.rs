@@ -28,6 +28,8 @@ pub struct ReadSet {
     pub span: Span,
     /// The latest start of any piece's span.
     pub newest: Time,
+    /// No further line joins with a span that ends before this.
+    pub leapt_at: Time,
     pub held_bytes: usize,
 }
 
@@ -82,6 +84,7 @@ impl Default for ReadSet {
             large: Vec::new(),
             span: ALWAYS,
             newest: Time::ZERO,
+            leapt_at: Time::ZERO,
             held_bytes: 0,
         }
     }
@@ -102,6 +105,7 @@ impl ReadSet {
         recycle(&mut self.large);
         self.span = ALWAYS;
         self.newest = Time::ZERO;
+        self.leapt_at = Time::ZERO;
     }
 
     /// An empty buffer, which may come back through [`ReadSet::hold_gathered`].
@@ -203,7 +207,7 @@ impl ReadSet {
         }
     }
 
-    /// Adds the lines to the read set. False if some are not at hand, or their span does not meet the try's.
+    /// Adds the lines to the read set. False if some are not at hand, or their span does not meet the try's or ends before the leap.
     pub fn join(&mut self, Lines { page, mask }: Lines) -> bool {
         let Some(page) = self.pages.get_mut(page).filter(|page| mask & !page.fetched() == 0) else {
             return false;
@@ -213,7 +217,7 @@ impl ReadSet {
                 from: self.span.from.max(piece.span.from),
                 until: self.span.until.min(piece.span.until),
             };
-            if span.from > span.until {
+            if span.from > span.until || piece.span.until < self.leapt_at {
                 return false;
             }
             self.span = span;

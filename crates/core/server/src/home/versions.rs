@@ -436,6 +436,77 @@ mod tests {
         }
     }
 
+    /// Zeroes and sweeps are carried out late and bit by bit, and the lead comes and goes.
+    #[test]
+    fn readers_see_their_stamp_whenever_the_chores_are_done() {
+        const PAGES: u64 = 6;
+        for seed in 0..500 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let budget_bytes = [usize::MAX, 1 << 14][rng.random_range(0..2)];
+            let mut pages = Pages::new(1);
+            let mut leader = None::<Versions>;
+            // By time: each page's first two lines.
+            let mut past = vec![[[0; 128]; PAGES as usize]];
+            let mut open = Vec::<Time>::new();
+            let (mut led_from, mut horizon) = (Time::ZERO, Time::ZERO);
+            for time in (1..200).map(Time) {
+                let mut now = *past.last().unwrap();
+                let page = rng.random_range(0..PAGES);
+                let chores = &mut rng.random_range(0..3);
+                match (rng.random_range(0..40), &mut leader) {
+                    (0, Some(_)) => {
+                        pages.disown_histories();
+                        leader = None;
+                    }
+                    (0..8, None) => {
+                        leader = Some(Versions::new(time, budget_bytes, &pages));
+                        led_from = time;
+                    }
+                    (8..14, _) => {
+                        let end = rng.random_range(page..PAGES) + 1;
+                        pages.zero(page..end, time, |_| true);
+                        now[page as usize..end as usize].fill([0; 128]);
+                    }
+                    (14..16, _) => pages.sweep(Time(rng.random_range(0..=time.0))),
+                    (16..22, Some(versions)) => versions.tidy(&mut pages, chores),
+                    (16..22, None) => pages.tidy(chores),
+                    (22..26, Some(versions)) => {
+                        horizon = Time(rng.random_range(horizon.0..=time.0));
+                        let older = open.iter().copied().filter(|&stamp| stamp < horizon).collect();
+                        versions.set_readers(&Readers { horizon, older }, budget_bytes, &pages);
+                    }
+                    (_, leader) => {
+                        let extent = Extent { page, start: rng.random_range(0..4) * 32, len: 32 };
+                        let bytes = [rng.random_range(0..3); 32];
+                        now[page as usize][extent.bytes()].copy_from_slice(&bytes);
+                        match leader {
+                            Some(versions) => versions.write(&mut pages, extent, &bytes, None, time),
+                            None => pages.write(page, extent.start, &bytes, time),
+                        }
+                    }
+                }
+                past.push(now);
+                open.retain(|_| rng.random_bool(0.97));
+                open.extend(rng.random_bool(0.2).then_some(time));
+                let Some(versions) = &leader else { continue };
+                for stamp in open.iter().copied().chain([Time(rng.random_range(0..=time.0))]) {
+                    let extent = Extent { page, start: rng.random_range(0..2) * 64, len: 64 };
+                    let mut got = Vec::new();
+                    if pages.get(page).changed_at(extent.lines(), stamp) <= stamp {
+                        got.extend(pages.read(extent));
+                    } else if !versions.read_past(extent, stamp, &pages, &mut got) {
+                        let is_owed =
+                            open.contains(&stamp) && stamp >= led_from && budget_bytes == usize::MAX;
+                        assert!(!is_owed, "seed {seed}, {time:?}, {stamp:?}");
+                        continue;
+                    }
+                    let expected = &past[stamp.0 as usize][page as usize][extent.bytes()];
+                    assert_eq!(got, expected, "seed {seed}, {time:?}, {stamp:?}");
+                }
+            }
+        }
+    }
+
     #[test]
     fn bytes_that_are_overwritten_many_times_in_a_row_are_kept_once() {
         let mut overwritten = Overwritten::default();
