@@ -793,7 +793,7 @@ It has one history of terms, so no rival entries, and no votes, drops or forfeit
 **Still open.** After these fixes 21 of 500,000 further histories failed. One was the first fault again, with the earlier catalogue in a hole, which now counts as damage too.
 The other twenty have bad bits, so a large run is not clean. In most, four or more seem to have taken every header of a last frame,
 or of the frame behind a base, which the limits state and the checker does not excuse. In one, three did, and then a start's torn mark overwrote what was left of the frame behind a group's first base.
-Several others lose a group's first base in the same silence after only a few bad bits: one start finds the end unknown, and a later one finds no group and no doubt. That is not diagnosed.
+Several others lose a group's first base in the same silence after only a few bad bits: one start finds the end unknown, and a later one finds no group and no doubt. [These were fixed later](repair.md#damage-that-looks-like-absence).
 
 Left, and not staged:
 - A block of wrong bytes where a frame began, with refused blocks behind it, still passes for the end of what was written. The end is unknown then, but the node does not claim what is refused.

@@ -23,7 +23,3 @@ With that, all 360 tests passed for an ordinary user on two busy cores, in 16 mi
 **A bad block ahead of the log went unnoticed.** Wide seed 156138 made the first block of a spare segment unreadable. A start that finds no mark must read all that lies
 behind the last frame, so it could not tell where the log ended, and the disk counted as an old one. The scrubber had read only what was written. It now reads the spares and the
 rest of the head too. Writing over the block from the keeper's thread would race with the log, so a bad spare is removed, or passed through at once if it is the next.
-
-**A bad block ahead of the log went unnoticed.** Wide seed 156138 made the first block of a spare segment unreadable. A start that finds no mark must read all that lies
-behind the last frame, so it could not tell where the log ended, and the disk counted as an old one. The scrubber had read only what was written. It now reads the spares and the
-rest of the head too. Writing over the block from the keeper's thread would race with the log, so a bad spare is removed, or passed through at once if it is the next.

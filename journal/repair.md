@@ -110,3 +110,23 @@ and 25 to 26 us before and 26 to 28 after for 64 of 1,000 (medians, three runs e
 **The checker in `pairs.rs`** now excuses less. An entry that is bad in every last frame excuses the loss of its own commit and later ones, and no panic; and not if a disk refuses the frame. A lost entry excuses only its own group's
 blocking, and only if no intact checkpoint has replaced it. Lost pages are worked out from the bytes, by group, and with the third disk. An unknown end must follow from the bytes too. The first of these found the silent loss in the table.
 The larger frames moved two staged tests off their targets, a segment's start and a refused block beside an entry. Both now look for their place.
+
+## Damage that looks like absence
+**The problem.** About 20 of 500,000 [generated histories](bugs-review-2.md#damaged-disks-generated-histories-and-an-eleventh-reading) lost an acknowledged entry with no doubt left.
+The plainest case took three bad bits: one in the frame of a group's first base, and two in the kind of the next. The base's frame then passed for torn, and the node for one that never had the group.
+
+**Why it was missed.** A start knew of a frame only from a checksum that passed, and each reading added another place to look for one. All of that evidence lay in the same few blocks as the damage, where the start also writes.
+
+| option | outcome |
+|---|---|
+| Any byte that is not zero and in no valid frame may hide anything | On paper: segments are recycled without being erased, so that would hold after nearly every power loss. Erasing them doubles the writes. |
+| Each flush also writes a block that says "the end" | On paper: it doubles a small flush. |
+| Count a torn first base as a sign of a lost commit | On paper: a power loss alone, which tears it on one disk and an entry on another, would leave the group `LOST`. |
+| **A signature in each frame's header,** which depends only on its kind and place | It is recognised with 6 bad bits in it and any number around it. No frame grows: two sums gave up half their bits, and the cells keep whole ones. |
+| **A floor in a file's name** | It covers what no bytes of the log can: a first base, a new log, and all that a start has vouched for. It costs a flush of the directory for the first two. |
+
+The signature replaced the guesses about where a damaged header may lead. The floor took two limits out of the documents again, which the eleventh reading had added: a first base on a full disk, and a new log that vanishes.
+The checker no longer excuses either, nor a lost segment behind a bad bit.
+
+**A power loss on a full disk passed for damage.** That came with the eleventh reading's fix for a rescue that has no room for its copy: every group was set aside until a restart.
+The property test of crashes on small disks met it about once in 1,500 cases, so in about one run of seven, and we had been lucky. The rescue now waits for room while the node runs, and the log waits behind it.

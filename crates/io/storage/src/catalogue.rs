@@ -72,6 +72,8 @@ impl Base {
 pub(crate) struct Doubt {
     /// The first segment of the new log.
     pub before: SegmentNumber,
+    /// The old log's [floor](crate::floor).
+    pub floor: Spot,
     /// The groups that have had a base or a drop since, so that the old log no longer matters to them.
     pub renewed: BTreeSet<GroupId>,
 }
@@ -185,6 +187,10 @@ impl Catalogue {
 
     pub fn get(&self, group: GroupId) -> Option<&Base> {
         self.bases.get(&group).or(self.aside.get(&group))
+    }
+
+    pub fn get_mut(&mut self, group: GroupId) -> Option<&mut Base> {
+        self.bases.get_mut(&group).or(self.aside.get_mut(&group))
     }
 
     /// The bases of all groups, damaged ones too.

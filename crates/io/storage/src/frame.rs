@@ -3,6 +3,9 @@
 //! A header's checksum also covers the node's identity, the file's number and the frame's offset. So what a
 //! recycled segment held before, a misplaced write, and a frame inside a program's data never pass for one.
 //!
+//! A checksum cannot tell a damaged frame from bytes that were never one. So the header of each frame of the log also has a **signature**,
+//! which depends only on its kind and place, and is still recognised with several bad bits.
+//!
 //! The payload of a frame of the log is itself made of frames, its *cells*, so that one bad bit costs one entry.
 
 use std::collections::BTreeSet;
@@ -22,6 +25,9 @@ const READ_BYTES: u64 = 4 << 20;
 const SMALL_READ_BYTES: u64 = 256 << 10;
 /// How many refused blocks are remembered, to be tried again.
 const MAX_REFUSED_BLOCKS: usize = 64;
+/// Of a signature's 64. Other bytes come as close in one block of 200,000 million, and that costs a repair at worst.
+const MAX_BAD_SIGNATURE_BITS: u32 = 6;
+const SIGNATURE_AT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -60,6 +66,8 @@ impl Kind {
         (Kind::Seal, b"SEAL"),
     ];
 
+    const OF_LOG_FRAMES: [Kind; 4] = [Kind::Records, Kind::Anew, Kind::Mark, Kind::Next];
+
     fn tag(self) -> &'static [u8; 4] {
         Kind::TAGS[self as usize].1
     }
@@ -74,7 +82,11 @@ impl Kind {
     }
 
     pub fn is_log_frame(self) -> bool {
-        self.has_records() || matches!(self, Kind::Mark | Kind::Next)
+        Kind::OF_LOG_FRAMES.contains(&self)
+    }
+
+    fn signature(self, seed: u64, name: Name, offset: u64) -> u64 {
+        Header { kind: self, payload_bytes: 0, payload_sum: 0 }.checksum(seed, name, offset)
     }
 }
 
@@ -95,18 +107,19 @@ impl Header {
     /// The other cells are left out, so that the records can be seen to be complete without them.
     pub fn around_cells(kind: Kind, payload_bytes: usize, cell_headers: &[u8]) -> Header {
         let payload_bytes = payload_bytes.try_into().expect("batches are far below 4 GiB");
-        Header { payload_bytes, ..Header::new(kind, cell_headers) }
+        Header { kind, payload_bytes, payload_sum: lower_half(xxh3_64(cell_headers)) }
     }
 
+    /// Whether it is the header around cells whose headers have that sum.
     pub fn has_sum(self, sum: u64) -> bool {
-        self.payload_sum == sum
+        self.payload_sum == lower_half(sum)
     }
 
     pub fn frame_bytes(self) -> u64 {
         HEADER_BYTES as u64 + u64::from(self.payload_bytes)
     }
 
-    pub fn encode(self, seed: u64, name: Name, offset: u64) -> [u8; HEADER_BYTES] {
+    fn checksum(self, seed: u64, name: Name, offset: u64) -> u64 {
         let (Name::Segment(number) | Name::Checkpoint(number)) = name;
         let mut summed = [0; 32];
         summed[..4].copy_from_slice(self.kind.tag());
@@ -114,20 +127,38 @@ impl Header {
         summed[8..16].copy_from_slice(&self.payload_sum.to_le_bytes());
         summed[16..24].copy_from_slice(&number.to_le_bytes());
         summed[24..].copy_from_slice(&offset.to_le_bytes());
+        xxh3_64_with_seed(&summed, seed)
+    }
+
+    pub fn encode(self, seed: u64, name: Name, offset: u64) -> [u8; HEADER_BYTES] {
+        let checksum = self.checksum(seed, name, offset);
+        // Half of each sum makes way for the signature. The cells have whole ones of their own.
+        let (third, fourth) = match self.kind.is_log_frame() {
+            true => (self.payload_sum | checksum << 32, self.kind.signature(seed, name, offset)),
+            false => (self.payload_sum, checksum),
+        };
         let mut header = [0; HEADER_BYTES];
-        header[..16].copy_from_slice(&summed[..16]);
-        header[16..].copy_from_slice(&xxh3_64_with_seed(&summed, seed).to_le_bytes());
+        header[..4].copy_from_slice(self.kind.tag());
+        header[4..8].copy_from_slice(&self.payload_bytes.to_le_bytes());
+        header[8..16].copy_from_slice(&third.to_le_bytes());
+        header[16..].copy_from_slice(&fourth.to_le_bytes());
         header
     }
 
     fn decode(bytes: &[u8], seed: u64, name: Name, offset: u64) -> Option<Header> {
+        let kind = Kind::at_start_of(bytes)?;
+        let third = u64::from_le_bytes(bytes.get(8..16)?.try_into().ok()?);
         let header = Header {
-            kind: Kind::at_start_of(bytes)?,
+            kind,
             payload_bytes: u32::from_le_bytes(bytes.get(4..8)?.try_into().ok()?),
-            payload_sum: u64::from_le_bytes(bytes.get(8..16)?.try_into().ok()?),
+            payload_sum: if kind.is_log_frame() { lower_half(third) } else { third },
         };
         (header.encode(seed, name, offset) == bytes).then_some(header)
     }
+}
+
+fn lower_half(sum: u64) -> u64 {
+    sum & u64::from(u32::MAX)
 }
 
 /// Reads a file's frames through a window, so memory is bounded by the largest frame.
@@ -183,15 +214,27 @@ impl Reader {
         Header::decode(self.bytes(offset, HEADER_BYTES as u64)?, seed, name, offset)
     }
 
-    /// Whether a frame with records, or a mark, was written at `offset`, though its header is damaged. The header of its first manifest
-    /// shows that, or that of its catalogue. A new log's first frame has those too, so unless it is a mark its kind must still be legible.
-    pub fn has_headless_frame(&mut self, offset: u64) -> bool {
+    /// The kind of the log's frame that was begun at `offset`, however little is left of it. Its signature shows that, or else its first cells do.
+    pub fn begun_frame(&mut self, offset: u64) -> Option<Kind> {
+        let (seed, name) = (self.directory.seed, self.name);
+        let found =
+            u64::from_le_bytes(*self.bytes(offset, HEADER_BYTES as u64)?[SIGNATURE_AT..].first_chunk()?);
+        let is_signed =
+            |kind: &Kind| (kind.signature(seed, name, offset) ^ found).count_ones() <= MAX_BAD_SIGNATURE_BITS;
+        Kind::OF_LOG_FRAMES.into_iter().find(is_signed).or_else(|| self.frame_around_cells(offset))
+    }
+
+    /// A new log's first frame and a rescue's copy begin with a manifest too, so for records the kind must still be legible.
+    fn frame_around_cells(&mut self, offset: u64) -> Option<Kind> {
         let begins_frame = |(start, cell): (u64, Header)| match cell.kind {
             Kind::Manifest => start == offset + HEADER_BYTES as u64,
             kind => kind == Kind::Catalogue,
         };
-        self.begins_with_catalogue(offset)
-            || self.reads_as(offset, Kind::Records) && self.first_cell(offset).is_some_and(begins_frame)
+        if self.begins_with_catalogue(offset) {
+            return Some(Kind::Mark);
+        }
+        (self.reads_as(offset, Kind::Records) && self.first_cell(offset).is_some_and(begins_frame))
+            .then_some(Kind::Records)
     }
 
     /// Whether a mark stands at `offset`, however damaged. It may be one of a recycled segment's earlier life.
@@ -205,7 +248,7 @@ impl Reader {
     }
 
     /// Whether the bytes at `offset` are that kind's tag, but for one bit at most.
-    pub fn reads_as(&mut self, offset: u64, kind: Kind) -> bool {
+    fn reads_as(&mut self, offset: u64, kind: Kind) -> bool {
         let bad_bits = |tag| (u32::from_le_bytes(tag) ^ u32::from_le_bytes(*kind.tag())).count_ones();
         self.bytes(offset, HEADER_BYTES as u64)
             .and_then(<[u8]>::first_chunk)
@@ -282,7 +325,7 @@ impl Reader {
             offset += cell.frame_bytes();
             rest = later;
         }
-        (xxh3_64(&cell_headers) == header.payload_sum).then_some(cells)
+        header.has_sum(xxh3_64(&cell_headers)).then_some(cells)
     }
 
     /// Unchecked. `None` if the file is too short.

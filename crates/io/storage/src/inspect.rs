@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use crate::disk::Disk;
 use crate::error::{Error, Result};
+use crate::floor;
 use crate::identity::Identity;
 use crate::names::{Listing, SegmentNumber};
 use crate::replay::replay;
@@ -79,8 +80,8 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
     let identity = Identity::found_in(&listing).next().ok_or(Error::NotANode)??;
     let mut tally = Tally::default();
     let directory = identity.directory(Arc::new(disk));
-    let last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
-    let replayed = replay(&directory, &listing, last, &mut tally)?;
+    let last = last_catalogue(&directory, &listing, SegmentNumber::MAX, floor::found_in(&listing))?;
+    let replayed = replay(&directory, &listing, last, &[], &mut tally)?;
     let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && !replayed.catalogue.has_damage();
     Ok(Report {
         identity,

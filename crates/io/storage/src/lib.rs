@@ -21,6 +21,7 @@ mod checkpoint;
 mod claim;
 pub mod disk;
 mod error;
+mod floor;
 mod frame;
 mod gauge;
 mod identity;

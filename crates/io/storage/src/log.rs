@@ -8,20 +8,24 @@
 //! Nor is a base. The files that it replaces are about to go, and the entries behind it may continue no log that an earlier frame knows of.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::disk::{DiskEvent, Record};
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::buffer::Buffer;
 use crate::catalogue::{Place, Spot};
 use crate::disk::File;
 use crate::error::{Doing, Result, unless_full};
+use crate::floor;
 use crate::frame::{HEADER_BYTES, Header, Kind};
-use crate::ledger::{Segment, SharedLedger, Waiting};
+use crate::ledger::{Ledger, Segment, SharedLedger, Waiting};
 use crate::manifest::{self, EXTENT_BYTES, Lasts, Manifest};
 use crate::names::{Directory, Name};
+use crate::rescue::{Rescue, erase_leftovers};
 
 /// A flush takes no further batch once it has this much.
 const FULL_FLUSH_BYTES: usize = 4 << 20;
@@ -48,6 +52,10 @@ pub struct Log {
     /// Its bound is the caller's to keep, who learns what has left it from [`DiskEvent::Flushed`].
     queue: VecDeque<(u64, Vec<Record>)>,
     frame: Frame,
+    /// The start had no room for it. Until it is written nothing else is, since the damaged frame has the only copy of its entries.
+    rescue: Option<Rescue>,
+    /// As the directory has it.
+    floor: Spot,
     /// The start could not see the log's end, and nothing has been written since.
     begins_anew: bool,
     /// The last frame's catalogue may not show which groups the start found whole.
@@ -129,6 +137,9 @@ struct Written {
     batch: u64,
     /// It holds some group's base, or the first entry of its term.
     has_beginning: bool,
+    /// It holds a base of a group that had no whole replica here.
+    has_first_base: bool,
+    end: Spot,
 }
 
 /// The segment that is being filled. Its last block is kept for the frame that ends it.
@@ -184,6 +195,7 @@ impl Log {
         directory: Directory,
         ledger: SharedLedger,
         head: Option<Head>,
+        floor: Spot,
         begins_anew: bool,
     ) -> Log {
         Log {
@@ -192,6 +204,8 @@ impl Log {
             head,
             queue: VecDeque::new(),
             frame: Frame::default(),
+            rescue: None,
+            floor,
             begins_anew,
             owes_catalogue: false,
             catalogue_bytes: 0,
@@ -214,9 +228,63 @@ impl Log {
         Ok(())
     }
 
+    /// Writes the rescue's frame at `offset`. Returns the segment and the log's end afterwards, or `None` if the disk is full.
+    pub(crate) fn write_rescue(
+        directory: &Directory,
+        rescue: &Rescue,
+        segment: Segment,
+        offset: u64,
+    ) -> Result<Option<(Segment, u64)>> {
+        let mut head = Head::open(directory, segment, offset)?;
+        // No frame is written until the one before it is flushed.
+        head.flush()?;
+        let catalogue = rescue.catalogue.clone();
+        let ledger =
+            Ledger { catalogue, written: [segment].into(), head_offset: offset, ..Ledger::default() };
+        let ledger = Arc::new(Mutex::new(ledger));
+        let mut log = Log::new(directory.clone(), ledger, Some(head), floor::START, false);
+        // The new frame overwrites the entries, and may be torn in its turn.
+        if !log.back_up(&rescue.records, rescue.free_offset)? {
+            return Ok(None);
+        }
+        log.append(OWN_BATCH, rescue.records.clone());
+        Ok(log.flush()?.and(log.head).map(|head| (head.segment, head.offset)))
+    }
+
+    /// Has it written before anything else is.
+    pub(crate) fn owe_rescue(&mut self, rescue: Option<Rescue>) {
+        self.rescue = rescue;
+    }
+
+    /// Returns false if there is still no room for the rescue that is owed.
+    fn catch_up_on_rescue(&mut self) -> Result<bool> {
+        let (Some(rescue), Some(head)) = (&self.rescue, &mut self.head) else { return Ok(true) };
+        let spot = Spot { segment: head.segment.number, offset: head.offset };
+        let Some(end) = Log::write_rescue(&self.directory, rescue, head.segment, head.offset)? else {
+            return Ok(false);
+        };
+        (head.segment, head.offset) = end;
+        let mut ledger = self.ledger.lock();
+        ledger.head_offset = head.offset;
+        for record in rescue.records.iter().filter(|record| matches!(record, Record::Loose { .. })) {
+            ledger.catalogue.get_mut(record.group()).expect("nothing was logged since").last_spot = spot;
+        }
+        drop(ledger);
+        self.rescue = None;
+        self.clear_end()?;
+        Ok(true)
+    }
+
+    /// Marks the end that a start has found, which overwrites the header of a torn frame, and erases what else could speak for that.
+    pub(crate) fn clear_end(&mut self) -> Result<()> {
+        self.mark_end()?;
+        let Some(head) = self.head.as_ref().filter(|_| self.rescue.is_none()) else { return Ok(()) };
+        erase_leftovers(&self.directory, head.segment, head.offset, self.frame.len() as u64)
+    }
+
     /// Flushes the records as bare cells at `from` or later, where the frame that they are about to get will not reach. They are no
     /// part of the log, and only a [rescue](crate::rescue) finds them. Returns false if the disk is full.
-    pub(crate) fn back_up(&mut self, records: &[Record], from: u64) -> Result<bool> {
+    fn back_up(&mut self, records: &[Record], from: u64) -> Result<bool> {
         // The catalogue is only measured. With one, what a power loss leaves of the copy could pass for a frame of the log.
         self.frame.truncate(HEADER_BYTES);
         self.put_catalogue();
@@ -266,6 +334,9 @@ impl Log {
     /// Makes one group flush, and another if that has a base or begins a term. `None`: nothing is queued, or the batches must wait for the keeper or for room.
     pub fn flush(&mut self) -> Result<Option<DiskEvent>> {
         while !self.is_idle() {
+            if !self.catch_up_on_rescue()? {
+                return Ok(self.wait(Waiting::ForRoom));
+            }
             if self.head.is_none() && !self.start_segment()? {
                 return Ok(self.wait_for_segment());
             }
@@ -288,8 +359,12 @@ impl Log {
                 return Ok(self.wait(Waiting::ForRoom));
             }
             if batches > 0 {
-                self.begins_anew = false;
-                let Written { batch, has_beginning } = self.account(batches, payload_end);
+                let Written { batch, has_beginning, has_first_base, end } =
+                    self.account(batches, payload_end);
+                if std::mem::take(&mut self.begins_anew) || has_first_base {
+                    floor::raise(&self.directory, &mut self.floor, end)?;
+                    self.directory.flush_names()?;
+                }
                 if std::mem::take(&mut self.owes_catalogue) && batch == OWN_BATCH {
                     continue;
                 }
@@ -332,18 +407,13 @@ impl Log {
         Ok(())
     }
 
-    /// What the last frame or mark takes on the disk.
-    pub(crate) fn last_write_bytes(&self) -> u64 {
-        self.frame.len() as u64
-    }
-
     /// Whether there is nothing for [`Log::mark_end_lazily`] to do.
     pub fn is_marked(&self) -> bool {
         let ledger = self.ledger.lock();
         if self.begins_anew {
             return ledger.catalogue.doubt.is_some() || ledger.spare.is_empty() || !self.is_idle();
         }
-        self.head.is_none() || ledger.mark == ledger.head_spot()
+        self.head.is_none() || self.rescue.is_some() || ledger.mark == ledger.head_spot()
     }
 
     fn put_catalogue(&mut self) {
@@ -460,9 +530,12 @@ impl Log {
 
         let mut ledger = self.ledger.lock();
         let mut has_beginning = false;
+        let mut has_first_base = false;
         ledger.untended |= std::mem::take(&mut ledger.ends_with_beginning);
         for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {
             has_beginning |= ledger.catalogue.is_beginning(record);
+            has_first_base |=
+                matches!(record, Record::Base { group, .. } if !ledger.catalogue.bases.contains_key(group));
             let obsolete = ledger.catalogue.note(place, record);
             ledger.obsolete.extend(obsolete);
             if let Record::Entry { entry, .. } = record {
@@ -482,6 +555,6 @@ impl Log {
         drop(ledger);
 
         let (batch, _) = self.queue.drain(..batches).next_back().expect("a frame has a batch");
-        Written { batch, has_beginning }
+        Written { batch, has_beginning, has_first_base, end: Spot { offset: head.offset, ..spot } }
     }
 }

@@ -1,7 +1,7 @@
 //! What is left in a stretch of the log that cannot be replayed, and what that proves about the rest of it.
 //!
 //! There is one rule. The stretch is **accounted for** if frames of known content follow each other from its start, to beyond the last
-//! intact header in it, and the disk gives the block behind them and all of any later log. Then it held no entry but those that these frames name.
+//! header or signature in it and up to the [floor](crate::floor), and the disk gives the block behind them and all of any later log. Then it held no entry but those that these frames name.
 //! Otherwise it may have held any.
 //!
 //! A frame's content is known from either of its [manifests](crate::manifest), or from its header if all its records are intact.
@@ -32,6 +32,8 @@ pub(crate) struct Remnants {
     last_header: Option<Spot>,
     /// Where the last intact entry or manifest ends, in each segment that has one.
     ends: BTreeMap<SegmentNumber, u64>,
+    /// Where the frames of known content end, not counting a mark.
+    known_end: Option<Spot>,
     has_refused_blocks: bool,
     is_accounted_for: bool,
 }
@@ -39,19 +41,6 @@ pub(crate) struct Remnants {
 fn is_refused(directory: &Directory, spot: Spot, segment_bytes: u64) -> Result<bool> {
     let mut reader = Reader::open(directory, Name::Segment(spot.segment), segment_bytes)?;
     Ok(reader.header(spot.offset).is_none() && reader.was_refused(spot.offset..spot.offset + 1))
-}
-
-/// Whether what is left of a header at `spot` leads on to blocks that are refused.
-fn may_lead_to_refused(directory: &Directory, listing: &Listing, spot: Spot) -> Result<bool> {
-    let bytes = listing.segments[&spot.segment];
-    let mut reader = Reader::open(directory, Name::Segment(spot.segment), bytes)?;
-    if reader.reads_as(spot.offset, Kind::Records) {
-        reader.next_header(spot.offset);
-        return Ok(reader.was_refused(spot.offset..bytes));
-    }
-    let next = Spot { segment: spot.segment + 1, offset: 0 };
-    let Some(&next_bytes) = listing.segments.get(&next.segment) else { return Ok(false) };
-    Ok(reader.reads_as(spot.offset, Kind::Next) && is_refused(directory, next, next_bytes)?)
 }
 
 /// Behind a mark.
@@ -82,19 +71,24 @@ impl Remnants {
             may_hide_a_log |= is_refused && segment > gap;
         }
         let mut unknown = start;
+        remnants.known_end = Some(start);
         while let Some(&next) = remnants.known_frames.get(&unknown) {
+            remnants.known_end = Some(if next == NOWHERE { unknown } else { next });
             unknown = next;
         }
         let may_hide_a_frame = match listing.segments.get(&unknown.segment) {
-            Some(&bytes) if unknown.offset < bytes => {
-                is_refused(directory, unknown, bytes)? || may_lead_to_refused(directory, listing, unknown)?
-            }
+            Some(&bytes) if unknown.offset < bytes => is_refused(directory, unknown, bytes)?,
             // The file is gone or cut short.
             _ => unknown != NOWHERE && remnants.has_refused_blocks,
         };
         remnants.is_accounted_for =
             remnants.last_header < Some(unknown) && !may_hide_a_frame && !may_hide_a_log;
         Ok(remnants)
+    }
+
+    /// The log is known to have gone that far.
+    pub fn reaching(self, floor: Spot) -> Remnants {
+        Remnants { is_accounted_for: self.is_accounted_for && self.known_end >= Some(floor), ..self }
     }
 
     /// The last entry of the group that the stretch may have held.
@@ -139,10 +133,6 @@ impl Remnants {
                     extent = Some((start, header.frame_bytes()));
                     cell_headers.reset();
                 }
-                Kind::Next => {
-                    _ = self.known_frames.insert(spot(start), Spot { segment: segment + 1, offset: 0 })
-                }
-                Kind::Mark => _ = self.known_frames.insert(spot(start), NOWHERE),
                 Kind::Manifest | Kind::Cell => {
                     let Some(mut payload) = reader.payload(start, header) else { continue };
                     offset = start + header.frame_bytes();
@@ -164,10 +154,22 @@ impl Remnants {
                     }
                     cell_headers.update(reader.bytes(start, HEADER_BYTES as u64).expect("it was just read"));
                 }
-                Kind::Catalogue | Kind::Chunk | Kind::Aid | Kind::Seal => {}
+                Kind::Mark | Kind::Next | Kind::Catalogue | Kind::Chunk | Kind::Aid | Kind::Seal => {}
             }
             if let Some((first, header)) = frame.take_if(|(_, it)| it.has_sum(cell_headers.digest())) {
                 self.known_frames.insert(spot(first), behind(first, header.frame_bytes()));
+            }
+        }
+        for start in within.step_by(block_bytes as usize) {
+            let Some(kind) = reader.begun_frame(start) else { continue };
+            self.last_header = self.last_header.max(Some(spot(start)));
+            // These have no records, so their kind is all that there is to know.
+            match kind {
+                Kind::Next => {
+                    _ = self.known_frames.insert(spot(start), Spot { segment: segment + 1, offset: 0 })
+                }
+                Kind::Mark => _ = self.known_frames.insert(spot(start), NOWHERE),
+                _ => {}
             }
         }
         Ok(())

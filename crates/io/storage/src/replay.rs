@@ -12,6 +12,7 @@ use holdfast_wire::disk::{FileId, Record, Replay};
 use crate::catalogue::{Base, Catalogue, Doubt, Spot};
 use crate::checkpoint::{self, Salvage};
 use crate::error::Result;
+use crate::floor;
 use crate::manifest::{Lasts, raise};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
 use crate::remnants::Remnants;
@@ -25,15 +26,16 @@ pub(crate) struct Replayed {
     pub tail: Tail,
 }
 
-/// `last` is the whole log's [`scan::last_catalogue`].
+/// `last` is the whole log's [`scan::last_catalogue`]. `unwritten` are the records of a rescue that waits for room.
 pub(crate) fn replay(
     directory: &Directory,
     listing: &Listing,
     last: (Option<Catalogue>, Tail),
+    unwritten: &[Record],
     into: &mut dyn Replay,
 ) -> Result<Replayed> {
     let Ending { mut catalogue, tail, outdated, may_hide_a_group, .. } =
-        find_ending(directory, listing, SegmentNumber::MAX, last)?;
+        find_ending(directory, listing, SegmentNumber::MAX, floor::found_in(listing), last)?;
     if catalogue.doubt.is_some() {
         into.end_is_unknown();
     }
@@ -41,6 +43,11 @@ pub(crate) fn replay(
         into.may_hide_entries();
     }
 
+    for record in unwritten {
+        if let Record::Torn { group, last: Some(last) } = *record {
+            raise(&mut catalogue.torn, group, last);
+        }
+    }
     for (&group, &last) in &catalogue.torn {
         into.torn(group, last);
     }
@@ -125,6 +132,11 @@ pub(crate) fn replay(
             }
         }
     }
+    for record in unwritten {
+        if let Record::Loose { group, entry } = record {
+            into.loose_entry(*group, entry.clone());
+        }
+    }
     damaged.append(&mut unfinished);
 
     for group in damaged {
@@ -174,15 +186,23 @@ fn find_ending(
     directory: &Directory,
     listing: &Listing,
     end: SegmentNumber,
+    floor: Spot,
     (found, tail): (Option<Catalogue>, Tail),
 ) -> Result<Ending> {
     let mut catalogue = found.unwrap_or_default();
     catalogue.bases.append(&mut catalogue.aside);
     let mut outdated = Lasts::new();
     let mut may_hide_a_group = false;
-    if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
+    if let Some(Doubt { before, floor, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end)
+    {
         let earlier = directory.read_steadily(|| {
-            find_ending(directory, listing, before, scan::last_catalogue(directory, listing, before)?)
+            find_ending(
+                directory,
+                listing,
+                before,
+                floor,
+                scan::last_catalogue(directory, listing, before, floor)?,
+            )
         })?;
         let is_inherited = |group: &GroupId| !renewed.contains(group);
         catalogue.bases.retain(|group, _| !is_inherited(group));
@@ -205,8 +225,9 @@ fn find_ending(
         Tail::Unknown(from) => {
             let last = listing.segments.range(..end).next_back().map_or(0, |(&number, _)| number);
             // The gap shows that the new log's segments are no spares of this one, even if they cannot be read.
-            catalogue.doubt = Some(Doubt { before: last.max(from.segment) + 2, renewed: BTreeSet::new() });
-            let remnants = behind(from)?;
+            let before = last.max(from.segment).max(floor.segment) + 2;
+            catalogue.doubt = Some(Doubt { before, floor, renewed: BTreeSet::new() });
+            let remnants = behind(from)?.reaching(floor);
             for &group in catalogue.bases.keys() {
                 raise(&mut outdated, group, remnants.may_have_held(group));
             }

@@ -8,27 +8,44 @@
 //!
 //! The log also records the last entry of each group that the frame may have held, since another disk may have lost the same.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use holdfast_wire::disk::Record;
-use parking_lot::Mutex;
 
 use crate::buffer::Buffer;
 use crate::catalogue::{Catalogue, Spot};
 use crate::error::{Doing, Result, unless_full};
 use crate::frame::{Kind, Reader};
-use crate::ledger::{Ledger, Segment};
-use crate::log::{Head, Log};
+use crate::ledger::Segment;
 use crate::manifest::Lasts;
 use crate::names::{Directory, Listing, Name};
 use crate::remnants::Remnants;
 
-pub(crate) enum Rescue {
-    Needless,
-    Written,
-    /// The disk is full. The damaged frame is the only copy, so it must not be overwritten.
-    NoRoom,
+/// The frame that is to take the damaged one's place.
+pub(crate) struct Rescue {
+    pub catalogue: Catalogue,
+    pub records: Vec<Record>,
+    /// A copy that begins here or later destroys nothing.
+    pub free_offset: u64,
+}
+
+impl Rescue {
+    /// `None` if nothing at `end` is worth keeping.
+    pub fn of(catalogue: &Catalogue, end: Spot, remnants: &Remnants) -> Option<Rescue> {
+        Rescue::with(records_for(remnants, catalogue, true), catalogue, end, remnants)
+    }
+
+    /// The same for a full disk, where it must wait while the node runs. No entry joins a log, since the replay does not find it there.
+    /// `None` if there are remnants in the next segment, which no power loss leaves and which would pass for a spare.
+    pub fn for_later(catalogue: &Catalogue, end: Spot, remnants: &Remnants) -> Option<Rescue> {
+        Rescue::with(records_for(remnants, catalogue, false), catalogue, end, remnants)
+            .filter(|_| remnants.end_in(end.segment + 1) == 0)
+    }
+
+    fn with(records: Vec<Record>, catalogue: &Catalogue, end: Spot, remnants: &Remnants) -> Option<Rescue> {
+        let free_offset = remnants.end_in(end.segment);
+        (!records.is_empty()).then(|| Rescue { catalogue: catalogue.clone(), records, free_offset })
+    }
 }
 
 /// What is left behind `end`, where the log seems to end.
@@ -37,50 +54,21 @@ pub(crate) fn remnants_behind(directory: &Directory, listing: &Listing, end: Spo
     Remnants::find(directory, listing, end..Spot { segment: end.segment + 2, offset: 0 })
 }
 
-/// Writes what is worth keeping of them as a whole frame at `end`.
-pub(crate) fn rescue(
-    directory: &Directory,
-    listing: &Listing,
-    catalogue: &Catalogue,
-    end: Spot,
-    remnants: &Remnants,
-) -> Result<Rescue> {
-    let records = records_for(remnants, catalogue);
-    if records.is_empty() {
-        return Ok(Rescue::Needless);
-    }
-    let segment = Segment { number: end.segment, bytes: listing.segments[&end.segment] };
-    let catalogue = catalogue.clone();
-    tracing::info!("the log's last frame is not whole; keeping the entries that are");
-    let mut head = Head::open(directory, segment, end.offset)?;
-    // No frame is written until the one before it is flushed.
-    head.flush()?;
-    let written = VecDeque::from([segment]);
-    let ledger = Ledger { catalogue, written, head_offset: end.offset, ..Ledger::default() };
-    let mut log = Log::new(directory.clone(), Arc::new(Mutex::new(ledger)), Some(head), false);
-    // The new frame overwrites the entries, and may be torn in its turn.
-    if !log.back_up(&records, remnants.end_in(end.segment))? {
-        return Ok(Rescue::NoRoom);
-    }
-    log.append(0, records);
-    Ok(if log.flush()?.is_some() { Rescue::Written } else { Rescue::NoRoom })
-}
-
 /// Erases the manifests that torn frames and a rescue's copy have left behind the log's `end`, which has been rescued and marked.
 /// One could otherwise speak for a later frame in the same place, and would name the wrong entries.
 pub(crate) fn erase_leftovers(
     directory: &Directory,
-    listing: &Listing,
-    end: Spot,
+    segment: Segment,
+    end: u64,
     mark_bytes: u64,
 ) -> Result<()> {
-    let name = Name::Segment(end.segment);
+    let name = Name::Segment(segment.number);
     let block_bytes = directory.block_bytes();
-    let mut reader = Reader::open(directory, name, listing.segments[&end.segment])?;
+    let mut reader = Reader::open(directory, name, segment.bytes)?;
     let mut blocks = BTreeSet::new();
     // The mark has just been written, so it may be refused only for the moment.
-    let behind_mark = end.offset + mark_bytes;
-    let mut offset = end.offset;
+    let behind_mark = end + mark_bytes;
+    let mut offset = end;
     while let Some((start, header)) = reader.next_header(offset) {
         offset = start + 1;
         if header.kind == Kind::Manifest {
@@ -102,13 +90,13 @@ pub(crate) fn erase_leftovers(
 }
 
 /// The entries that are ahead of their group's log, and then what each log may still lack.
-fn records_for(remnants: &Remnants, catalogue: &Catalogue) -> Vec<Record> {
+fn records_for(remnants: &Remnants, catalogue: &Catalogue, may_join: bool) -> Vec<Record> {
     let mut lasts: Lasts = catalogue.bases.iter().map(|(&group, base)| (group, base.outline.last)).collect();
     let mut records = Vec::new();
     for (&(group, at), entry) in &remnants.entries {
         let Some(last) = lasts.get_mut(&group).filter(|last| at > **last) else { continue };
         let entry = entry.clone();
-        if at == last.next() {
+        if may_join && at == last.next() {
             *last = at;
             records.push(Record::Entry { group, entry });
         } else {

@@ -1,10 +1,9 @@
 //! Walks the log's frames, and tells a torn tail from a hole, and both from an end that cannot be seen.
 //!
 //! Frames follow each other without a gap, from segment to segment. Where the next one is damaged, the
-//! walk tries every later block. If it finds a header, even that of one of a frame's first cells,
-//! then what it skipped had been flushed: that is a hole. If it
-//! finds none, the log ends there, perhaps with a write that was never flushed. But that follows only from bytes that were
-//! read. If the disk refuses them or any that follow, or the file is gone or cut short, nothing is known.
+//! walk tries every later block. If a frame was begun in one, then what it skipped had been flushed: that is a hole. If none was,
+//! the log ends there, perhaps with a write that was never flushed. But that follows only from bytes that were
+//! read. If the disk refuses them or any that follow, or the file is gone or cut short, or that is below the [floor](crate::floor), nothing is known.
 
 use std::ops::Range;
 
@@ -12,6 +11,7 @@ use holdfast_wire::disk::Record;
 
 use crate::catalogue::{Catalogue, Place, Spot};
 use crate::error::{Error, Result};
+use crate::floor::START;
 use crate::frame::{Header, Kind, Reader};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
 
@@ -42,6 +42,7 @@ pub(crate) fn last_catalogue(
     directory: &Directory,
     listing: &Listing,
     end: SegmentNumber,
+    floor: Spot,
 ) -> Result<(Option<Catalogue>, Tail)> {
     let lowest = listing.segments.range(..end).next().map_or(1, |(&number, _)| number);
     let first = newest_in_use(directory, listing, end)?.unwrap_or(lowest);
@@ -69,14 +70,14 @@ pub(crate) fn last_catalogue(
 
     let Some(encoded) = encoded else {
         // A log's first frame is written before any checkpoint is, and before any other segment is used.
-        let start = Spot { segment: 1, offset: 0 };
         let is_bare = listing
             .segments
             .iter()
             .all(|(&number, &bytes)| number == 1 && bytes < 2 * directory.block_bytes());
-        let is_unwritten = lowest == 1 && open_hole.is_none() && (is_bare || tail == Tail::At(start));
-        let is_unused = is_unwritten && listing.checkpoints.is_empty() && end == SegmentNumber::MAX;
-        return Ok((None, if is_unused { Tail::Unused } else { Tail::Unknown(start) }));
+        let is_unwritten = lowest == 1 && open_hole.is_none() && (is_bare || tail == Tail::At(START));
+        let is_unused =
+            is_unwritten && floor == START && listing.checkpoints.is_empty() && end == SegmentNumber::MAX;
+        return Ok((None, if is_unused { Tail::Unused } else { Tail::Unknown(START) }));
     };
     let mut catalogue: Catalogue = take(&mut &encoded[..], first)?;
     if let Some(previous) = previous {
@@ -88,7 +89,12 @@ pub(crate) fn last_catalogue(
         catalogue.note(*place, record);
     }
     catalogue.bases.values_mut().for_each(|base| base.logged_bytes = 0);
-    Ok((Some(catalogue), open_hole.map_or(tail, Tail::Unknown)))
+    let tail = match (open_hole, tail) {
+        (Some(from), _) => Tail::Unknown(from),
+        (None, Tail::At(end)) if end < floor => Tail::Unknown(end),
+        (None, tail) => tail,
+    };
+    Ok((Some(catalogue), tail))
 }
 
 /// Whether the last frame with records before `end` may hold a base or a term's first entry. At a segment's start, that frame is not looked for.
@@ -153,23 +159,20 @@ pub(crate) fn walk(
         while offset < bytes {
             let spot = Spot { segment, offset };
             offset += block_bytes;
-            let header = reader.header(spot.offset).filter(|it| it.kind.is_log_frame());
-            if header.is_none() && !reader.has_headless_frame(spot.offset) {
-                continue;
-            }
-            let kind = header.map(|header| header.kind);
+            let Some(kind) = reader.begun_frame(spot.offset) else { continue };
+            let header = reader.header(spot.offset);
             // Any other frame proves that those before it were flushed, even if it is torn itself.
-            if header.is_some_and(|it| it.kind == Kind::Anew && reader.cells(spot.offset, it).is_none()) {
+            if kind == Kind::Anew && header.is_none_or(|it| reader.cells(spot.offset, it).is_none()) {
                 continue;
             }
             if expected != spot {
                 visit(Found::Hole { from: expected, to: spot })?;
                 expected = spot;
             }
-            if kind == Some(Kind::Mark) {
+            if kind == Kind::Mark {
                 marked = Some(spot);
             }
-            if kind == Some(Kind::Next) {
+            if kind == Kind::Next {
                 expected = Spot { segment: segment + 1, offset: 0 };
                 break;
             }

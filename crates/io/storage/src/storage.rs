@@ -7,10 +7,10 @@ use holdfast_wire::disk::{DiskEvent, DiskOp, Replay};
 use parking_lot::Mutex;
 
 use crate::budget::Config;
-use crate::catalogue::Spot;
 use crate::checkpoint::{self, Checkpoints};
 use crate::disk::Disk;
 use crate::error::Result;
+use crate::floor::{self, START};
 use crate::identity::Identity;
 use crate::keeper::Keeper;
 use crate::ledger::{Ledger, Meter, Segment};
@@ -19,7 +19,7 @@ use crate::names::{Listing, Name, SegmentNumber};
 use crate::recall::Recall;
 use crate::remnants::Remnants;
 use crate::replay::{Replayed, replay};
-use crate::rescue::{Rescue, erase_leftovers, remnants_behind, rescue};
+use crate::rescue::{Rescue, remnants_behind};
 use crate::scan::{Tail, last_catalogue, may_end_with_beginning};
 use crate::scrub::Scrubber;
 
@@ -50,28 +50,33 @@ impl Storage {
         let directory = identity.directory(Arc::new(disk));
         let mut listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
+        let mut floor = floor::found_in(&listing);
         let reading = directory.for_a_start();
         let (mut last, remnants) = reading.read_steadily(|| {
-            let last = last_catalogue(&reading, &listing, SegmentNumber::MAX)?;
+            let last = last_catalogue(&reading, &listing, SegmentNumber::MAX, floor)?;
             let Tail::At(end) = last.1 else { return Ok((last, Remnants::default())) };
             Ok((last, remnants_behind(&reading, &listing, end)?))
         })?;
         let mut lacked_room = false;
-        if let (Some(catalogue), Tail::At(end)) = &last {
-            match rescue(&directory, &listing, catalogue, *end, &remnants)? {
-                Rescue::Needless => {}
-                Rescue::Written => {
-                    listing = Listing::read(&*directory.disk)?;
-                    last = last_catalogue(&reading, &listing, SegmentNumber::MAX)?;
-                }
-                Rescue::NoRoom => {
-                    lacked_room = true;
-                    last.1 = Tail::Unknown(*end);
-                }
+        let mut postponed = None;
+        if let (Some(catalogue), Tail::At(end)) = &last
+            && let Some(rescue) = Rescue::of(catalogue, *end, &remnants)
+        {
+            tracing::info!("the log's last frame is not whole; keeping the entries that are");
+            let segment = Segment { number: end.segment, bytes: listing.segments[&end.segment] };
+            if Log::write_rescue(&directory, &rescue, segment, end.offset)?.is_some() {
+                listing = Listing::read(&*directory.disk)?;
+                last = last_catalogue(&reading, &listing, SegmentNumber::MAX, floor)?;
+            } else if let Some(rescue) = Rescue::for_later(catalogue, *end, &remnants) {
+                postponed = Some(rescue);
+            } else {
+                lacked_room = true;
+                last.1 = Tail::Unknown(*end);
             }
         }
         let had_damage = last.0.as_ref().is_some_and(|it| it.has_damage() || it.follows_damage);
-        let Replayed { catalogue, holes, tail } = replay(&reading, &listing, last, into)?;
+        let unwritten = postponed.as_ref().map_or(&[][..], |rescue| &rescue.records);
+        let Replayed { catalogue, holes, tail } = replay(&reading, &listing, last, unwritten, into)?;
         for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");
         }
@@ -115,17 +120,18 @@ impl Storage {
         for segment in &ledger.written {
             head.insert(Head::open(&directory, *segment, ledger.head_offset)?).flush()?;
         }
+        if let Tail::At(end) = tail {
+            floor::raise(&directory, &mut floor, end)?;
+        }
         let ledger = Arc::new(Mutex::new(ledger));
         let begins_anew = matches!(tail, Tail::Unknown(_));
-        let mut log = Log::new(directory.clone(), ledger.clone(), head.filter(|_| !begins_anew), begins_anew);
+        let mut log =
+            Log::new(directory.clone(), ledger.clone(), head.filter(|_| !begins_anew), floor, begins_anew);
         if had_damage && !begins_anew {
             log.owe_catalogue();
         }
-        // This overwrites the header of a torn frame, which could name an orphan.
-        log.mark_end()?;
-        if let Tail::At(end) = tail {
-            erase_leftovers(&directory, &listing, end, log.last_write_bytes())?;
-        }
+        log.owe_rescue(postponed);
+        log.clear_end()?;
 
         // The spares have no frame of this log, but may have some of an earlier one.
         for (&number, _) in listing.segments.range(next_number..) {
@@ -146,7 +152,7 @@ impl Storage {
         if tail == Tail::Unused {
             keeper.prepare_first_segment()?;
         }
-        if tail == Tail::Unused || tail == Tail::At(Spot { segment: 1, offset: 0 }) {
+        if tail == Tail::Unused || tail == Tail::At(START) {
             log.write_empty_frame()?;
         }
         Ok(Storage {

@@ -148,7 +148,6 @@ struct History {
     is_full: bool,
     has_flipped: bool,
     has_lost_a_segment: bool,
-    has_begun_anew: bool,
     story: Vec<String>,
 }
 
@@ -188,7 +187,6 @@ impl History {
             is_full: false,
             has_flipped: false,
             has_lost_a_segment: false,
-            has_begun_anew: false,
             story: Vec::new(),
         }
     }
@@ -239,12 +237,11 @@ impl History {
             self.check_claims(group, &start)?;
             self.check_reads(group, said, &mut storage)?;
             logs[group] = said.log.filter(|_| said.remains.is_none());
-            // It vouches for what it has found, too. A stated limit: there may be no room for the frame behind a base.
-            if let Some((_, last)) = logs[group].filter(|_| !self.is_full) {
+            // It vouches for what it has found, too.
+            if let Some((_, last)) = logs[group] {
                 self.promised[group].last = last.max(self.promised[group].last);
             }
         }
-        self.has_begun_anew |= start.end_is_unknown;
         Ok(Some(Life {
             storage,
             now: Now::ZERO,
@@ -270,9 +267,8 @@ impl History {
         if admitted >= promised.last {
             return Ok(());
         }
-        // The stated limits: nothing tells what a lost file held, nor that it is lost if the frame that leads to it is damaged,
-        // or if it began a new log.
-        if self.has_lost_a_segment && (!is_whole || self.has_flipped || self.has_begun_anew) {
+        // A stated limit: nothing tells what a lost file held.
+        if self.has_lost_a_segment && !is_whole {
             promised.last = admitted;
             promised.intact.retain(|&index| index <= admitted);
             return Ok(());

@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod directory;
+mod ends;
 mod harness;
 mod histories;
 mod moments;

@@ -13,9 +13,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::harness::{Collected, Driver, GROUPS, IDENTITY, names};
 
-const GROUP: GroupId = GroupId::Home(0);
+pub const GROUP: GroupId = GroupId::Home(0);
 
-fn entry(term: u64, index: u64) -> Entry {
+pub fn entry(term: u64, index: u64) -> Entry {
     Entry {
         at: Position { term, index },
         reconfigures: false,
@@ -23,7 +23,7 @@ fn entry(term: u64, index: u64) -> Entry {
     }
 }
 
-fn open(disk: &MemoryDisk) -> (Storage, Collected) {
+pub fn open(disk: &MemoryDisk) -> (Storage, Collected) {
     let mut collected = Collected::default();
     (Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut collected).unwrap(), collected)
 }
@@ -447,7 +447,7 @@ fn a_base_that_was_reported_as_flushed_never_passes_for_torn() {
 }
 
 /// Queues a base for a checkpoint that is made of its own number.
-fn queue_base(storage: &mut Storage, file: u64) {
+pub fn queue_base(storage: &mut Storage, file: u64) {
     storage.submit(DiskOp::Chunk { file, bytes: vec![file as u8; 100].into() }).unwrap();
     storage.submit(DiskOp::Seal { file }).unwrap();
     let at = entry(3, 49 + file).at;
@@ -580,7 +580,7 @@ fn with_damage_on_both_sides_of_a_segments_end() -> (MemoryDisk, u64) {
         storage.run(Default::default()).unwrap();
     }
     let next = find_next().unwrap();
-    disk.tamper(&first_segment(), |bytes| bytes[next] ^= 1);
+    disk.tamper(&first_segment(), |bytes| bytes[next..next + 24].fill(0));
     disk.tamper(&names(&disk, "log")[1], |bytes| bytes[..64].fill(0));
     (disk, last)
 }
@@ -626,10 +626,10 @@ fn a_bad_block_that_the_log_has_yet_to_reach_is_found_and_left_behind() {
 
 /// What a start takes the group's log to have held, beyond what it has.
 #[derive(Default)]
-struct Doubts {
-    torn: Option<Position>,
-    set_aside: Option<Position>,
-    may_hide_entries: bool,
+pub struct Doubts {
+    pub torn: Option<Position>,
+    pub set_aside: Option<Position>,
+    pub may_hide_entries: bool,
 }
 
 impl Replay for Doubts {
@@ -654,7 +654,7 @@ impl Replay for Doubts {
     }
 }
 
-fn doubts(disk: &MemoryDisk) -> Doubts {
+pub fn doubts(disk: &MemoryDisk) -> Doubts {
     let mut doubts = Doubts::default();
     Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut doubts).unwrap();
     doubts
@@ -693,8 +693,6 @@ fn a_last_frame_tells_what_it_has_lost_unless_both_manifests_and_one_more_part_a
         let is_bad = |part| bad.contains(&part);
         let has_lost_an_entry = is_bad(3) || is_bad(4);
         let expected = match is_bad(1) && is_bad(5) && (is_bad(0) || has_lost_an_entry) {
-            // Nothing shows that it was ever written.
-            true if bad.len() == 6 => None,
             true => Some(ANY_ENTRY),
             false => has_lost_an_entry.then_some(entry(3, 52).at),
         };
