@@ -32,6 +32,16 @@ Two other counterexamples were the model's own: it gave up a node that answered,
 
 The simulator's `--repairs` found one stall, in 2 of its first 600 seeds. The last answer of a node that had died since was not from a process that the word named, and made the word void.
 
+## What an independent reader found
+| what | why it was missed | now |
+|---|---|---|
+| **A lost write.** Node 0 comes back with a disk from while node 2 was dismissed, and node 1's disk refuses to be read. They went on without node 2, which had everything. | The model has no damage, so it took "one of their disks would show the return" for granted beside one old disk. | Damage that may hide an entry ends the excuse, unless the rest are a quorum. |
+| **A wait without end.** The power fails while a return is logged and not committed, and that node stays dark. The election waited for it, but `status` did not name it, so `replace` gave no word. | `status` had its own copy of the rule, which knew only the applied members. | Each replica says whose votes it needs. |
+| A command that was paused after its word gave the node up to the homes in a later outage. | Only the root's half of the word was made once. The other was made from each fresh view. | Both are made once, and the homes' half lapses with the order's timeout. |
+| A node that was given up and removed made a second root with one empty node, since its disk still excused the third. | The documents said that its removal ends the fault. The model and the assumptions say that its hearing of that does. | Not fixed, but documented. The two look exactly like a survivor and its emptied partner. |
+
+We weighed letting any such damage end the excuse. A group of five with one member dead and one unreadable would then block, with three good disks.
+
 ## What is left
 - A pair cannot lose a member by the word, since one voter is no quorum. Start the node empty, as before.
 - A damaged replica that settles for what its peers have still waits to hear from a dismissed voter.

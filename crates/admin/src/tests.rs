@@ -40,6 +40,7 @@ impl Scene {
                     last: Default::default(),
                     applied: 0,
                     members: Members { voters: members.clone(), ..Members::default() },
+                    electors: members.clone(),
                     in_step: if leads { members.clone() } else { Vec::new() },
                     pages: 1024,
                     pages_received: 0,

@@ -35,16 +35,14 @@ impl View {
             if replicas.iter().any(|it| it.standing == Standing::Leading) {
                 continue;
             }
-            let best = replicas.iter().max_by_key(|it| (it.last, it.applied)).map(|best| &best.members);
-            let Some(members) = best.filter(|members| members.has_quorum(|voter| answering.contains(&voter)))
+            let best = replicas.iter().max_by_key(|it| (it.last, it.applied));
+            let Some(best) = best.filter(|it| it.members.has_quorum(|voter| answering.contains(&voter)))
             else {
                 // No home can go on without the root, whoever is given up.
                 if group == GroupId::Root { break } else { continue }
             };
-            awaited.extend(
-                members.all().filter(|&node| !members.is_dismissed(node) || members.voters.len() == 1),
-            );
-            if group == GroupId::Root && members.voters.len() == 1 {
+            awaited.extend(&best.electors);
+            if group == GroupId::Root && best.members.voters.len() == 1 {
                 awaited.extend(self.staying());
             }
         }

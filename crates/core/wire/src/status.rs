@@ -88,6 +88,8 @@ pub struct ReplicaStatus {
     pub applied: u64,
     /// The configuration as this replica knows it, which may be old.
     pub members: Members,
+    /// The members whose votes it would need in a recovery election. Changes that are not applied count too.
+    pub electors: Vec<NodeId>,
     /// From a leader: the voters that it hears from and that keep up with its log, itself included.
     pub in_step: Vec<NodeId>,
     /// Pages held, and pages received so far of a copy that is on its way.

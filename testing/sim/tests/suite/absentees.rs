@@ -2,7 +2,7 @@
 
 use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup};
-use holdfast_storage::MemoryDisk;
+use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::disk::Members;
 use holdfast_wire::message::{ReplicaBody, decode};
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
@@ -126,6 +126,48 @@ fn an_old_disk_does_not_excuse_a_member_that_has_returned() {
     assert_serves(&mut world, 2);
 }
 
+/// Node 0's disk is from when node 2 did not count, and node 1's can no longer show that it has returned.
+#[test]
+fn nor_does_it_beside_a_disk_that_may_hide_the_return() {
+    let (mut world, a) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    let old = world.drive(0).disk.copy();
+    world.start(2);
+    await_whole(&mut world);
+    write(&mut world, a, X, 2);
+    world.run_for(SECOND);
+
+    lose_all_power(&mut world);
+    put_disk(&mut world, 0, old);
+    make_unreadable(&mut world, 1);
+    start_all(&mut world, [0, 1]);
+    assert_blocked(&mut world);
+    world.start(2);
+    assert_serves(&mut world, 2);
+}
+
+#[test]
+fn a_majority_of_whole_disks_goes_on_beside_such_a_disk() {
+    let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+    world.kill(Peer::Node(4), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    write(&mut world, a, X, 2);
+    lose_all_power(&mut world);
+    make_unreadable(&mut world, 3);
+    start_all(&mut world, 0..4);
+    assert_serves(&mut world, 2);
+}
+
+/// The disk refuses every block that it has, until that is written again.
+fn make_unreadable(world: &mut World, node: NodeId) {
+    world.lose_note(node);
+    let disk = world.disk(node);
+    for (name, bytes) in disk.list().unwrap() {
+        (0..bytes as usize).step_by(512).for_each(|at| disk.refuse_block(&name, at));
+    }
+}
+
 /// The other survivor has not taken the dismissal, so the leader cannot know that it has every write.
 #[test]
 fn a_dismissal_that_is_not_committed_excuses_nobody() {
@@ -146,6 +188,13 @@ fn is_dismissed(world: &World, group: GroupId, node: NodeId) -> bool {
     world.replicas()[&group].iter().filter(|(at, _)| *at != node).all(|(_, it)| it.members.is_dismissed(node))
 }
 
+fn readmits(envelope: &Envelope) -> bool {
+    let Message::Replica(it) = &envelope.message else { return false };
+    let ReplicaBody::Raft(raft) = &it.body else { return false };
+    let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures && it.group == GroupId::Root);
+    changes.any(|entry| decode::<Members>(&entry.data).unwrap().0.dismissed.is_empty())
+}
+
 /// Node 1 has the entry by which node 2 returns to the root, and never hears that it is committed.
 #[test]
 pub fn a_return_that_is_only_logged_ends_the_excuse() {
@@ -155,12 +204,6 @@ pub fn a_return_that_is_only_logged_ends_the_excuse() {
     assert!(is_dismissed(&world, GroupId::Root, 2));
     let old = world.drive(0).disk.copy();
     world.start(2);
-    let readmits = |envelope: &Envelope| {
-        let Message::Replica(it) = &envelope.message else { return false };
-        let ReplicaBody::Raft(raft) = &it.body else { return false };
-        let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures && it.group == GroupId::Root);
-        changes.any(|entry| decode::<Members>(&entry.data).unwrap().0.dismissed.is_empty())
-    };
     assert!(world.run_until_sent(5 * SECOND, readmits).is_some());
     world.intercept(|envelope| envelope.to == Peer::Node(1));
     world.run_for(300 * MILLI);
@@ -204,6 +247,28 @@ fn on_the_operators_word_a_node_that_stays_dark_is_replaced() {
         world.kill(Peer::Node((dark + 2) % 3), Death::PowerLoss);
         assert_serves(&mut world, 2);
     }
+}
+
+/// The power fails just as node 2 comes back, and this time it is gone for good.
+#[test]
+fn the_operator_is_told_of_a_node_that_only_an_uncommitted_entry_makes_a_group_wait_for() {
+    let (mut world, _) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    world.start(2);
+    let greets_a_home = |envelope: &Envelope| {
+        envelope.from == Peer::Node(2)
+            && matches!(&envelope.message, Message::Replica(it) if it.group != GroupId::Root)
+    };
+    world.intercept(move |envelope| readmits(envelope) || greets_a_home(envelope));
+    world.run_for(300 * MILLI);
+    lose_all_power(&mut world);
+    assert!(world.stop_intercepting().iter().any(readmits));
+    start_all(&mut world, [0, 1]);
+    assert_blocked(&mut world);
+    assert_eq!(world.awaited(), [2]);
+    assert!(world.give_up(&[2], 5 * SECOND));
+    assert_serves(&mut world, 1);
 }
 
 #[test]

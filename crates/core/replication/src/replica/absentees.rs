@@ -23,22 +23,31 @@ pub(super) struct Absentees {
     pub is_by_word: bool,
 }
 
+/// The members that some of these configurations does not excuse.
+pub(super) fn needed_members(configurations: &[Members]) -> BTreeSet<NodeId> {
+    let heeded = if planted(Bug::ReturnedMemberExcused) { &configurations[..1] } else { configurations };
+    // A lone voter may have admitted a learner again, and promoted it, with no second disk to remember that.
+    let needed = heeded.iter().flat_map(|members| {
+        members.all().filter(|&node| !members.is_dismissed(node) || members.voters.len() == 1)
+    });
+    needed.collect()
+}
+
+/// Whether a dismissed member's return may be hidden by damage, and forgotten by the one disk that looks whole.
+/// `hiding` are the nodes whose damaged disks may have held an entry that no log has.
+pub(super) fn may_hide_a_return(members: &Members, hiding: &BTreeSet<NodeId>) -> bool {
+    !members.has_quorum(|voter| !members.is_dismissed(voter) && !hiding.contains(&voter))
+}
+
 impl Absentees {
     /// `configurations` are the candidate's applied members and any later ones, and `gone` the nodes that the operator has given up.
-    pub fn new(configurations: &[Members], gone: &BTreeSet<NodeId>) -> Absentees {
-        // A lone voter may have admitted a learner again, and promoted it, with no second disk to remember that.
-        let is_needed_in = |members: &Members, node| {
-            members.all().any(|member| member == node)
-                && (!members.is_dismissed(node) || members.voters.len() == 1)
-        };
-        let is_needed = |&node: &NodeId| {
-            let heeded =
-                if planted(Bug::ReturnedMemberExcused) { &configurations[..1] } else { configurations };
-            heeded.iter().any(|members| is_needed_in(members, node))
-        };
+    pub fn new(configurations: &[Members], gone: &BTreeSet<NodeId>, hiding: &BTreeSet<NodeId>) -> Absentees {
         let dismissed: BTreeSet<NodeId> =
             configurations.iter().flat_map(|it| it.dismissed.iter().copied()).collect();
-        let excused: BTreeSet<NodeId> = dismissed.iter().copied().filter(|node| !is_needed(node)).collect();
+        let excused = match configurations.iter().any(|members| may_hide_a_return(members, hiding)) {
+            true => BTreeSet::new(),
+            false => &dismissed - &needed_members(configurations),
+        };
 
         let can_spare = |nodes: &BTreeSet<NodeId>| {
             configurations.iter().all(|members| members.has_quorum(|voter| !nodes.contains(&voter)))

@@ -313,6 +313,7 @@ impl<M: StateMachine> Replica<M> {
             last: self.core.last(),
             applied: self.core.applied(),
             members: self.core.members().clone(),
+            electors: absentees::needed_members(&recovery::configurations(&self.core)).into_iter().collect(),
             in_step: voters
                 .filter(|&voter| self.core.is_leader() && self.election.is_in_step(&self.core, voter, cx))
                 .collect(),

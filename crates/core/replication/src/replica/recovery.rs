@@ -19,7 +19,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::view::View;
 use holdfast_wire::view::absentees::Word;
 
-use super::absentees::Absentees;
+use super::absentees::{Absentees, may_hide_a_return};
 use super::core::{Core, reply_as_absent};
 use super::durability::Durability;
 use super::election::Election;
@@ -106,13 +106,20 @@ pub fn answer_as_absent<S>(from: NodeId, probe: &ReplicaMessage, cx: &mut Host<S
 /// entry that no log has, and so may a damaged disk, the two may have committed it.
 fn has_enough_disks(members: &Members, accounts: &Accounts, absentees: &Absentees) -> bool {
     let best = last_intact_entry(accounts);
-    let lacks_an_entry = accounts.values().any(|it| it.unsalvaged_entry > best);
-    let is_whole = |account: &Account| !(account.blank || lacks_an_entry && account.torn_entry > best);
+    let hiding = may_hide_an_entry(accounts);
+    let is_whole = |account: &Account| !(account.blank || !hiding.is_empty() && account.torn_entry > best);
     let may_have_forgotten = |voter| !accounts.get(&voter).is_some_and(is_whole);
     let are_all_whole =
         members.voters.iter().all(|&it| absentees.excused.contains(&it) || !may_have_forgotten(it));
-    let overlaps = !members.has_quorum(|voter| may_have_forgotten(voter) && !members.is_dismissed(voter));
+    let has_nothing_more = |voter| members.is_dismissed(voter) && !may_hide_a_return(members, &hiding);
+    let overlaps = !members.has_quorum(|voter| may_have_forgotten(voter) && !has_nothing_more(voter));
     overlaps && (are_all_whole || !absentees.is_by_word) || planted(Bug::EmptyDisksSuffice)
+}
+
+/// The nodes whose damaged disks may have held an entry that no log has.
+fn may_hide_an_entry(accounts: &Accounts) -> BTreeSet<NodeId> {
+    let best = last_intact_entry(accounts);
+    accounts.iter().filter(|(_, it)| it.unsalvaged_entry > best).map(|(&node, _)| node).collect()
 }
 
 /// Where the winner's log will end. A draft outbids any shorter log, and the best log takes the loose entries that continue it.
@@ -178,7 +185,7 @@ fn offered_log(core: &Core) -> Position {
 }
 
 /// The applied members, and any later ones.
-fn configurations(core: &Core) -> Vec<Members> {
+pub(super) fn configurations(core: &Core) -> Vec<Members> {
     let later = membership::unapplied(&core.raft).map(|(_, members)| members);
     [core.members().clone()].into_iter().chain(later).collect()
 }
@@ -509,12 +516,13 @@ impl Recovery {
         let members: BTreeSet<NodeId> = configurations.iter().flat_map(Members::all).collect();
         let outsiders = self.outsiders(core, machine, cx);
         let everybody = members.iter().chain(&outsiders).copied().collect();
-        let absentees = Absentees::new(&configurations, &self.given_up(local, &everybody, cx));
+        let mut accounts = self.accounts(local, &members, cx);
+        let gone = self.given_up(local, &everybody, cx);
+        let absentees = Absentees::new(&configurations, &gone, &may_hide_an_entry(&accounts));
         if absentees.left_out.contains(&cx.me()) {
             self.campaign = None;
             return Step::Wait;
         }
-        let mut accounts = self.accounts(local, &members, cx);
         // An absentee with a better log shows that this disk is old, and is the one to stand.
         accounts.retain(|node, account| !absentees.excused.contains(node) || account.last > core.last());
 

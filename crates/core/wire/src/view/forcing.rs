@@ -241,6 +241,7 @@ mod tests {
             last,
             applied: last.index,
             members: Members { voters: voters.to_vec(), changed_at: last, ..Members::default() },
+            electors: voters.to_vec(),
             in_step: Vec::new(),
             pages: 0,
             pages_received: 0,
