@@ -9,7 +9,7 @@ use holdfast_wire::view::absentees::Word;
 use holdfast_wire::view::orders::{Order, Step};
 use holdfast_wire::{GroupId, Layout, Message, NodeId, View};
 
-use crate::{Status, Survey, SurveyError, Surveyor};
+use crate::{NodeState, Status, Survey, SurveyError, Surveyor};
 
 /// How long the root may be without a leader, or deaf to an order.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -42,8 +42,24 @@ pub enum OrderError {
 pub struct Operator {
     surveyor: Surveyor,
     layout: Layout,
-    /// Repeated while the root has no leader, and never renewed: it is good only for the processes that were there when it was given.
-    word: Option<Word>,
+    word: Option<GivenWord>,
+}
+
+/// The word that some nodes are gone. It is repeated but never renewed, since a command may wake from a pause into a later outage.
+struct GivenWord {
+    to_root: Word,
+    /// For each node, the step that gives up the process which it had then.
+    to_homes: Vec<(NodeId, Step)>,
+    given_at: Instant,
+}
+
+impl GivenWord {
+    /// A node that was only cut off comes back as the same process, so its step must lapse as well.
+    fn steps(&self, status: &Status) -> impl Iterator<Item = Step> {
+        let is_down = |id| status.nodes.iter().any(|it| it.id == id && it.state == NodeState::Down);
+        let holds = move |node| is_down(node) && self.given_at.elapsed() <= ORDER_TIMEOUT;
+        self.to_homes.iter().filter(move |(node, _)| holds(*node)).map(|(_, step)| step.clone())
+    }
 }
 
 impl Operator {
@@ -89,15 +105,20 @@ impl Operator {
         }
     }
 
-    /// Lets the root elect a leader without these nodes, trusting the disks of those that answered in `survey`. The next
-    /// [order](Operator::order) tells it so, if it has none.
+    /// Lets the groups elect leaders without these nodes, trusting the disks of those that answered in `survey`. The next
+    /// [order](Operator::order) tells them so.
     pub fn give_up(&mut self, nodes: &[NodeId], survey: &Survey) {
-        self.word = Some(Word::new(nodes.to_vec(), survey.statuses()));
+        let step = |&node: &NodeId| Some((node, survey.view.step_to_give_up(node)?));
+        self.word = Some(GivenWord {
+            to_root: Word::new(nodes.to_vec(), survey.statuses()),
+            to_homes: nodes.iter().filter_map(step).collect(),
+            given_at: Instant::now(),
+        });
     }
 
     fn repeat_word(&mut self, survey: &Survey) {
         let Some(word) = &self.word else { return };
-        let message = Message::GiveUp(Box::new(word.clone()));
+        let message = Message::GiveUp(Box::new(word.to_root.clone()));
         for status in
             survey.statuses().filter(|it| it.replicas.iter().any(|replica| replica.group == GroupId::Root))
         {
@@ -130,7 +151,8 @@ impl Operator {
             if let Some(leader) = status.root.leader
                 && led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG)
             {
-                let steps = wish(&view, &status).map_err(OrderError::Refused)?;
+                let mut steps = wish(&view, &status).map_err(OrderError::Refused)?;
+                steps.extend(self.word.iter().flat_map(|word| word.steps(&status)));
                 if steps.is_empty() {
                     return Ok(view);
                 }
@@ -170,7 +192,7 @@ impl Operator {
         let node = |node| match survey.status_of(node) {
             Some(status) => NodeFacts {
                 has_room: !status.disk_low,
-                may_lead: !status.disk_low,
+                may_lead: !status.disk_low && !status.is_distrusted,
                 free_pages: status.fullness.free_pages,
                 ..NodeFacts::WELL
             },

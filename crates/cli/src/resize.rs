@@ -1,7 +1,7 @@
 //! `holdfast add`, `remove` and `replace`: one order, that some nodes join and some leave.
 
 use anyhow::ensure;
-use holdfast_admin::{NodeState, Operator, Status, Survey};
+use holdfast_admin::{Operator, Status, Survey};
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
@@ -95,19 +95,13 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
     if !awaited.is_empty() {
         // Nothing is given up for an order that would be refused. The root's view may know better, if there is a root.
         survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
+        operator.give_up(&awaited, &survey);
         crate::print(&format!(
             "Some groups are waiting for {awaited:?}, and will now go on from their other replicas. This trusts the remaining \
              disks: if one of them is an old copy, commits may be lost. Each must answer, undamaged.\n"
         ))?;
-        operator.give_up(&awaited, &survey);
     }
-    let view = operator.order(|view, status| {
-        let is_still_down =
-            |&id: &NodeId| status.nodes.iter().any(|it| it.id == id && it.state == NodeState::Down);
-        let words =
-            awaited.iter().copied().filter(is_still_down).filter_map(|node| view.step_to_give_up(node));
-        Ok(view.resize(file.layout.replicas, joining, leaving)?.into_iter().chain(words).collect())
-    })?;
+    let view = operator.order(|view, _| view.resize(file.layout.replicas, joining, leaving))?;
     let is_joining =
         |&node: &NodeId| joining.iter().any(|it| it.address == view.nodes[node as usize].address);
     let newcomers: Vec<NodeId> = view.node_ids().filter(is_joining).collect();

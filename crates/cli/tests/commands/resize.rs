@@ -4,8 +4,11 @@ use std::fs;
 use std::path::PathBuf;
 
 use holdfast::Space;
+use holdfast_admin::Operator;
 use holdfast_admin::local::{LocalNodes, free_addresses};
 use holdfast_testbed::{Cluster, Status};
+use holdfast_transport::ClusterFile;
+use holdfast_wire::view::orders::{Duty, Step};
 
 use crate::load::{audit, under_load};
 use crate::*;
@@ -105,6 +108,24 @@ fn a_machine_that_stays_dark_after_a_power_loss_is_replaced_without_force() {
     assert_contains(&succeeds(&folder, &format!("{replace} --timeout 120")), "HEALTHY");
     cluster.kill(1);
     assert_eq!(count(&attach(&folder), 0), 7);
+}
+
+/// The command is paused between its word and its order. Meanwhile the node comes back, and goes down again.
+#[test]
+fn a_paused_command_does_not_give_a_node_up_in_a_later_outage() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.kill_all();
+    (1..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_for("the others to answer", |status| status.awaited == [0]);
+    let mut operator = Operator::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
+    let (survey, _) = operator.look().unwrap();
+    operator.give_up(&[0], &survey);
+
+    cluster.start_node(0);
+    cluster.wait_healthy();
+    cluster.kill(0);
+    let view = operator.order(|_, _| Ok(vec![Step::Assign(0, Duty::Draining)])).unwrap();
+    assert!(!view.is_given_up(0));
 }
 
 #[test]
