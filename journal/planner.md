@@ -32,6 +32,10 @@ and a turn for each node whose groups can spare it. Every storm now ends by dema
 
 `holdfast chaos` has one node on each machine, and its load frees nothing. So the root's spreading, the move within a machine and the slot's arrival are staged in the simulator only.
 
+## A machine that limps for good
+Its groups take the lead from it by themselves, but the planner went on preferring it. `add` and `remove` wait until every group has its preferred leader, and that never came.
+It may now not lead once it has limped for `--repair-ms`. Barring it at once would add a second hand-over to each group in every short limp.
+
 ## Left
 - A node that only some leaders cannot reach is offered replicas again and again, each time for `--repair-ms`. That holds up nothing.
 - A slot that a section in doubt has locked cannot leave, and refuses prepares half of the time meanwhile.

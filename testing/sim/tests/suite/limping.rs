@@ -163,6 +163,21 @@ fn a_starved_machine_loses_its_work_and_gets_it_back() {
     a_limping_machine_loses_its_work_and_gets_it_back(Limp::Starved(200 * MILLI));
 }
 
+/// Such as one in another region. `holdfast add` and `remove` wait until every group has its preferred leader.
+#[test]
+fn a_machine_that_limps_for_good_is_no_longer_preferred_as_a_leader() {
+    let mut setup = Setup::new(5, 5, 3);
+    setup.layout.timing.repair_ms = 5_000;
+    let (mut world, ..) = stage_with(setup);
+    let is_preferred =
+        |world: &World| world.view().is_some_and(|view| view.groups().any(|(_, group)| group.wanted[0] == 0));
+    world.limp(&[Peer::Node(0)], LATE);
+    assert!(world.run_until(20 * SECOND, |world| !is_preferred(world) && world.has_preferred_leaders()));
+    assert!(!world.run_until(20 * SECOND, is_preferred));
+    world.cure(Peer::Node(0));
+    assert!(world.run_until(30 * SECOND, |world| is_preferred(world) && world.has_preferred_leaders()));
+}
+
 #[test]
 fn a_late_program_does_not_slow_a_busy_line_and_still_gets_its_turn() {
     let mut rack = Rack::new(6, 0, fight);

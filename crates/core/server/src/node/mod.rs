@@ -464,15 +464,17 @@ impl Node {
             Some(led)
         });
         let led = led.collect();
-        let unregistered = self.process_to_register();
-        let added = self.forgotten_nodes();
-        let view_version = self.cx.view.version;
-        let noted_version = self.noted_version;
-        let has_room = !self.cx.health.disk_low;
-        let free_pages = self.cx.room.free_pages();
-        let is_fit = self.cx.health.fit;
-        let report =
-            Report { view_version, noted_version, unregistered, added, has_room, free_pages, is_fit, led };
+        let report = Report {
+            view_version: self.cx.view.version,
+            noted_version: self.noted_version,
+            unregistered: self.process_to_register(),
+            added: self.forgotten_nodes(),
+            has_room: !self.cx.health.disk_low,
+            free_pages: self.cx.room.free_pages(),
+            is_fit: self.cx.health.fit,
+            is_distrusted: self.cx.estimates.record().is_distrusted(self.cx.clock.now),
+            led,
+        };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
             None => self.tell_root(RootRequest::Report(report)),

@@ -344,6 +344,7 @@ fn a_lone_root_grows_only_once_it_has_shrunk_and_every_node_that_may_have_run_ha
     };
     assert!(may_grow(|_, _| {}));
     assert!(!may_grow(|_, nodes| nodes[1].has_noted = false));
+    assert!(!may_grow(|_, nodes| nodes[1].presence = Presence::Up));
     assert!(may_grow(|_, nodes| nodes[2..].iter_mut().for_each(|node| node.has_noted = false)));
     assert!(!may_grow(|view, nodes| {
         nodes[3].has_noted = false;

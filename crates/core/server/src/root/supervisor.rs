@@ -23,6 +23,7 @@ struct NodeReports {
     has_room: bool,
     free_pages: u64,
     unfit_since: Option<Now>,
+    distrusted_since: Option<Now>,
 }
 
 /// What a group's leader has been saying.
@@ -70,10 +71,20 @@ impl Supervisor {
         let since = known.filter(|_| !self.is_silent(node, cx)).map_or(now, |known| known.since);
         let noted_version = known.map_or(0, |known| known.noted_version).max(report.noted_version);
         let unfit_since = (!report.is_fit).then(|| known.and_then(|known| known.unfit_since).unwrap_or(now));
+        let distrusted_since =
+            report.is_distrusted.then(|| known.and_then(|known| known.distrusted_since).unwrap_or(now));
         let Report { has_room, free_pages, .. } = *report;
         self.nodes.insert(
             node,
-            NodeReports { since, until: now, noted_version, has_room, free_pages, unfit_since },
+            NodeReports {
+                since,
+                until: now,
+                noted_version,
+                has_room,
+                free_pages,
+                unfit_since,
+                distrusted_since,
+            },
         );
     }
 
@@ -159,13 +170,16 @@ impl Supervisor {
             Some(since) if is_due_for_repair(since, cx) => Fitness::LongUnfit,
             Some(_) => Fitness::Unfit,
         };
+        // Its groups have taken the lead from it by themselves. Choosing again costs hand-overs, so it is for a limp that lasts.
+        let distrusted_since = self.nodes.get(&node).and_then(|it| it.distrusted_since);
+        let limps_for_good = distrusted_since.is_some_and(|since| is_due_for_repair(since, cx));
         NodeFacts {
             fitness,
             presence: self.presence(node, cx),
             has_noted: self.has_noted(node, must_note),
             has_room,
             free_pages: self.nodes.get(&node).map_or(0, |it| it.free_pages),
-            may_lead: has_room,
+            may_lead: has_room && !limps_for_good,
         }
     }
 

@@ -179,6 +179,8 @@ pub struct Report {
     pub free_pages: u64,
     /// See [`Condition::fit`](super::Condition::fit). No replica is made a voter while its node is not.
     pub is_fit: bool,
+    /// It limps, or did lately, and so leads only in need.
+    pub is_distrusted: bool,
     /// One for each group that the sender leads now.
     pub led: Vec<Led>,
 }
