@@ -11,8 +11,8 @@ use bytesize::ByteSize;
 use holdfast::Space;
 use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
 use holdfast_admin::{Operator, Survey};
-use holdfast_wire::View;
 use holdfast_wire::view::orders::Step;
+use holdfast_wire::{Epoch, View};
 use rustix::fs::{FlockOperation, flock};
 use tempfile::NamedTempFile;
 
@@ -150,8 +150,8 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let mut operator = Operator::new(&file)?;
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
-    let may_have_opened = close(&mut operator, &turn, summary.checksum)?;
-    let has_written = restore.write(&turn, may_have_opened, &meter("restored")).context(UNFINISHED)?;
+    let doubted_below = close(&mut operator, &turn, summary.checksum)?;
+    let has_written = restore.write(&turn, doubted_below, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;
     if !has_written {
         return crate::print(&format!(
@@ -209,14 +209,15 @@ fn take_turn(
     }
 }
 
-/// Closes the cluster to programs, if it is empty or holds part of this very backup. Returns whether it may have been open since.
-fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<bool> {
+/// Closes the cluster to programs, if it is empty or holds part of this very backup. A restore of an epoch below the
+/// returned one may have opened it since.
+fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<Epoch> {
     let restorer = turn.epoch();
     // Nobody else can close or open it during the turn, but an older view says nothing.
     let view = operator.await_view(|view| view.next_epoch > restorer)?;
     ensure!(view.is_restorer(restorer), BackupError::LostTurn);
     if has_begun(&view, backup).map_err(Error::msg)? {
-        return Ok(view.forcing.doubts_restore);
+        return Ok(if view.forcing.doubts_restore { view.forcing.first_epoch } else { 0 });
     }
     ensure!(turn.finds_space_empty()?, NOT_EMPTY);
     operator.order(|view, _| match view.restoring {
@@ -224,7 +225,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<bo
         None => Ok(vec![Step::BeginRestore { restorer, backup }]),
         Some(_) => Ok(Vec::new()),
     })?;
-    Ok(false)
+    Ok(0)
 }
 
 fn open(operator: &mut Operator, turn: &Turn) -> anyhow::Result<()> {

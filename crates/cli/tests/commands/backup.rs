@@ -231,7 +231,7 @@ fn a_restore_that_opened_the_cluster_is_not_written_again_when_a_home_has_lost_i
     let view = operator.await_view(|view| view.forcing.losses > 0).unwrap();
     let turn = Turn::take(target.cluster_file(), view.restorer).unwrap();
     let restore = Backup::check(&file, &|_, _| {}).unwrap().fit(target.layout()).unwrap();
-    assert!(!restore.write(&turn, true, &|_, _| {}).unwrap(), "home 0 was erased");
+    assert!(!restore.write(&turn, turn.epoch(), &|_, _| {}).unwrap(), "home 0 was erased");
 }
 
 /// The first restore's note that all is written outlives the pages of a home that is lost afterwards.
@@ -247,25 +247,68 @@ fn a_restore_that_never_opened_the_cluster_makes_good_what_a_forced_home_has_los
         let mut target = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
         let folder = target.folder().to_owned();
         let backup = Backup::check(&file, &|_, _| {}).unwrap();
-        let turn = Turn::take(target.cluster_file(), 0).unwrap();
-        let begin = Step::BeginRestore { restorer: turn.epoch(), backup: backup.summary().checksum };
-        let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
-        operator.await_view(|view| view.is_restorer(turn.epoch())).unwrap();
-        operator
-            .order(|view, _| Ok(Vec::from_iter(view.restoring.is_none().then(|| begin.clone()))))
-            .unwrap();
-        backup.fit(target.layout()).unwrap().write(&turn, false, &|_, _| {}).unwrap();
+        let turn = begin_restore(&target, &backup);
+        backup.fit(target.layout()).unwrap().write(&turn, 0, &|_, _| {}).unwrap();
         drop(turn);
-
-        let node = target.leader_of(lost);
-        target.wipe(node);
-        target.start_node(node);
-        target.wait_for("the loss", |it| {
-            it.homes[lost as usize].state == GroupState::Lost && it.root.leader.is_some()
-        });
-        succeeds(&folder, &format!("force --cluster cluster.toml --homes {lost} --accept-loss"));
-        target.wait_healthy();
+        force_afresh(&mut target, lost);
         succeeds(&folder, &restore_words(&file));
         walk(&attach(&folder));
     }
+}
+
+/// The root is forced on under the first run, and knows well that the second never opened the cluster.
+#[test]
+fn so_does_one_that_began_after_the_root_was_forced_on() {
+    let source = Cluster::start(1, 2);
+    build(&attach(source.folder()));
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    let file = source.folder().join("a.backup");
+    let mut target = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+    let folder = target.folder().to_owned();
+    let backup = Backup::check(&file, &|_, _| {}).unwrap();
+    drop(begin_restore(&target, &backup));
+
+    for node in [1, 2] {
+        target.wipe(node);
+    }
+    target.start_all();
+    target.wait_for("the loss", |it| it.root.state == GroupState::Lost);
+    succeeds(&folder, "force --cluster cluster.toml --root --accept-loss");
+    target.wait_for("two lost homes", |it| {
+        it.root.leader.is_some() && it.homes.iter().filter(|it| it.state == GroupState::Lost).count() == 2
+    });
+    succeeds(&folder, "force --cluster cluster.toml --accept-loss");
+    target.wait_healthy();
+
+    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
+    let view = operator.await_view(|view| !view.forcing.is_in_census && view.forcing.losses == 2).unwrap();
+    assert!(view.forcing.doubts_restore);
+    let turn = Turn::take(target.cluster_file(), view.restorer).unwrap();
+    backup.fit(target.layout()).unwrap().write(&turn, 0, &|_, _| {}).unwrap();
+    drop(turn);
+    force_afresh(&mut target, 1);
+    succeeds(&folder, &restore_words(&file));
+    walk(&attach(&folder));
+}
+
+/// Closes a new cluster, as the command does.
+fn begin_restore(target: &Cluster, backup: &Backup) -> Turn {
+    let turn = Turn::take(target.cluster_file(), 0).unwrap();
+    let begin = Step::BeginRestore { restorer: turn.epoch(), backup: backup.summary().checksum };
+    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
+    operator.await_view(|view| view.is_restorer(turn.epoch())).unwrap();
+    operator.order(|view, _| Ok(Vec::from_iter(view.restoring.is_none().then(|| begin.clone())))).unwrap();
+    turn
+}
+
+/// The home loses its only replica, and is forced on without any data.
+fn force_afresh(target: &mut Cluster, home: u32) {
+    let node = target.leader_of(home);
+    target.wipe(node);
+    target.start_node(node);
+    target.wait_for("the loss", |it| {
+        it.homes[home as usize].state == GroupState::Lost && it.root.leader.is_some()
+    });
+    succeeds(target.folder(), &format!("force --cluster cluster.toml --homes {home} --accept-loss"));
+    target.wait_healthy();
 }

@@ -121,7 +121,7 @@ impl Turn {
 ///
 /// Copies of one restore, resumed from a snapshot, share its epoch until the root notices. Within a pass they write the same
 /// bytes. Every section validates the stage, so that the slower copy cannot lay an earlier pass, or its zeroes, over a later.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Stage {
     epoch: Epoch,
     pass: u64,
@@ -131,17 +131,15 @@ struct Stage {
 const WRITTEN: u64 = u64::MAX;
 
 impl Stage {
-    fn read(section: &mut Section) -> Result<Stage, Error> {
+    fn read(section: &mut Section, at: u64) -> Result<Stage, Error> {
         let mut words = [[0; 8]; 2];
-        block_on(section.as_async().read_at(RESTORE_PAGE, words.as_flattened_mut()))?;
+        block_on(section.as_async().read_at(at, words.as_flattened_mut()))?;
         let [epoch, pass] = words.map(u64::from_le_bytes);
         Ok(Stage { epoch, pass })
     }
 
-    fn write(self, section: &mut Section) -> Result<(), Error> {
-        section
-            .as_async()
-            .write_at(RESTORE_PAGE, [self.epoch, self.pass].map(u64::to_le_bytes).as_flattened())
+    fn write(self, section: &mut Section, at: u64) -> Result<(), Error> {
+        section.as_async().write_at(at, [self.epoch, self.pass].map(u64::to_le_bytes).as_flattened())
     }
 
     /// Runs a section that commits only while the restore is at this stage.
@@ -150,45 +148,38 @@ impl Stage {
         space: &Space,
         mut body: impl FnMut(&mut Section) -> Result<(), Error>,
     ) -> Result<(), BackupError> {
-        space.run(|section| match Stage::read(section)? == self {
+        space.run(|section| match Stage::read(section, RESTORE_PAGE)? == self {
             true => Ok(body(section)?),
             false => Err(BackupError::LostTurn),
         })
     }
 }
 
-/// Where a restore that has written everything says so, once in each slot. `force` may give up any slot, but none keeps a
-/// program's commit and loses the receipt, which came before it.
-fn receipts(slots: u64) -> Vec<u64> {
-    (1..=slots).map(|nth| RESTORE_PAGE - nth * RUN_BYTES).collect()
+/// Where a restore notes that it has zeroed the space, and later that it has written everything: once in each slot, the first at
+/// [`RESTORE_PAGE`]. `force` may take any slot back in time, but none keeps a write and loses the note that came before it.
+fn notes(slots: u64) -> Vec<u64> {
+    (0..slots).map(|nth| RESTORE_PAGE - nth * RUN_BYTES).collect()
 }
 
-/// Whether the job holds for any of the offsets. It is done for each, several at a time.
-fn for_any(offsets: &[u64], job: impl Fn(u64) -> Result<bool, Error> + Sync) -> Result<bool, Error> {
-    let job = &job;
+/// Runs a section at each note, several at a time. Each has one home, so no other's loss can undo it.
+fn at_each_note<T: Send>(
+    space: &Space,
+    slots: u64,
+    body: impl Fn(&mut Section, u64) -> Result<T, Error> + Sync,
+) -> Result<Vec<T>, Error> {
+    let notes = notes(slots);
+    let run = &|&at: &u64| space.run(|section| body(section, at));
     thread::scope(|scope| {
-        let shares = offsets.chunks(offsets.len().div_ceil(WRITERS));
-        let workers = Vec::from_iter(shares.map(|share| {
-            scope.spawn(move || share.iter().try_fold(false, |any, &at| Ok::<_, Error>(job(at)? || any)))
-        }));
-        workers.into_iter().try_fold(false, |any, it| Ok(it.join().expect("no worker panics")? || any))
+        let shares = notes.chunks(notes.len().div_ceil(WRITERS));
+        let workers = Vec::from_iter(
+            shares
+                .map(|share| scope.spawn(move || Result::<Vec<T>, Error>::from_iter(share.iter().map(run)))),
+        );
+        let shares = Result::<Vec<_>, _>::from_iter(
+            workers.into_iter().map(|it| it.join().expect("no worker panics")),
+        )?;
+        Ok(shares.into_iter().flatten().collect())
     })
-}
-
-fn has_receipt(space: &Space, slots: u64) -> Result<bool, Error> {
-    for_any(&receipts(slots), |at| {
-        let mut byte = [0];
-        space.run(|section| block_on(section.as_async().read_at(at, &mut byte)))?;
-        Ok(byte != [0])
-    })
-}
-
-/// Each is a section of its own, so that no other home's loss can undo it.
-fn write_receipts(space: &Space, slots: u64) -> Result<(), Error> {
-    for_any(&receipts(slots), |at| {
-        space.run(|section| section.as_async().write_at(at, &[1])).map(|()| true)
-    })?;
-    Ok(())
 }
 
 fn explain(error: BackupError) -> BackupError {
@@ -201,46 +192,39 @@ fn explain(error: BackupError) -> BackupError {
 impl Restore {
     /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
     ///
-    /// `may_have_opened`: the root was forced on since that mark was set, and may have forgotten its end. If an earlier restore
-    /// then got to its end, programs may have written since, so this one writes nothing and returns false.
+    /// A forced root may have forgotten that a restore of an epoch below `doubted_below` opened the cluster. If the last one to zero
+    /// the space is such a one and got to its end, programs may have written since, so this one writes nothing and returns false.
     pub fn write(
         self,
         turn: &Turn,
-        may_have_opened: bool,
+        doubted_below: Epoch,
         progress: Progress<'_>,
     ) -> Result<bool, BackupError> {
-        let slots = self.slots;
-        let stage = Stage { epoch: turn.epoch, pass: 0 };
-        let has_written = self.fill(&turn.space, stage, may_have_opened, progress).map_err(explain)?;
-        write_receipts(&turn.space, slots).map_err(|error| explain(error.into()))?;
-        Ok(has_written)
+        let (space, slots) = (&turn.space, self.slots);
+        let write = || {
+            let last = at_each_note(space, slots, Stage::read)?.into_iter().max();
+            let opener = last.filter(|it| it.pass == WRITTEN && it.epoch < doubted_below);
+            // Otherwise it is all written again, since a home may have been forced on without some of it.
+            if opener.is_none() {
+                self.fill(space, Stage { epoch: turn.epoch, pass: 0 }, progress)?;
+            }
+            // The opener's note stays its own, or a third run would not doubt it.
+            let receipt = opener.unwrap_or(Stage { epoch: turn.epoch, pass: WRITTEN });
+            at_each_note(space, slots, |section, at| receipt.write(section, at))?;
+            Ok(opener.is_none())
+        };
+        write().map_err(explain)
     }
 
-    fn fill(
-        self,
-        space: &Space,
-        mut stage: Stage,
-        may_have_opened: bool,
-        progress: Progress<'_>,
-    ) -> Result<bool, BackupError> {
-        let is_receipted = may_have_opened && has_receipt(space, self.slots)?;
+    fn fill(self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<(), BackupError> {
         // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
-        let is_written = space.run(|section| {
-            let found = Stage::read(section)?;
-            if found.epoch == stage.epoch {
+        space.run(|section| {
+            if Stage::read(section, RESTORE_PAGE)?.epoch == stage.epoch {
                 return Err(BackupError::LostTurn);
             }
-            // Otherwise it is all written again, since a home may have been forced on without some of it.
-            if is_receipted || (found.pass == WRITTEN && may_have_opened) {
-                return Ok(true);
-            }
             section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
-            stage.write(section)?;
-            Ok(false)
+            Ok(notes(self.slots).into_iter().try_for_each(|at| stage.write(section, at))?)
         })?;
-        if is_written {
-            return Ok(false);
-        }
         let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
         let done = AtomicU64::new(0);
         let all = data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE;
@@ -279,7 +263,7 @@ impl Restore {
                 await_writers(under_way - under_way.min(allowed))?;
                 under_way = under_way.min(allowed) + 1;
                 if next != stage {
-                    stage.run(space, |section| next.write(section))?;
+                    stage.run(space, |section| next.write(section, RESTORE_PAGE))?;
                     stage = next;
                 }
                 read.send((stage, pages)).expect("the writers stay to the end");
@@ -294,8 +278,7 @@ impl Restore {
         let books: Vec<_> =
             self.books.0.iter().map(|(&page, bytes)| (Extent::whole(page).into(), &bytes[..])).collect();
         books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(stage, pages.to_vec()))?;
-        stage.run(space, |section| Stage { pass: WRITTEN, ..stage }.write(section))?;
-        Ok(true)
+        stage.run(space, |section| Stage { pass: WRITTEN, ..stage }.write(section, RESTORE_PAGE))
     }
 }
 
@@ -319,9 +302,9 @@ mod tests {
         writer.end(&Contents::default()).unwrap();
         let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
-        restore().write(&turn, true, &|_, _| {}).unwrap();
+        restore().write(&turn, turn.epoch, &|_, _| {}).unwrap();
 
-        let from_the_start = restore().write(&turn, true, &|_, _| {});
+        let from_the_start = restore().write(&turn, turn.epoch, &|_, _| {});
         assert!(matches!(from_the_start, Err(BackupError::LostTurn)));
         let first_pass = Stage { epoch: turn.epoch, pass: 0 };
         let in_mid_pass = first_pass.run(&turn.space, |section| section.as_async().write_at(0, &[1]));
@@ -340,16 +323,71 @@ mod tests {
         Writer::begin(File::create(&path).unwrap()).unwrap().end(&Contents::default()).unwrap();
         let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(&layout).unwrap();
         let first = Turn::take(cluster.cluster_file(), 0).unwrap();
-        restore().write(&first, true, &|_, _| {}).unwrap();
+        restore().write(&first, first.epoch, &|_, _| {}).unwrap();
         first.space.run(|section| section.as_async().write_at(0, &[7])).unwrap();
         let after = first.epoch;
         drop(first);
         cluster.wait_for("the first to leave", |status| status.computes.is_empty());
 
         let second = Turn::take(cluster.cluster_file(), after).unwrap();
-        assert!(!restore().write(&second, true, &|_, _| {}).unwrap());
+        assert!(!restore().write(&second, second.epoch, &|_, _| {}).unwrap());
         let mut byte = [0];
         second.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
         assert_eq!(byte, [7]);
+
+        // The second dies before it opens the cluster, under the same root.
+        let after = second.epoch;
+        drop(second);
+        cluster.wait_for("the second to leave", |status| status.computes.is_empty());
+        let third = Turn::take(cluster.cluster_file(), after).unwrap();
+        assert!(!restore().write(&third, after, &|_, _| {}).unwrap());
+    }
+
+    /// The first run dies just before it opens the cluster, and the second just after its zeroes. Then the root is forced on,
+    /// and so is one home, from a replica that missed the second run.
+    #[test]
+    fn a_receipt_from_before_a_later_runs_zeroes_opens_nothing() {
+        for stale_home in 0..2 {
+            let mut cluster = Cluster::start(1, 2);
+            let layout = cluster.layout().clone();
+            let (path, cut) = (cluster.folder().join("backup"), cluster.folder().join("cut"));
+            let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+            writer.pages(0, [(Extent::whole(0).into(), &[1; PAGE_BYTES][..])].into_iter()).unwrap();
+            writer.end(&Contents::default()).unwrap();
+            let restore = |path| Backup::check(path, &|_, _| {}).unwrap().fit(&layout).unwrap();
+            let mut after = 0;
+            let mut take_turn = || {
+                cluster.wait_for("the last to leave", |status| status.computes.is_empty());
+                let turn = Turn::take(cluster.cluster_file(), after).unwrap();
+                after = turn.epoch;
+                turn
+            };
+            let read = |turn: &Turn, at| {
+                let mut bytes = [0; 16];
+                turn.space.run(|section| block_on(section.as_async().read_at(at, &mut bytes))).unwrap();
+                bytes
+            };
+
+            let first = take_turn();
+            restore(&path).write(&first, 0, &|_, _| {}).unwrap();
+            let notes = (0..=2 * u64::from(SLOTS_PER_HOME)).map(|nth| RESTORE_PAGE - nth * RUN_BYTES);
+            let notes = notes.filter(|at| at / RUN_BYTES % 2 == stale_home);
+            let stale = Vec::from_iter(notes.map(|at| (at, read(&first, at))));
+            drop(first);
+
+            let second = take_turn();
+            std::fs::copy(&path, &cut).unwrap();
+            let cut_short = restore(&cut);
+            File::create(&cut).unwrap();
+            cut_short.write(&second, 0, &|_, _| {}).unwrap_err();
+            for (at, bytes) in stale {
+                second.space.run(|section| section.as_async().write_at(at, &bytes)).unwrap();
+            }
+            drop(second);
+
+            let third = take_turn();
+            restore(&path).write(&third, third.epoch, &|_, _| {}).unwrap();
+            assert_eq!(read(&third, 0), [1; 16], "home {stale_home} is stale");
+        }
     }
 }
