@@ -1200,3 +1200,84 @@ fn a_survivor_that_never_served_gives_way_to_a_replica_that_needs_its_vote() {
     assert!(world.leader(GroupId::Home(1)).is_some(), "{}", world.describe());
     assert_eq!(fresh_read(&mut world, Y), 1);
 }
+
+/// A new program commits 7 to [`Y`] and [`W`], and dies. Both homes keep the try in doubt while the interception lasts.
+fn commit_and_leave_in_doubt(world: &mut World) {
+    world.intercept(|it| {
+        is_decision(it, 1)
+            || is_decision(it, 2)
+            || is_settling(it)
+            || matches!(it.message, Message::PassOn(..))
+    });
+    let writer = world.attach();
+    let committed = world.perform(writer, async |program| {
+        holdfast_sim::load::join(&program).await;
+        let body = async |attempt: &mut Try<Program>| {
+            [Y, W].into_iter().for_each(|at| put(attempt, at, 7));
+            Ok(())
+        };
+        run(&program, Mode::Writing, body).await
+    });
+    assert_eq!(committed, Ok(()));
+    world.kill(writer, Death::Killed);
+    world.run_for(20 * MILLI);
+}
+
+/// Home 1 cannot tell a yes that it has lost from a no, after which the program may have run the section again. `force` says so.
+#[test]
+fn a_commit_whose_vote_is_given_up_is_undone_where_it_was_still_in_doubt() {
+    let (mut world, _) = stage_three_homes();
+    world.kill(Peer::Node(5), Death::Killed);
+    commit_and_leave_in_doubt(&mut world);
+    [3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.stop_intercepting();
+    world.start(5);
+    world.run_for(2 * SECOND);
+    force_home_from(&mut world, 1, 5);
+    world.run_for(2 * SECOND);
+    assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 0]);
+}
+
+/// As [`stage_an_order_in_effect`], but nothing that tells of it waits for the sleepers.
+fn force_home_1_unknown_to_the_discarded(world: &mut World) {
+    world.kill(Peer::Node(2), Death::Killed);
+    [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
+    world.cut(&[3, 4].map(|node| (Peer::Node(5), Peer::Node(node))));
+    world.stop_intercepting();
+    world.run_for(2 * SECOND);
+    force_home_from(world, 1, 5);
+    world.run_for(5 * SECOND);
+}
+
+/// Home 1's survivor dies, and the root is forced on without a trace of its order. Nodes 3 and 4 wake up, and are the home again.
+fn go_back_to_the_discarded(world: &mut World) {
+    (0..2).chain(5..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.stop_intercepting();
+    force_root_from_node_2(world, 3);
+    start_all(world, 6..9);
+    force_home_0(world);
+    [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
+    assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
+    world.run_for(3 * SECOND);
+    assert_eq!([1, 2].map(|home| status_of(world, home).prepared), [0, 0], "a try is never settled");
+}
+
+/// The prepare named a term of the survivor's, which nodes 3 and 4 will never reach.
+#[test]
+fn discarded_replicas_that_are_the_home_again_deny_the_survivors_votes() {
+    let (mut world, _) = stage_three_homes();
+    force_home_1_unknown_to_the_discarded(&mut world);
+    commit_and_leave_in_doubt(&mut world);
+    go_back_to_the_discarded(&mut world);
+    assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 0]);
+}
+
+/// The survivor has settled the try, and on its word home 2 has forgotten the commit.
+#[test]
+fn discarded_replicas_that_are_the_home_again_settle_a_try_that_the_others_have_forgotten() {
+    let (mut world, _) = stage_three_homes();
+    commit_and_leave_in_doubt(&mut world);
+    force_home_1_unknown_to_the_discarded(&mut world);
+    go_back_to_the_discarded(&mut world);
+    assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 7]);
+}

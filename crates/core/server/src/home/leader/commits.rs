@@ -20,6 +20,7 @@ use holdfast_wire::time::Time;
 use super::growth::Appetite;
 use super::latecomers::is_young;
 use super::second_look::is_locked_out;
+use super::settle::is_of_former_root;
 use super::{Leader, reply};
 use crate::home::calls::Facts;
 use crate::home::locks::{Access, Mode, accesses};
@@ -321,8 +322,9 @@ impl Leader {
     pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State, cx: &Host) {
         // A try from before the root was forced on may have its time from a home that the stamps have yet to leap past.
         let former_time = match decision {
-            Decision::Commit(time) if key.epoch < cx.view.forcing.first_epoch => Some(time),
-            _ => None,
+            _ if !is_of_former_root(key, cx) => None,
+            Decision::Commit(time) => Some(time),
+            Decision::Abort => return self.abort_once_logged(key),
         };
         let is_ahead = former_time.is_some_and(|time| time.stamp_count() > self.clock.time().stamp_count());
         if is_ahead && cx.view.forcing.is_in_census {
@@ -337,6 +339,15 @@ impl Leader {
                 self.calls.note_abort(key);
             }
             self.enact(key, decision, state);
+        }
+    }
+
+    /// The others deny a former root's try even if they have only forgotten it. This leader may be deposed, and its successor may
+    /// have committed the try, so the locks stay until a majority has the abort.
+    fn abort_once_logged(&mut self, key: TryKey) {
+        if self.tries.get_mut(key).is_some_and(|open| !std::mem::replace(&mut open.decided, true)) {
+            self.log.push(Command::Decide(key, Decision::Abort));
+            self.calls.note_abort(key);
         }
     }
 

@@ -227,7 +227,9 @@ impl Leader {
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
             HomeRequest::Inquire { key, term, asker, proposal, way } => {
                 let inquiry = settle::Inquiry { key, term, asker, proposal };
-                if let Some(testimony) = self.settler.testify(inquiry, &self.tries, &mut self.orders, state) {
+                if let Some(testimony) =
+                    self.settler.testify(inquiry, &self.tries, &mut self.orders, state, cx)
+                {
                     let answer = HomeRequest::Testimony { key, from: self.home, testimony };
                     let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
                     cx.outbox.send(from, wrap(asker, answer));

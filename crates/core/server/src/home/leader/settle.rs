@@ -51,6 +51,12 @@ pub(super) fn overdue(tries: &Tries, cx: &Host) -> Vec<TryKey> {
     overdue.map(|(&key, _)| key).collect()
 }
 
+/// Whether the try is from before the root was forced on.
+#[inline]
+pub(super) fn is_of_former_root(key: TryKey, cx: &Host) -> bool {
+    key.epoch < cx.view.forcing.first_epoch
+}
+
 impl Settler {
     /// Asks the participants that have not answered. Returns the decision if there are none.
     #[must_use]
@@ -73,7 +79,9 @@ impl Settler {
         // since forgotten. Their silence would keep the lines locked for ever; their "aborted" is part of the loss.
         let was_forced =
             |own: Participant| own.home == self.home && generation(own.term) < generation(self.term);
-        let proposal = if yes.participants.iter().any(was_forced) { Time::MAX } else { yes.proposal };
+        // So may any home, under a root that has forgotten an order: these may be the replicas which that discarded.
+        let may_be_lost = yes.participants.iter().any(was_forced) || is_of_former_root(key, cx);
+        let proposal = if may_be_lost { Time::MAX } else { yes.proposal };
         for &Participant { home, term } in &settling.unheard {
             let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal, way };
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, inquiry));
@@ -88,6 +96,7 @@ impl Settler {
         tries: &Tries,
         orders: &mut Orders,
         state: &mut State,
+        cx: &Host,
     ) -> Option<Testimony> {
         let Inquiry { key, term, asker, proposal } = inquiry;
         if let Some(prepared) = state.prepared.get(&key) {
@@ -98,8 +107,9 @@ impl Settler {
         if let Some(time) = state.books.commits.time_of(key) {
             return Some(Testimony::Decided(Decision::Commit(time)));
         }
-        // A later leader than this one may have said yes.
-        let is_deposed = self.term < term && !planted(Bug::DeposedLeaderDeniesYes);
+        // A later leader than this one may have said yes. That counts for nothing if the order that made it is void.
+        let is_void = cx.view.is_withdrawn(GroupId::Home(self.home), generation(term));
+        let is_deposed = self.term < term && !is_void && !planted(Bug::DeposedLeaderDeniesYes);
         // From below its own mark the asker must be deposed, and the commit may be forgotten here.
         if is_deposed || tries.get(key).is_some() || state.books.commits.is_settled_at(asker, key, proposal) {
             return None;

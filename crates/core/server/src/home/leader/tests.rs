@@ -143,9 +143,8 @@ fn a_census_hands_no_slot_to_a_home_that_has_a_zero_in_doubt() {
     assert!(matches!(bench.state.books.ownership_table.of_slot(1), Ownership::Held { .. }));
 }
 
-/// The other participant has not answered the census, and its clock is ahead of all that the root knows.
-#[test]
-fn a_former_roots_try_is_enacted_only_behind_the_stamps_and_hides_from_no_reader() {
+/// The root has just been forced on, and this home has a zero in doubt from before.
+fn inherit_a_former_roots_try() -> (Bench, TryKey) {
     let mut bench = Bench::new(1);
     let mut ops = OpsBuilder::default();
     ops.push(Op::Zero { first: 0, count: 1 });
@@ -163,6 +162,23 @@ fn a_former_roots_try_is_enacted_only_behind_the_stamps_and_hides_from_no_reader
     bench.leader = Leader::new(0, 1, START, &bench.state, &bench.cx);
     bench.cx.view.next_epoch = 2;
     bench.cx.view.begin_census();
+    (bench, key)
+}
+
+/// The other participant may have forgotten that this leader's successor committed it.
+#[test]
+fn a_former_roots_try_keeps_its_locks_until_its_abort_is_committed() {
+    let (mut bench, key) = inherit_a_former_roots_try();
+    bench.leader.decide(key, Decision::Abort, &mut bench.state, &bench.cx);
+    assert!(bench.leader.tries.locks().is_zeroing(0));
+    bench.round();
+    assert!(!bench.leader.tries.locks().is_zeroing(0) && bench.state.prepared.is_empty());
+}
+
+/// The other participant has not answered the census, and its clock is ahead of all that the root knows.
+#[test]
+fn a_former_roots_try_is_enacted_only_behind_the_stamps_and_hides_from_no_reader() {
+    let (mut bench, key) = inherit_a_former_roots_try();
     let ahead = Time::of_stamp(1 << 34);
     bench.leader.decide(key, Decision::Commit(ahead), &mut bench.state, &bench.cx);
     assert_eq!((bench.leader.tries.count(), bench.leader.clock.time()), (1, START));
