@@ -92,3 +92,15 @@ A restore now leaves a receipt in every slot before it opens the cluster. A slot
 It excused a loss after any change of a home's generation. Now a rise needs an order that did not fail, and a fall needs a later root. That at once showed a false excuse:
 when the nodes with the newest view died, an older view passed for a home that had gone back. Three sections in ten now use two slots. Such a write may be undone if the other's home is forced on.
 Seed 816 of 1,200 then failed by the ledger's fault: the forced home had denied such a vote, and the reader overwrote the word before the ledger's next look. A suspect read now keeps its own voters.
+
+## A reading of all this
+An independent reader found nothing wrong with the census, the orphans or the resumed homes as far as slots go. The faults were in what they meet: restores, and tries in doubt.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A half-restored cluster was opened.** One run wrote everything and died, a second zeroed it and died, and a home was forced on from before the second. Its receipts were believed. | A receipt did not say whose it was, and no test had three runs. | A run notes its epoch in every slot with its zeroes too, and the latest note decides. |
+| **So was one whose root had been forced on before the run that wrote everything.** A home lost its pages afterwards, and the next run only opened. | The doubt was a flag, which lasted until the restore ended. | It covers only the epochs of former roots. |
+| **`force` gave up more than it said.** It promised that a lost commit's writes at other homes stay, but a home that has the try in doubt aborts it. | The ledger was taught to excuse that, and the command and the invariant were not told. | They say so now. Committing instead could apply a section twice, since the lost vote may have been a no. |
+| Discarded replicas that were the home again left lines locked for good, at intact homes too. They never denied a vote of the survivor's term, and were never told of a try that the survivor had settled. | Neither model has tries, and no staged test had one in doubt there. | A void term is denied. A former root's try is asked about as a forced home's is, and its abort frees no lock until it is committed. |
+
+The ledger's excuse for a lost vote lasted until the word was next written, and counted the word's own former homes as voters. It now ends when the word's home has decided the try.

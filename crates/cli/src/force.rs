@@ -199,8 +199,14 @@ impl fmt::Display for Remains {
             _ => write!(
                 f,
                 "{group}: goes on from node {node}, with {pages} pages, at log entry {entry}. Any later commit is LOST \
-                 at this home, while its writes at other homes stay."
+                 at this home."
             )?,
+        }
+        if *group != GroupId::Root {
+            write!(
+                f,
+                " Other homes keep their part of a commit that is lost here, unless they still have it in doubt: then it is LOST there too."
+            )?;
         }
         if let Some(repair) = replica.repair.as_ref().filter(|repair| repair.lost_pages > 0) {
             write!(

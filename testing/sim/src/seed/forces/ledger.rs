@@ -6,7 +6,7 @@
 //! - The home that has the word's slot is forced on.
 //! - The root is forced on, and so is a home that has had the slot since the write, in either order.
 //!
-//! A section that wrote two words may also be undone in one, if the other's home is forced on without its vote.
+//! A section that wrote two words may also be undone in one, if the other's home is forced on while this one's has it in doubt.
 //!
 //! So a write that is acknowledged after the last `force` always stays, and forcing the root alone loses none.
 
@@ -41,9 +41,11 @@ struct Word {
     homes_since_write: BTreeSet<HomeId>,
     /// They become `homes_since_write` if the write that began last is acknowledged.
     homes_since_try: BTreeSet<HomeId>,
-    /// The homes that may have voted on the write, if its section had another word. And what the word may have held before.
+    /// The homes that may have voted for another word of the write's section. And what the word may have held before.
     voters: BTreeSet<HomeId>,
     overwritten: BTreeSet<u64>,
+    /// The homes that may still have the write in doubt. Once there are none, no voter can undo it.
+    doubters: BTreeSet<HomeId>,
     is_older_than_root: bool,
     /// One of `homes_since_write` has been forced on since the write.
     is_older_than_a_home: bool,
@@ -135,7 +137,17 @@ impl Ledger {
 
     /// The write that was just acknowledged was of one section with the word of `partner`.
     pub fn note_partner(&mut self, slot: usize, partner: usize) {
-        self.words[slot].voters = &self.words[slot].homes_since_try | &self.words[partner].homes_since_try;
+        self.words[slot].voters = self.words[partner].homes_since_try.clone();
+        self.words[slot].doubters = self.words[slot].homes_since_try.clone();
+    }
+
+    /// The home has decided every write that was acknowledged so far.
+    pub fn note_decided(&mut self, home: HomeId) {
+        for word in &mut self.words {
+            if word.doubters.remove(&home) && word.doubters.is_empty() {
+                word.voters.clear();
+            }
+        }
     }
 
     pub fn note_forced_home(&mut self, home: HomeId) {
@@ -214,6 +226,21 @@ mod tests {
             (0..2).for_each(|_| ledger.note_mapped(0, mapped));
             ledger.note_forced_home(1);
             assert_eq!(allows_zero(ledger), is_excused);
+        }
+    }
+
+    #[test]
+    fn a_forced_voter_excuses_the_loss_of_a_write_only_while_that_is_in_doubt() {
+        for is_decided in [false, true] {
+            let mut ledger = Ledger::new(2);
+            (0..2).for_each(|slot| ledger.note_mapped(slot, slot as HomeId));
+            ledger.acknowledge(0, 7);
+            ledger.note_partner(0, 1);
+            if is_decided {
+                ledger.note_decided(0);
+            }
+            ledger.note_forced_home(1);
+            assert_eq!(allows_zero(ledger), !is_decided);
         }
     }
 }

@@ -20,7 +20,7 @@ use holdfast_wire::identity::{History, Kinship, generation};
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::note::Note;
 use holdfast_wire::space::{PAGES_PER_RUN, RUN_BYTES};
-use holdfast_wire::status::Standing;
+use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::view::forcing::Forcing;
 use holdfast_wire::{GroupId, HomeId, NodeId, Peer, View};
 use rand::Rng;
@@ -528,6 +528,13 @@ impl Script<'_> {
                 was_any_forced = true;
             }
         }
+        for (group, replicas) in self.world.replicas() {
+            if let GroupId::Home(home) = group
+                && has_decided_all(&replicas)
+            {
+                ledger.note_decided(home);
+            }
+        }
         ledger.judge();
         drop(ledger);
         let map = self.world.trace.text.is_some().then(|| describe_map(view));
@@ -611,6 +618,14 @@ impl Script<'_> {
             assert!(has_read, "no progress: slot {slot} is not served\n{}", self.world.describe());
         }
     }
+}
+
+/// Whether a leader has no try in doubt, and a majority's logs end where it has applied its own.
+fn has_decided_all(replicas: &[(NodeId, ReplicaStatus)]) -> bool {
+    replicas.iter().filter(|(_, it)| it.standing == Standing::Leading).any(|(_, leader)| {
+        let is_level = |voter| replicas.iter().any(|(node, it)| *node == voter && it.last == leader.last);
+        leader.prepared == 0 && leader.applied == leader.last.index && leader.members.has_quorum(is_level)
+    })
 }
 
 fn describe_map(view: &View) -> String {
