@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::message::{Call, ProcedureId};
-use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, SPACE_BASE};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -178,6 +178,13 @@ impl Crawler {
     /// Calls gather at this line.
     pub fn start_at(&mut self, line: LineNo, is_deep: bool, store: &mut Store) {
         self.reach(Wish { distance: 0, is_deep, ..Wish::plain(line) }, store);
+    }
+
+    /// An object begins in this line.
+    pub fn wish_for_books(&mut self, line: LineNo) {
+        if let Some(offset) = self.geometry.offset_of(SPACE_BASE + line * LINE_BYTES as u64) {
+            self.wishes.push(Wish::plain(line_at(self.geometry.entry_of(offset))));
+        }
     }
 
     /// The line has become visible.

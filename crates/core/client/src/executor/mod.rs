@@ -205,10 +205,14 @@ impl Executor {
             Event::Lines { lines, bytes, since } => {
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
-            Event::Leads(_) if self.progress == Progress::AwaitingDecision => {}
+            Event::Leads(_) | Event::Explored(_) if self.progress == Progress::AwaitingDecision => {}
             Event::Leads(leads) => {
                 let (supply, mut parts) = self.supply();
                 supply.take_hints(&leads, &mut parts);
+            }
+            Event::Explored(objects) => {
+                let (supply, mut parts) = self.supply();
+                supply.take_explored(&objects, &mut parts);
             }
             Event::Withheld(lines) => {
                 let lost = numbers(lines).filter_map(|line| self.supply.lose(line, &mut self.workspace));

@@ -90,6 +90,11 @@ fn is_worth_having(line: &Line) -> bool {
     line.state != State::Shared && (line.distance != UNREACHED || is_of_books)
 }
 
+fn valid_numbers(hints: &[Lines]) -> impl Iterator<Item = LineNo> {
+    let valid = hints.iter().filter(|lines| lines.page < line_at(OFFSET_LIMIT) / LINES_PER_PAGE);
+    valid.copied().flat_map(numbers)
+}
+
 impl Supply {
     pub fn new(geometry: Box<dyn Geometry>, memory_bytes: usize) -> Supply {
         Supply {
@@ -156,18 +161,37 @@ impl Supply {
     /// its input points to and earlier calls have missed.
     pub fn anticipate(&mut self, call: &Call, is_crowded: bool, parts: &mut Parts) {
         if call.about < OFFSET_LIMIT {
-            self.crawler.start_at(line_at(call.about), is_crowded, &mut parts.workspace.store);
+            self.start_crawl(line_at(call.about), is_crowded, parts);
         }
-        self.grant_wishes(parts);
         self.take_hints(&call.reads, parts);
         for line in self.crawler.named_by(call) {
             self.prefetch(line, parts);
         }
     }
 
+    /// A crawl gets one pointer farther with each round trip, and a structure may be hundreds deep. Most of it lies on the home
+    /// of its busy line, which can name it all at once.
+    fn start_crawl(&mut self, busy: LineNo, is_deep: bool, parts: &mut Parts) {
+        let is_crawled = |parts: &Parts| parts.workspace.store.get(busy).is_some_and(|it| it.is_crawled_deeply);
+        let was_crawled = is_crawled(parts);
+        self.crawler.start_at(busy, is_deep, &mut parts.workspace.store);
+        self.grant_wishes(parts);
+        if !was_crawled && is_crawled(parts) {
+            parts.sessions.order(parts.workspace.home_of(busy), Order::Explore(as_lines(busy)));
+        }
+    }
+
     pub fn take_hints(&mut self, hints: &[Lines], parts: &mut Parts) {
-        let valid = hints.iter().filter(|lines| lines.page < line_at(OFFSET_LIMIT) / LINES_PER_PAGE);
-        valid.copied().flat_map(numbers).for_each(|line| _ = self.prefetch(line, parts));
+        valid_numbers(hints).for_each(|line| _ = self.prefetch(line, parts));
+    }
+
+    /// The crawler gets past an object only once it has its books, so those come too.
+    pub fn take_explored(&mut self, objects: &[Lines], parts: &mut Parts) {
+        self.take_hints(objects, parts);
+        for line in valid_numbers(objects) {
+            self.crawler.wish_for_books(line);
+        }
+        self.grant_wishes(parts);
     }
 
     pub fn note_misses(&mut self, call: &Call, missing: &[LineNo]) {

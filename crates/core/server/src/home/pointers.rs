@@ -10,14 +10,26 @@ use super::pages::Pages;
 
 const WORD_BYTES: usize = 8;
 const MAX_OBJECT_BYTES: usize = 4 * LINE_BYTES;
-const MAX_OBJECTS: usize = 32;
-/// Up to here every pointer is followed, as a walk down a tree needs. Beyond, only the word that has led there, as in a list.
-const BRANCHING_DEPTH: u8 = 3;
+
+/// How far to look.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    max_objects: usize,
+    /// Up to here every pointer is followed, as a walk down a tree needs. Beyond, only the word that has led there, as in a list.
+    branching_depth: usize,
+}
+
+impl Scope {
+    /// For one reader, which takes one way.
+    pub const ONE_WALK: Scope = Scope { max_objects: 32, branching_depth: 3 };
+    /// For a crowd of calls, which between them take every way.
+    pub const ALL_WALKS: Scope = Scope { max_objects: 512, branching_depth: usize::MAX };
+}
 
 #[derive(Clone, Copy)]
 struct Lead {
     object: Extent,
-    depth: u8,
+    depth: usize,
     /// The place of the word that has led to it, within that word's own object.
     word: usize,
 }
@@ -29,7 +41,7 @@ fn object_at(offset: u64, len: usize) -> Extent {
 }
 
 /// The lines that `first`, a valid extent, leads to through objects that are `within_reach`. Each page comes once.
-pub fn follow(first: Extent, pages: &Pages, within_reach: impl Fn(Lines) -> bool) -> Vec<Lines> {
+pub fn follow(first: Extent, scope: Scope, pages: &Pages, within_reach: impl Fn(Lines) -> bool) -> Vec<Lines> {
     let len = usize::from(first.len).clamp(LINE_BYTES, MAX_OBJECT_BYTES);
     let mut leads = vec![Lead { object: object_at(first.offset(), len), depth: 0, word: 0 }];
     let mut found: Vec<Lines> = Vec::new();
@@ -38,7 +50,7 @@ pub fn follow(first: Extent, pages: &Pages, within_reach: impl Fn(Lines) -> bool
         next += 1;
         for (word, &bytes) in pages.read(lead.object).as_chunks::<WORD_BYTES>().0.iter().enumerate() {
             let is_followed =
-                leads.len() <= MAX_OBJECTS && (lead.depth < BRANCHING_DEPTH || word == lead.word);
+                leads.len() <= scope.max_objects && (lead.depth < scope.branching_depth || word == lead.word);
             let Some(offset) = pointee(u64::from_le_bytes(bytes)).filter(|_| is_followed) else { continue };
             let object = object_at(offset, len);
             if leads.iter().any(|known| known.object == object) || !within_reach(object.into()) {
@@ -70,7 +82,7 @@ mod tests {
             pages.write(at.page, at.start, words.map(u64::to_le_bytes).as_flattened(), Time::of_stamp(1));
         }
         let numbers = |lines: Lines| each_line(lines.mask).map(move |nth| lines.page * 64 + nth as u64);
-        follow(object_at(64, 8), &pages, within_reach).into_iter().flat_map(numbers).collect()
+        follow(object_at(64, 8), Scope::ONE_WALK, &pages, within_reach).into_iter().flat_map(numbers).collect()
     }
 
     #[test]

@@ -250,6 +250,8 @@ pub enum Order {
     Urge(Lines, Age),
     /// The executor's reach has changed, or the session is new.
     Reach(Reach),
+    /// Calls queue up at this line, and will need all that it leads to. Answered by [`Event::Explored`], if at all.
+    Explore(Lines),
 }
 
 /// How much of the cluster an executor reaches. Its witnesses cannot see that for themselves.
@@ -303,4 +305,6 @@ pub enum Event {
         /// Up to this time, only the session's own batches write the lines that have not been revoked.
         until: Promised,
     },
+    /// A hint: the objects of this home that a busy line leads to, by their first lines.
+    Explored(Vec<Lines>),
 }

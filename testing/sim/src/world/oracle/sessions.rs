@@ -94,6 +94,7 @@ impl Sessions {
                 Event::Call(_)
                 | Event::Cancel(_)
                 | Event::Leads(_)
+                | Event::Explored(_)
                 | Event::Withheld(_)
                 | Event::Recall { .. }
                 | Event::Superseded => {}

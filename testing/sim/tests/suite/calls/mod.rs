@@ -9,6 +9,7 @@ mod gathering;
 mod reruns;
 mod steps;
 pub mod traps;
+mod warming;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -35,6 +36,8 @@ const RAISE_Y: ProcedureId = ProcedureId(3);
 const WALK: ProcedureId = ProcedureId(4);
 /// Reads [`Z`], and then waits for something that never comes, as for room in a heap whose home is away.
 const DITHER: ProcedureId = ProcedureId(5);
+/// Takes the first node off a chain of pointers.
+const POP: ProcedureId = ProcedureId(6);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -66,6 +69,8 @@ struct Bumper {
     declines: Rc<Cell<bool>>,
     /// Its runs get nowhere, as if somebody kept taking its lines.
     is_stuck: Rc<Cell<bool>>,
+    /// Its executor crawls.
+    has_pointers: bool,
 }
 
 fn bump(workspace: &mut Workspace) -> Result<u64, Failure> {
@@ -88,7 +93,7 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -105,6 +110,7 @@ impl Procedures for Bumper {
             RAISE_Y => raise_y,
             WALK => gathering::walk,
             DITHER => gathering::dither,
+            POP => warming::pop,
             _ => bump,
         };
         let Ok(value) = procedure(workspace) else {
@@ -124,7 +130,7 @@ impl Procedures for Bumper {
 async fn run_executor(program: &Program, bumper: &mut Bumper) {
     let config = ExecutorConfig {
         memory_bytes: 1 << 20,
-        geometry: Box::new(NoPointers),
+        geometry: if bumper.has_pointers { Box::new(warming::Lined) } else { Box::new(NoPointers) },
         expect_random_access: |_| {},
     };
     execute(|| program.clone(), program.shared(), config, bumper).await;

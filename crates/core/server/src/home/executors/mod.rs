@@ -27,6 +27,7 @@ use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
 use self::holdings::Holdings;
+use super::pointers::Scope;
 use super::ranges::PageRanges;
 
 /// One executor for each build of a program is usual. More appear for a moment when one is chosen.
@@ -36,13 +37,14 @@ const MAX_PAGES_PER_SESSION: usize = 1 << 20;
 const MAX_FETCHES_PER_SESSION: usize = 1 << 17;
 /// A round serves a session no more than this, so that its messages and the leader's pauses stay small.
 const MAX_BYTES_PER_ROUND: usize = 1 << 20;
+const MAX_EXPLORATIONS_PER_ROUND: usize = 64;
 
 /// What the sessions need of their leader.
 pub trait Source {
     /// The lines' present bytes, and the time since which they hold.
     fn read(&mut self, lines: Lines) -> Result<(Bytes, Time), Unreadable>;
     /// What pointers in the lines lead to, at this home.
-    fn leads(&self, lines: Lines) -> Vec<Lines>;
+    fn leads(&self, lines: Lines, scope: Scope) -> Vec<Lines>;
     /// Whether a section that is older than `age` has claimed the lines, or waits for them. Without an age, whether any is in line.
     fn is_claimed(&self, lines: Lines, age: Option<Age>) -> bool;
     /// Raises the clock to `at`, and returns how far the leader may promise, unless that falls short.
@@ -81,6 +83,7 @@ struct Session {
     reach: Reach,
     lines: Holdings,
     fetches: VecDeque<(Lines, Option<Age>)>,
+    unexplored: Vec<Lines>,
     sync: Option<(u64, Time)>,
     /// Each with the section that waits.
     unsent_recalls: Vec<(Lines, Age)>,
@@ -180,6 +183,7 @@ impl Executors {
             reach: Reach::Unknown,
             lines: Holdings::default(),
             fetches: VecDeque::new(),
+            unexplored: Vec::new(),
             sync: None,
             unsent_recalls: Vec::new(),
         };
@@ -293,6 +297,9 @@ impl Executors {
             self.serve_fetches(id, &rivals, source);
         }
         for session in self.sessions.values_mut() {
+            for lines in std::mem::take(&mut session.unexplored) {
+                session.suggest(source.leads(lines, Scope::ALL_WALKS), Event::Explored);
+            }
             for (lines, by) in session.unsent_recalls.drain(..) {
                 session.channel.push(Event::Recall { lines, by, is_busy: source.is_busy(lines) });
                 session.lines.note_recall_sent(lines, now);
@@ -366,7 +373,7 @@ impl Executors {
         match source.read(lines) {
             Ok(read) => {
                 session.deliver(lines, read);
-                session.suggest(source.leads(lines));
+                session.suggest(source.leads(lines, Scope::ONE_WALK), Event::Leads);
             }
             Err(Unreadable::NotYet) => {
                 session.lines.hold(lines);
@@ -401,6 +408,10 @@ impl Session {
             Order::Fetch { lines, needed } if is_valid(lines) => self.fetches.push_back((lines, needed)),
             Order::Fetch { lines, .. } => self.channel.push(Event::Withheld(lines)),
             Order::Reach(reach) => self.reach = reach,
+            Order::Explore(lines) if is_valid(lines) && self.unexplored.len() < MAX_EXPLORATIONS_PER_ROUND => {
+                self.unexplored.push(lines);
+            }
+            Order::Explore(_) => {}
             Order::Urge(lines, age) => self.urge(lines, age),
             Order::Keep(lines) => self.lines.renew(lines, now),
             Order::Share(lines) => self.share(lines, notices),
@@ -424,13 +435,13 @@ impl Session {
         self.unsent_recalls.extend(self.lines.recalls_among(lines));
     }
 
-    fn suggest(&mut self, mut leads: Vec<Lines>) {
+    fn suggest(&mut self, mut leads: Vec<Lines>, event: fn(Vec<Lines>) -> Event) {
         leads.retain_mut(|lines| {
             lines.mask &= !self.lines.of(lines.page).watched;
             lines.mask != 0
         });
         if !leads.is_empty() {
-            self.channel.push(Event::Leads(leads));
+            self.channel.push(event(leads));
         }
     }
 
@@ -472,7 +483,7 @@ mod tests {
             false
         }
 
-        fn leads(&self, _: Lines) -> Vec<Lines> {
+        fn leads(&self, _: Lines, _: Scope) -> Vec<Lines> {
             Vec::new()
         }
 

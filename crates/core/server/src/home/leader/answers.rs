@@ -196,7 +196,7 @@ impl Source<'_> {
                 && self.lines_in_use(lines.page, None) & lines.mask == 0
         };
         let object = Some(extras.object).filter(|object| object.is_valid())?;
-        let mut wanted = pointers::follow(object, &state.pages, is_idle);
+        let mut wanted = pointers::follow(object, pointers::Scope::ONE_WALK, &state.pages, is_idle);
         wanted.extend(extras.lines);
         for lines in &mut wanted {
             asked.iter().filter(|it| it.page == lines.page).for_each(|it| lines.mask &= !it.lines());

@@ -13,7 +13,7 @@ use crate::home::busy::BusyLines;
 use crate::home::claims::Claims;
 use crate::home::executors::{Source, Unreadable};
 use crate::home::locks::Locks;
-use crate::home::pointers;
+use crate::home::pointers::{self, Scope};
 use crate::home::state::State;
 use crate::host::Host;
 
@@ -45,11 +45,11 @@ impl Source for Supplier<'_> {
         Ok((bytes.into(), owned.from.max(page.changed_at(lines.mask, Time::ZERO))))
     }
 
-    fn leads(&self, lines: Lines) -> Vec<Lines> {
+    fn leads(&self, lines: Lines, scope: Scope) -> Vec<Lines> {
         let is_here =
             |it: Lines| answers_for(self.home, self.moves, it.page, true, self.state, self.cx).is_ok();
         let first = lines.extents().next();
-        first.map_or_else(Vec::new, |first| pointers::follow(first, &self.state.pages, is_here))
+        first.map_or_else(Vec::new, |first| pointers::follow(first, scope, &self.state.pages, is_here))
     }
 
     fn is_claimed(&self, lines: Lines, age: Option<Age>) -> bool {
