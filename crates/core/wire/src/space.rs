@@ -178,7 +178,7 @@ impl From<Extent> for Lines {
 
 /// The line numbers in `mask`, lowest first.
 #[inline]
-pub fn each_line(mut mask: LineMask) -> impl Iterator<Item = usize> {
+pub fn each_line(mut mask: LineMask) -> impl Iterator<Item = usize> + Clone {
     std::iter::from_fn(move || {
         let line = (mask != 0).then(|| mask.trailing_zeros() as usize);
         mask &= mask.wrapping_sub(1);

@@ -30,6 +30,8 @@ const ARRAY_STREAK: u32 = 16;
 const FREED_IN_A_ROW: u32 = 3;
 const MAX_REFUSALS: u8 = 6;
 const FOLLOWED_BITS: u32 = 9;
+/// How many pointers ahead of the crawl the processor fetches what that will look at.
+const LOOK_AHEAD: usize = 4;
 const INPUT_WORDS: usize = 16;
 const WORDS_PER_LINE: usize = LINE_BYTES / 8;
 
@@ -253,6 +255,11 @@ impl Crawler {
     pub fn step(&mut self, store: &mut Store, has_room: bool) -> bool {
         let next = self.near.pop_front().or_else(|| has_room.then(|| self.far.pop_front()).flatten());
         let Some(pointer) = next else { return false };
+        let upcoming = if self.near.is_empty() { &self.far } else { &self.near };
+        if let Some(later) = upcoming.get(2 * LOOK_AHEAD) {
+            store.warm_index(line_at(later.offset));
+        }
+        store.warm(upcoming.get(LOOK_AHEAD).into_iter().map(|next| line_at(next.offset)));
         if store.get(line_at(pointer.offset)).is_some_and(|line| !is_news(line, pointer.is_deep)) {
             return true;
         }

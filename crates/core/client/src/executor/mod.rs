@@ -19,6 +19,7 @@
 mod batch;
 mod crawl;
 mod driver;
+mod index;
 mod queue;
 mod sessions;
 mod store;
@@ -41,7 +42,7 @@ pub use self::crawl::Geometry;
 pub use self::driver::execute;
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
-use self::store::{LINES_PER_PAGE, LineNo, RunNo, State, Store, Ticket, as_lines, line_at, numbers};
+use self::store::{LINES_PER_PAGE, LineNo, MAX_STORE_BYTES, RunNo, State, Store, Ticket, as_lines, line_at, numbers};
 use self::supply::{Parts, Supply};
 use self::workspace::Stop;
 pub use self::workspace::Workspace;
@@ -52,7 +53,7 @@ use crate::shared::Shared;
 const MAX_RUNS_PER_ROUND: usize = 256;
 const MAX_ROUND: Duration = Duration::from_millis(2);
 /// A batch takes no more calls once it has touched this many lines, or has results of this size.
-const MAX_BATCH_LINES: usize = 1 << 17;
+const MAX_BATCH_LINES: usize = 1 << 18;
 const MAX_BATCH_RESULT_BYTES: usize = 8 << 20;
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
 const MAX_STOPS: u32 = 1024;
@@ -138,7 +139,8 @@ enum Progress {
 }
 
 impl Executor {
-    fn new(shared: Arc<Shared>, epoch: Epoch, config: ExecutorConfig, now: Now) -> Executor {
+    fn new(shared: Arc<Shared>, epoch: Epoch, mut config: ExecutorConfig, now: Now) -> Executor {
+        config.memory_bytes = config.memory_bytes.min(MAX_STORE_BYTES);
         let homes = shared.home_count();
         Executor {
             sessions: Sessions::new(shared.clone(), epoch, homes, now),
@@ -192,9 +194,18 @@ impl Executor {
                 self.supply.recover_home(home);
                 self.queue.wake(Awaited::Home(home));
             }
-            Report::Events(events) => events.into_iter().for_each(|event| self.handle_event(home, event)),
+            Report::Events(events) => self.handle_events(home, events),
             Report::Ended => self.lose_home(home),
         }
+    }
+
+    fn handle_events(&mut self, home: HomeId, events: Vec<Event>) {
+        let lines = events.iter().filter_map(|event| match event {
+            Event::Lines { lines, .. } | Event::Recall { lines, .. } => Some(*lines),
+            _ => None,
+        });
+        self.workspace.store.warm(lines.flat_map(numbers));
+        events.into_iter().for_each(|event| self.handle_event(home, event));
     }
 
     fn handle_event(&mut self, home: HomeId, event: Event) {
@@ -246,10 +257,13 @@ impl Executor {
                 return Some(ticket);
             }
             let first_undecided = self.first_undecided();
-            let (call, is_crowded) = self.queue.admit()?;
+            let (ticket, call, is_crowded) = self.queue.admit()?;
             let mut parts =
                 Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
-            self.supply.anticipate(call, is_crowded, &mut parts);
+            match self.supply.anticipate(call, is_crowded, &mut parts) {
+                Some(line) => self.queue.park(ticket, Awaited::Line(line)),
+                None => self.queue.put_back(ticket),
+            }
         }
     }
 

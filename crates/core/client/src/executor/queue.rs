@@ -155,16 +155,15 @@ impl Queue {
         true
     }
 
-    /// Makes the next of the arrivals ready. Returns it, and whether its address is crowded.
-    pub fn admit(&mut self) -> Option<(&Call, bool)> {
+    /// Takes up the next of the arrivals, to be parked or put back. Also returns whether its address is crowded.
+    pub fn admit(&mut self) -> Option<(Ticket, &Call, bool)> {
         let ticket =
             std::iter::from_fn(|| self.arrivals.pop_front()).find(|it| self.calls.contains_key(it))?;
         self.last_admitted = ticket;
-        self.ready.push(Reverse(ticket));
         let call = &self.calls[&ticket].call;
         let backlog = self.backlogs.entry(call.about).or_default();
         *backlog += 1;
-        Some((call, *backlog > CROWD))
+        Some((ticket, call, *backlog > CROWD))
     }
 
     pub fn contains(&self, ticket: Ticket) -> bool {
@@ -258,7 +257,7 @@ impl Queue {
         }
     }
 
-    /// Its batch has been undone.
+    /// It may run: it is new, or its batch has been undone.
     pub fn put_back(&mut self, ticket: Ticket) {
         if let Some(queued) = self.calls.get_mut(&ticket) {
             queued.is_in_batch = false;

@@ -1,10 +1,11 @@
 //! The lines that an executor has, or has asked for.
 
 use holdfast_wire::ids::HomeId;
+use holdfast_wire::prefetch::prefetch_to_write;
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES, each_line};
-use rustc_hash::FxHashMap;
 
 use super::ExecutorConfig;
+use super::index::{INDEX_BYTES_PER_LINE, Index, MAX_PLACES, memory_of};
 
 /// A line's offset divided by [`LINE_BYTES`].
 pub type LineNo = u64;
@@ -18,13 +19,10 @@ pub const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 pub const UNREACHED: u8 = u8::MAX;
 /// How many sweeps of eviction a line survives once a call has used it. One that was only crawled survives none.
 pub const CREDIT_FOR_USE: u8 = 2;
-/// With its share of the index, if it has no neighbours.
-pub const BYTES_PER_LINE: usize = size_of::<Line>() + 2 * size_of::<(u64, Group)>();
-/// The index has an entry for so many neighbouring lines. Then that of a dense structure stays in the processor's cache.
-const LINES_PER_GROUP: u64 = 8;
-const ABSENT: u32 = u32::MAX;
-
-type Group = [u32; LINES_PER_GROUP as usize];
+/// With its share of the index.
+pub const BYTES_PER_LINE: usize = size_of::<Line>() + INDEX_BYTES_PER_LINE;
+/// The index has room for twice this, since eviction spares some lines.
+pub const MAX_STORE_BYTES: usize = MAX_PLACES / 2 * BYTES_PER_LINE;
 
 pub fn line_at(offset: u64) -> LineNo {
     offset / LINE_BYTES as u64
@@ -34,7 +32,7 @@ pub fn as_lines(line: LineNo) -> Lines {
     Lines { page: line / LINES_PER_PAGE, mask: 1 << (line % LINES_PER_PAGE) }
 }
 
-pub fn numbers(lines: Lines) -> impl Iterator<Item = LineNo> {
+pub fn numbers(lines: Lines) -> impl Iterator<Item = LineNo> + Clone {
     each_line(lines.mask).map(move |nth| lines.page * LINES_PER_PAGE + nth as u64)
 }
 
@@ -116,8 +114,7 @@ pub fn words(bytes: [u8; LINE_BYTES]) -> impl Iterator<Item = u64> {
 #[derive(Default)]
 pub struct Store {
     lines: Vec<Line>,
-    /// The places of the lines. No group is empty.
-    index: FxHashMap<u64, Group>,
+    index: Index,
     /// By home: how many of the lines are its.
     counts: Vec<usize>,
     /// Where eviction looks next.
@@ -129,52 +126,47 @@ impl Store {
     pub fn new(homes: usize, config: &ExecutorConfig) -> Store {
         let mut lines = Vec::new();
         if lines.try_reserve_exact(config.memory_bytes / size_of::<Line>()).is_ok() {
-            (config.expect_random_access)(std::ptr::slice_from_raw_parts(
-                lines.as_ptr() as *const u8,
-                lines.capacity() * size_of::<Line>(),
-            ));
+            (config.expect_random_access)(memory_of(&lines));
         }
-        Store { lines, counts: vec![0; homes], ..Store::default() }
+        Store { lines, index: Index::new(config.expect_random_access), counts: vec![0; homes], hand: 0 }
     }
 
     pub fn len_bytes(&self) -> usize {
-        // The index is half full on average.
-        self.lines.len() * size_of::<Line>() + self.index.len() * 2 * size_of::<(u64, Group)>()
+        self.lines.len() * BYTES_PER_LINE
     }
 
     pub fn has_lines_of(&self, home: HomeId) -> bool {
         self.counts[home as usize] > 0
     }
 
-    #[inline]
-    fn place_of(&self, number: LineNo) -> Option<usize> {
-        let place = self.index.get(&(number / LINES_PER_GROUP))?[(number % LINES_PER_GROUP) as usize];
-        (place != ABSENT).then_some(place as usize)
+    /// Has the processor fetch these lines side by side, where looking at one after another would wait for each.
+    pub fn warm(&self, numbers: impl Iterator<Item = LineNo> + Clone) {
+        numbers.clone().for_each(|number| self.index.prefetch(number));
+        for line in numbers.filter_map(|number| self.get(number)) {
+            prefetch_to_write(std::ptr::from_ref(line).cast(), size_of::<Line>() + LINE_BYTES / 2);
+        }
     }
 
-    fn set_place(&mut self, number: LineNo, place: u32) -> u32 {
-        let group = self.index.entry(number / LINES_PER_GROUP).or_insert([ABSENT; LINES_PER_GROUP as usize]);
-        let former = std::mem::replace(&mut group[(number % LINES_PER_GROUP) as usize], place);
-        if group.iter().all(|&place| place == ABSENT) {
-            self.index.remove(&(number / LINES_PER_GROUP));
-        }
-        former
+    /// The first half of [`Store::warm`], which waits for nothing.
+    #[inline]
+    pub fn warm_index(&self, number: LineNo) {
+        self.index.prefetch(number);
     }
 
     /// Looks only at the index.
     #[inline]
     pub fn has(&self, number: LineNo) -> bool {
-        self.place_of(number).is_some()
+        self.index.get(number).is_some()
     }
 
     #[inline]
     pub fn get(&self, number: LineNo) -> Option<&Line> {
-        self.place_of(number).map(|place| &self.lines[place])
+        self.index.get(number).map(|place| &self.lines[place])
     }
 
     #[inline]
     pub fn get_mut(&mut self, number: LineNo) -> Option<&mut Line> {
-        self.place_of(number).map(|place| &mut self.lines[place])
+        self.index.get(number).map(|place| &mut self.lines[place])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Line> {
@@ -184,8 +176,7 @@ impl Store {
     /// Adds a line of zeroes.
     pub fn insert(&mut self, number: LineNo, home: HomeId, state: State) -> &mut Line {
         let place = self.lines.len();
-        let former = self.set_place(number, place as u32);
-        assert_eq!(former, ABSENT, "an executor has one copy of a line");
+        assert_eq!(self.index.insert(number, place), None, "an executor has one copy of a line");
         self.counts[home as usize] += 1;
         self.lines.push(Line {
             number,
@@ -207,11 +198,10 @@ impl Store {
     }
 
     pub fn remove(&mut self, number: LineNo) -> Option<Line> {
-        let place = self.place_of(number)?;
-        self.set_place(number, ABSENT);
+        let place = self.index.remove(number)?;
         let line = self.lines.swap_remove(place);
         if let Some(moved) = self.lines.get(place) {
-            self.set_place(moved.number, place as u32);
+            self.index.insert(moved.number, place);
         }
         self.counts[line.home as usize] -= 1;
         Some(line)

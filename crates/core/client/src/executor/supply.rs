@@ -90,7 +90,7 @@ fn is_worth_having(line: &Line) -> bool {
     line.state != State::Shared && (line.distance != UNREACHED || is_of_books)
 }
 
-fn valid_numbers(hints: &[Lines]) -> impl Iterator<Item = LineNo> {
+fn valid_numbers(hints: &[Lines]) -> impl Iterator<Item = LineNo> + Clone {
     let valid = hints.iter().filter(|lines| lines.page < line_at(OFFSET_LIMIT) / LINES_PER_PAGE);
     valid.copied().flat_map(numbers)
 }
@@ -158,15 +158,14 @@ impl Supply {
     }
 
     /// For a call that is about to run: fetches its busy line and what that leads to, what it has read in its caller, and whatever
-    /// its input points to and earlier calls have missed.
-    pub fn anticipate(&mut self, call: &Call, is_crowded: bool, parts: &mut Parts) {
+    /// its input points to and earlier calls have missed. Returns one of those that has had to be asked for, since a run before
+    /// that has come would probably be in vain.
+    pub fn anticipate(&mut self, call: &Call, is_crowded: bool, parts: &mut Parts) -> Option<LineNo> {
         if call.about < OFFSET_LIMIT {
             self.start_crawl(line_at(call.about), is_crowded, parts);
         }
-        self.take_hints(&call.reads, parts);
-        for line in self.crawler.named_by(call) {
-            self.prefetch(line, parts);
-        }
+        let expected = valid_numbers(&call.reads).chain(self.crawler.named_by(call));
+        expected.filter(|&line| self.prefetch(line, parts)).last()
     }
 
     /// A crawl gets one pointer farther with each round trip, and a structure may be hundreds deep. Most of it lies on the home
@@ -182,6 +181,7 @@ impl Supply {
     }
 
     pub fn take_hints(&mut self, hints: &[Lines], parts: &mut Parts) {
+        parts.workspace.store.warm(valid_numbers(hints));
         valid_numbers(hints).for_each(|line| _ = self.prefetch(line, parts));
     }
 
@@ -350,6 +350,7 @@ impl Supply {
         if std::mem::replace(&mut self.deferred_at, parts.first_undecided) != parts.first_undecided {
             self.recalls.append(&mut self.deferred_recalls);
         }
+        parts.workspace.store.warm(self.recalls.iter().map(|recall| recall.line));
         for mut recall in std::mem::take(&mut self.recalls) {
             // One that is leaving has to go before the call can have it again.
             let is_awaited = |line: &Line| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, PAGES_PER_RUN, PageNo, pointee};
 use rustc_hash::FxHashMap;
 
 use super::store::{
@@ -152,12 +152,19 @@ impl Workspace {
     #[inline]
     pub fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
         self.check_range(offset, into.len())?;
+        if into.len() > LINE_BYTES {
+            self.store.warm(line_at(offset)..line_at(offset + into.len() as u64 - 1) + 1);
+        }
         for (number, in_line, in_range) in pieces(offset, into.len()) {
             match self.store.get_mut(number) {
                 Some(line) if matches!(line.state, State::Ready | State::Shared) => {
                     self.neighbours_used += u64::from(std::mem::take(&mut line.is_unused_neighbour));
+                    let is_cold = line.touched_by < self.log.first_run;
                     touch(line, self.run, &mut self.log);
                     into[in_range].copy_from_slice(&line.bytes[in_line]);
+                    if is_cold {
+                        line.words().filter_map(pointee).for_each(|it| self.store.warm_index(line_at(it)));
+                    }
                 }
                 _ => self.missing.push(number),
             }
