@@ -4,9 +4,7 @@ use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::ids::SlotId;
-use holdfast_wire::message::{
-    HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest, Shipment, SlotPart,
-};
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, Shipment, SlotPart};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
 use holdfast_wire::view::SLOTS_PER_HOME;
 use holdfast_wire::{GroupId, HomeId, Message, Peer};
@@ -151,11 +149,6 @@ fn count_values(world: &mut World) -> [u64; 3] {
         Ok(counts)
     };
     world.perform(peer, async move |program| run(&program, Mode::ReadOnly, body).await).unwrap()
-}
-
-fn order_move(world: &mut World, from: Peer, slot: SlotId, to: HomeId) {
-    let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
 }
 
 fn await_arrival(world: &mut World, at: HomeId) {

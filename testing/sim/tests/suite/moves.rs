@@ -4,17 +4,11 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
-use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::{HomeReply, HomeRequest, RootReply, RootRequest};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::{GroupId, HomeId, Message, Peer};
+use holdfast_wire::{Message, Peer};
 
 use crate::stage::*;
-
-fn order_move(world: &mut World, from: Peer, slot: SlotId, to: HomeId) {
-    let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
-}
 
 fn order_the_move(world: &mut World, from: Peer) {
     order_move(world, from, 0, 1);

@@ -5,7 +5,8 @@
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program, raft_kind};
 use holdfast_sim::{SECOND, Setup, World, load};
-use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, Vote};
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootRequest, Vote};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::view::orders::Duty;
@@ -65,6 +66,11 @@ pub fn start_all(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
 pub fn resize(world: &mut World, joining: usize, leaving: &[NodeId]) {
     let view = world.view().unwrap().clone();
     world.order_resize(&view, joining, leaving);
+}
+
+pub fn order_move(world: &mut World, from: Peer, slot: SlotId, to: HomeId) {
+    let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
+    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
 }
 
 pub fn await_removal(world: &mut World, nodes: &[NodeId]) {

@@ -24,7 +24,10 @@ impl Slot {
     const EMPTY: Slot = Slot(0);
 
     fn new(number: LineNo, place: usize) -> Slot {
-        assert!(number < OFFSET_LIMIT / LINE_BYTES as u64 && place < MAX_PLACES, "a slot has no room for this");
+        assert!(
+            number < OFFSET_LIMIT / LINE_BYTES as u64 && place < MAX_PLACES,
+            "a slot has no room for this"
+        );
         Slot((number + 1) << PLACE_BITS | place as u64)
     }
 

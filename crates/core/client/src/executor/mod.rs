@@ -42,7 +42,9 @@ pub use self::crawl::Geometry;
 pub use self::driver::execute;
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
-use self::store::{LINES_PER_PAGE, LineNo, MAX_STORE_BYTES, RunNo, State, Store, Ticket, as_lines, line_at, numbers};
+use self::store::{
+    LINES_PER_PAGE, LineNo, MAX_STORE_BYTES, RunNo, State, Store, Ticket, as_lines, line_at, numbers,
+};
 use self::supply::{Parts, Supply};
 use self::workspace::Stop;
 pub use self::workspace::Workspace;
@@ -113,6 +115,8 @@ struct Executor {
     queue: Queue,
     open: Open,
     sealed: Option<Sealed>,
+    /// When a batch's loss was last counted against its calls.
+    blamed_at: Option<Now>,
     /// How many calls its batches have committed.
     saved_calls: usize,
     progress: Progress,
@@ -149,6 +153,7 @@ impl Executor {
             queue: Queue::new(shared.timers.failover, shared.slow_log),
             open: Open::default(),
             sealed: None,
+            blamed_at: None,
             saved_calls: 0,
             progress: Progress::Running,
             offered: Vec::new(),
@@ -366,12 +371,18 @@ impl Executor {
         self.undo_sealed();
         // Such a failure is due to some of the calls only, and each finds out for itself.
         let is_lasting = matches!(failure, Failure::NoSpace | Failure::Invalid(_));
+        // A home refuses all batches while it hands over a slot or its lead, and on a quick network that may be dozens.
+        // Declining their calls would have thousands of sections fight over the busy lines.
+        let is_counted = self.blamed_at.is_none_or(|at| self.now >= at + self.shared.timers.failover);
+        if is_counted {
+            self.blamed_at = Some(self.now);
+        }
         for ticket in tickets {
             let Some(queued) = self.queue.get_mut(ticket) else { continue };
             let is_to_blame = match failure {
                 Failure::CallerFenced(epoch) => queued.call.id.id.epoch == epoch,
                 _ => {
-                    queued.losses += 1;
+                    queued.losses += u32::from(is_counted);
                     is_lasting || queued.losses > MAX_LOSSES
                 }
             };

@@ -171,7 +171,8 @@ impl Supply {
     /// A crawl gets one pointer farther with each round trip, and a structure may be hundreds deep. Most of it lies on the home
     /// of its busy line, which can name it all at once.
     fn start_crawl(&mut self, busy: LineNo, is_deep: bool, parts: &mut Parts) {
-        let is_crawled = |parts: &Parts| parts.workspace.store.get(busy).is_some_and(|it| it.is_crawled_deeply);
+        let is_crawled =
+            |parts: &Parts| parts.workspace.store.get(busy).is_some_and(|it| it.is_crawled_deeply);
         let was_crawled = is_crawled(parts);
         self.crawler.start_at(busy, is_deep, &mut parts.workspace.store);
         self.grant_wishes(parts);

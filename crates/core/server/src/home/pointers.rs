@@ -41,7 +41,12 @@ fn object_at(offset: u64, len: usize) -> Extent {
 }
 
 /// The lines that `first`, a valid extent, leads to through objects that are `within_reach`. Each page comes once.
-pub fn follow(first: Extent, scope: Scope, pages: &Pages, within_reach: impl Fn(Lines) -> bool) -> Vec<Lines> {
+pub fn follow(
+    first: Extent,
+    scope: Scope,
+    pages: &Pages,
+    within_reach: impl Fn(Lines) -> bool,
+) -> Vec<Lines> {
     let len = usize::from(first.len).clamp(LINE_BYTES, MAX_OBJECT_BYTES);
     let mut leads = vec![Lead { object: object_at(first.offset(), len), depth: 0, word: 0 }];
     let mut found: Vec<Lines> = Vec::new();
@@ -82,7 +87,10 @@ mod tests {
             pages.write(at.page, at.start, words.map(u64::to_le_bytes).as_flattened(), Time::of_stamp(1));
         }
         let numbers = |lines: Lines| each_line(lines.mask).map(move |nth| lines.page * 64 + nth as u64);
-        follow(object_at(64, 8), Scope::ONE_WALK, &pages, within_reach).into_iter().flat_map(numbers).collect()
+        follow(object_at(64, 8), Scope::ONE_WALK, &pages, within_reach)
+            .into_iter()
+            .flat_map(numbers)
+            .collect()
     }
 
     #[test]

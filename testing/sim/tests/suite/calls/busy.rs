@@ -180,6 +180,31 @@ fn a_crowd_survives_the_failover_of_each_group() {
     }
 }
 
+/// A try in doubt on [`Z`] keeps the slot from leaving, so it is frozen again and again, and refuses one batch after another.
+#[test]
+fn a_crowd_stays_with_its_executor_while_its_slot_is_frozen_for_a_move() {
+    let (mut world, a, b) = stage();
+    let crowd = Crowd::new(&mut world, 4, 10);
+    world.run_for(SECOND);
+    world
+        .intercept(move |envelope| (envelope.from == a && is_decision(envelope, 0)) || is_settling(envelope));
+    world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [Z, Y + Z].into_iter().for_each(|at| put(&mut attempt, at, 1));
+        attempt.commit().await
+    });
+    world.run_for(20 * MILLI);
+    let began = world.now();
+    order_move(&mut world, b, 0, 1);
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    world.run_for(SECOND);
+    assert_eq!(world.view().unwrap().home_of(0), 1);
+    let records = crowd.end(&mut world);
+    let declined = records.iter().filter(|it| (began..began + SECOND).contains(&it.began) && !it.was_sent);
+    assert_eq!(declined.count(), 0);
+}
+
 /// The stamps leap past every lease, and the witness must not take that for the callers' fence.
 #[test]
 fn a_crowd_does_not_notice_other_programs_ending() {

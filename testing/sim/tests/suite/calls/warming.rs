@@ -2,18 +2,15 @@
 
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
-use holdfast_wire::space::{PAGE_BYTES, SPACE_BASE, pointee};
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES, SPACE_BASE, pointee};
 
 use super::*;
 
 const NODES: u64 = 400;
 const LATENCY: Micros = 10 * MILLI;
 const LINE: u64 = LINE_BYTES as u64;
-/// Further runs of home 0's and home 1's.
-const BOOKS: u64 = 2 * Y;
-const RECORDS: u64 = 3 * Y;
 
-/// Every object is one line long. The books about eight of them fill a line.
+/// Every object is one line long. Its books are on the next page.
 pub struct Lined;
 
 impl Geometry for Lined {
@@ -22,7 +19,7 @@ impl Geometry for Lined {
     }
 
     fn entry_of(&self, offset: u64) -> u64 {
-        BOOKS + offset % (2 * Y) / 8
+        offset + PAGE_BYTES as u64
     }
 
     fn block_len(&self, _: u64, _: &[u8; LINE_BYTES]) -> Option<u64> {
@@ -30,8 +27,14 @@ impl Geometry for Lined {
     }
 }
 
+/// On home 0, and far from the others, so that fetching neighbours does not help.
 fn node(nth: u64) -> u64 {
-    2 * PAGE_BYTES as u64 + nth * LINE
+    (nth + 1) * 2 * RUN_BYTES
+}
+
+/// On home 1.
+fn record(nth: u64) -> u64 {
+    node(nth) + RUN_BYTES
 }
 
 fn word_at(workspace: &mut Workspace, at: u64) -> Result<u64, Failure> {
@@ -50,15 +53,15 @@ pub fn pop(workspace: &mut Workspace) -> Result<u64, Failure> {
     word_at(workspace, record)
 }
 
-/// It turns left and right, as a path through a tree does, so no one word leads along it. Its records are on another home.
+/// It turns left and right, as a path through a tree does, so no one word leads along it.
 fn make_chain(world: &mut World, peer: Peer) {
     world.perform(peer, async |program| {
         let mut attempt = program.begin(Mode::Writing);
         put(&mut attempt, X, SPACE_BASE + node(0));
         for nth in 0..NODES {
             put(&mut attempt, node(nth) + nth % 2 * 8, SPACE_BASE + node(nth + 1));
-            put(&mut attempt, node(nth) + 16, SPACE_BASE + RECORDS + nth * LINE);
-            put(&mut attempt, RECORDS + nth * LINE, nth);
+            put(&mut attempt, node(nth) + 16, SPACE_BASE + record(nth));
+            put(&mut attempt, record(nth), nth);
         }
         attempt.commit().await.unwrap();
     });

@@ -408,7 +408,9 @@ impl Session {
             Order::Fetch { lines, needed } if is_valid(lines) => self.fetches.push_back((lines, needed)),
             Order::Fetch { lines, .. } => self.channel.push(Event::Withheld(lines)),
             Order::Reach(reach) => self.reach = reach,
-            Order::Explore(lines) if is_valid(lines) && self.unexplored.len() < MAX_EXPLORATIONS_PER_ROUND => {
+            Order::Explore(lines)
+                if is_valid(lines) && self.unexplored.len() < MAX_EXPLORATIONS_PER_ROUND =>
+            {
                 self.unexplored.push(lines);
             }
             Order::Explore(_) => {}
