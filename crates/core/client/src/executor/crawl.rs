@@ -97,8 +97,8 @@ impl Wish {
 }
 
 /// Whether a way to the line would lead the crawler to anything new.
-fn is_news(line: &Line, is_deep: bool) -> bool {
-    line.distance == UNREACHED || (is_deep && !line.is_crawled_deeply)
+fn is_news(line: &Line, distance: u8, is_deep: bool) -> bool {
+    line.distance == UNREACHED || (!line.is_crawled_deeply && (is_deep || distance < line.distance))
 }
 
 pub struct Crawler {
@@ -239,10 +239,12 @@ impl Crawler {
             _ if is_deep => &mut self.far,
             _ => return,
         };
+        // What a busy line points to now is next in turn, and may so far have lain at the edge of a shallow crawl.
+        let follows_all = before.is_none() || (line.distance == 0 && !is_deep);
         let words = line.words().zip(words(before.unwrap_or([0; LINE_BYTES])));
         for (place, (word, _)) in words.enumerate().filter(|(_, (word, former))| word != former) {
             if let Some(offset) = self.geometry.offset_of(word)
-                && (before.is_none() || self.followed[hash(word)] != word)
+                && (follows_all || self.followed[hash(word)] != word)
                 && queue.len() < MAX_POINTERS_WAITING
             {
                 let kind = place + WORDS_PER_LINE * usize::from(line.is_in_large_object);
@@ -260,7 +262,7 @@ impl Crawler {
             store.warm_index(line_at(later.offset));
         }
         store.warm(upcoming.get(LOOK_AHEAD).into_iter().map(|next| line_at(next.offset)));
-        if store.get(line_at(pointer.offset)).is_some_and(|line| !is_news(line, pointer.is_deep)) {
+        if store.get(line_at(pointer.offset)).is_some_and(|line| !is_news(line, pointer.distance, pointer.is_deep)) {
             return true;
         }
         let Some(len) = self.measure(pointer, store) else { return true };
@@ -309,7 +311,7 @@ impl Crawler {
     fn reach(&mut self, wish: Wish, store: &mut Store) {
         match store.get_mut(wish.line) {
             None => self.wishes.push(wish),
-            Some(line) if is_news(line, wish.is_deep) || (wish.distance == 0 && line.distance > 0) => {
+            Some(line) if is_news(line, wish.distance, wish.is_deep) || (wish.distance == 0 && line.distance > 0) => {
                 wish.mark(line);
                 if matches!(line.state, State::Ready | State::Shared) {
                     self.scan(line, wish.distance, None);
