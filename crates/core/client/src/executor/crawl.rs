@@ -6,6 +6,9 @@
 //!
 //! Most busy lines are only just busy. Their calls seldom wait for each other, and they soon cool, so crawling all that they lead
 //! to would cost far more than it saves. The crawler goes beyond the first few pointers only where calls are queueing up.
+//!
+//! A crawl gets one pointer farther with each round trip, and a structure may be hundreds deep. Most of it usually lies on the
+//! home of its busy line, so that home is asked to name it all at once.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -116,6 +119,9 @@ pub struct Crawler {
     /// For each procedure and each of the first words of its input: how many lines its calls have missed where that points.
     named: FxHashMap<ProcedureId, [u8; INPUT_WORDS]>,
     pub wishes: Vec<Wish>,
+    /// The crowded lines whose homes should be asked what they lead to. That waits until such a line is here, since until then
+    /// an earlier executor may hold or lock all of it.
+    pub unexplored: Vec<LineNo>,
 }
 
 fn lines_of(offset: u64, len: u64) -> Range<LineNo> {
@@ -141,6 +147,7 @@ impl Crawler {
             followed: Box::new([0; 1 << FOLLOWED_BITS]),
             named: FxHashMap::default(),
             wishes: Vec::new(),
+            unexplored: Vec::new(),
         }
     }
 
@@ -234,6 +241,9 @@ impl Crawler {
     fn scan(&mut self, line: &Line, distance: u8, before: Option<[u8; LINE_BYTES]>) {
         let distance = (distance + 1).min(UNREACHED - 1);
         let is_deep = line.is_crawled_deeply;
+        if is_deep && line.distance == 0 && before.is_none() {
+            self.unexplored.push(line.number);
+        }
         let queue = match distance {
             ..=NEAR => &mut self.near,
             _ if is_deep => &mut self.far,
@@ -262,7 +272,10 @@ impl Crawler {
             store.warm_index(line_at(later.offset));
         }
         store.warm(upcoming.get(LOOK_AHEAD).into_iter().map(|next| line_at(next.offset)));
-        if store.get(line_at(pointer.offset)).is_some_and(|line| !is_news(line, pointer.distance, pointer.is_deep)) {
+        if store
+            .get(line_at(pointer.offset))
+            .is_some_and(|line| !is_news(line, pointer.distance, pointer.is_deep))
+        {
             return true;
         }
         let Some(len) = self.measure(pointer, store) else { return true };
@@ -311,7 +324,10 @@ impl Crawler {
     fn reach(&mut self, wish: Wish, store: &mut Store) {
         match store.get_mut(wish.line) {
             None => self.wishes.push(wish),
-            Some(line) if is_news(line, wish.distance, wish.is_deep) || (wish.distance == 0 && line.distance > 0) => {
+            Some(line)
+                if is_news(line, wish.distance, wish.is_deep)
+                    || (wish.distance == 0 && line.distance > 0) =>
+            {
                 wish.mark(line);
                 if matches!(line.state, State::Ready | State::Shared) {
                     self.scan(line, wish.distance, None);

@@ -162,23 +162,11 @@ impl Supply {
     /// that has come would probably be in vain.
     pub fn anticipate(&mut self, call: &Call, is_crowded: bool, parts: &mut Parts) -> Option<LineNo> {
         if call.about < OFFSET_LIMIT {
-            self.start_crawl(line_at(call.about), is_crowded, parts);
+            self.crawler.start_at(line_at(call.about), is_crowded, &mut parts.workspace.store);
         }
+        self.grant_wishes(parts);
         let expected = valid_numbers(&call.reads).chain(self.crawler.named_by(call));
         expected.filter(|&line| self.prefetch(line, parts)).last()
-    }
-
-    /// A crawl gets one pointer farther with each round trip, and a structure may be hundreds deep. Most of it lies on the home
-    /// of its busy line, which can name it all at once.
-    fn start_crawl(&mut self, busy: LineNo, is_deep: bool, parts: &mut Parts) {
-        let is_crawled =
-            |parts: &Parts| parts.workspace.store.get(busy).is_some_and(|it| it.is_crawled_deeply);
-        let was_crawled = is_crawled(parts);
-        self.crawler.start_at(busy, is_deep, &mut parts.workspace.store);
-        self.grant_wishes(parts);
-        if !was_crawled && is_crawled(parts) {
-            parts.sessions.order(parts.workspace.home_of(busy), Order::Explore(as_lines(busy)));
-        }
     }
 
     pub fn take_hints(&mut self, hints: &[Lines], parts: &mut Parts) {
@@ -435,6 +423,9 @@ impl Supply {
                 }
                 None => {}
             }
+        }
+        for busy in self.crawler.unexplored.drain(..) {
+            parts.sessions.order(parts.workspace.home_of(busy), Order::Explore(as_lines(busy)));
         }
         self.grant_wishes(parts);
         for _ in 0..MAX_CRAWL_STEPS {
