@@ -126,7 +126,8 @@ The plainest case took three bad bits: one in the frame of a group's first base,
 | **A floor in a file's name** | It covers what no bytes of the log can: a first base, a new log, and all that a start has vouched for. It costs a flush of the directory for the first two. |
 
 The signature replaced the guesses about where a damaged header may lead. The floor took two limits out of the documents again, which the eleventh reading had added: a first base on a full disk, and a new log that vanishes.
-The checker no longer excuses either, nor a lost segment behind a bad bit.
+A last segment that is gone or cut short used to count as having held nothing. It may now have held anything, like one that is refused, and at the same price: beside a torn frame on another disk, the group blocks.
+So the checker excuses no denied entry any more. What is left is an end above the floor that has been overwritten with other bytes, signatures and all. That looks like an old disk, even if blocks further on are refused.
 
 **A power loss on a full disk passed for damage.** That came with the eleventh reading's fix for a rescue that has no room for its copy: every group was set aside until a restart.
 The property test of crashes on small disks met it about once in 1,500 cases, so in about one run of seven, and we had been lucky. The rescue now waits for room while the node runs, and the log waits behind it.

@@ -34,7 +34,6 @@ pub(crate) struct Remnants {
     ends: BTreeMap<SegmentNumber, u64>,
     /// Where the frames of known content end, not counting a mark.
     known_end: Option<Spot>,
-    has_refused_blocks: bool,
     is_accounted_for: bool,
 }
 
@@ -66,9 +65,7 @@ impl Remnants {
                 continue;
             }
             remnants.search(&mut reader, segment, from..to, directory.block_bytes())?;
-            let is_refused = from < to && reader.was_refused(from..to);
-            remnants.has_refused_blocks |= is_refused;
-            may_hide_a_log |= is_refused && segment > gap;
+            may_hide_a_log |= segment > gap && from < to && reader.was_refused(from..to);
         }
         let mut unknown = start;
         remnants.known_end = Some(start);
@@ -79,7 +76,7 @@ impl Remnants {
         let may_hide_a_frame = match listing.segments.get(&unknown.segment) {
             Some(&bytes) if unknown.offset < bytes => is_refused(directory, unknown, bytes)?,
             // The file is gone or cut short.
-            _ => unknown != NOWHERE && remnants.has_refused_blocks,
+            _ => unknown != NOWHERE,
         };
         remnants.is_accounted_for =
             remnants.last_header < Some(unknown) && !may_hide_a_frame && !may_hide_a_log;
@@ -98,10 +95,7 @@ impl Remnants {
 
     /// Whether it may have held entries of a group that the catalogue before it does not have.
     pub fn may_hide_a_group(&self, catalogue: &Catalogue) -> bool {
-        !self.is_accounted_for
-            || self.named.keys().any(|&group| catalogue.get(group).is_none())
-            // Nothing tells where the frames would begin.
-            || catalogue.all().next().is_none() && self.has_refused_blocks
+        !self.is_accounted_for || self.named.keys().any(|&group| catalogue.get(group).is_none())
     }
 
     /// A write at this offset or later destroys no entry or manifest.

@@ -116,7 +116,7 @@ fn a_last_segment_that_has_vanished_is_missed_though_the_frame_before_it_has_bad
         bytes[next..next + 24].iter_mut().step_by(2).for_each(|byte| *byte ^= 1);
     });
     disk.remove(&names(&disk, "log")[1]).unwrap();
-    assert!(doubts(&disk).set_aside.is_some());
+    assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
 }
 
 /// The last frame is so near the segment's end that no copy of it fits behind it.

@@ -253,9 +253,8 @@ impl History {
         }))
     }
 
-    fn check_claims(&mut self, group: usize, start: &Start) -> Verdict {
+    fn check_claims(&self, group: usize, start: &Start) -> Verdict {
         let said = &start.groups[group];
-        let promised = &mut self.promised[group];
         let is_whole = said.log.is_some() && said.remains.is_none();
         let admitted = match (said.log, &said.remains) {
             (_, Some(remains)) => remains.may_have_held.index,
@@ -264,13 +263,7 @@ impl History {
             (None, None) => 0,
         };
         let admitted = admitted.max(said.torn.map_or(0, |at| at.index));
-        if admitted >= promised.last {
-            return Ok(());
-        }
-        // A stated limit: nothing tells what a lost file held.
-        if self.has_lost_a_segment && !is_whole {
-            promised.last = admitted;
-            promised.intact.retain(|&index| index <= admitted);
+        if admitted >= self.promised[group].last {
             return Ok(());
         }
         Err(if is_whole { "whole without an entry" } else { "an entry is denied" })
