@@ -42,7 +42,7 @@ pub(crate) struct Ledger {
     pub head_offset: u64,
     /// Where the log's end was last marked, unless that mark is known to be damaged.
     pub mark: Option<Spot>,
-    /// The last frame has a base, or a start found that it may begin a term.
+    /// A base is flushed but not yet reported, or a start found that the last frame may have one or begin a term.
     /// If that frame were damaged it would pass for torn, and a start would need what the base replaces.
     pub ends_with_beginning: bool,
     /// Damage was found in the head segment, so the log should leave it.

@@ -531,7 +531,6 @@ impl Log {
         let mut ledger = self.ledger.lock();
         let mut has_beginning = false;
         let mut has_first_base = false;
-        ledger.untended |= std::mem::take(&mut ledger.ends_with_beginning);
         for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {
             has_beginning |= ledger.catalogue.is_beginning(record);
             has_first_base |=
@@ -544,6 +543,10 @@ impl Log {
             ledger.ends_with_beginning |= matches!(record, Record::Base { .. });
             ledger.untended |= matches!(record, Record::Drop { .. });
             place.index += 1;
+        }
+        // A base is reported only with a frame that begins nothing, and what it replaces stays until then.
+        if !has_beginning {
+            ledger.untended |= std::mem::take(&mut ledger.ends_with_beginning);
         }
         let stride = (head.segment.bytes / TENDINGS_PER_SEGMENT).max(1);
         ledger.untended |= ledger.waiting.take().is_some() || head.offset / stride != spot.offset / stride;

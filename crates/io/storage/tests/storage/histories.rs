@@ -24,6 +24,8 @@ use rand::{Rng, SeedableRng};
 use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
+/// These have failed before, and are too rare for the sample.
+const REGRESSIONS: [u64; 1] = [160_998];
 const THREADS: usize = 4;
 const STARTS: usize = 8;
 const GROUPS: [GroupId; 2] = [GroupId::Home(0), GroupId::Home(1)];
@@ -516,6 +518,11 @@ fn fault_of(seed: u64, tells_story: bool) -> Option<String> {
         }
     }
     verdict.unwrap_or(Err("a panic")).err().map(|fault| format!("{fault}, with {:?}", history.faults))
+}
+
+#[test]
+fn histories_that_once_failed_pass() {
+    assert_eq!(REGRESSIONS.map(|seed| fault_of(seed, false)), REGRESSIONS.map(|_| None));
 }
 
 #[test]
