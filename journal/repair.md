@@ -114,6 +114,8 @@ The larger frames moved two staged tests off their targets, a segment's start an
 ## Damage that looks like absence
 **The problem.** About 20 of 500,000 [generated histories](bugs-review-2.md#damaged-disks-generated-histories-and-an-eleventh-reading) lost an acknowledged entry with no doubt left.
 The plainest case took three bad bits: one in the frame of a group's first base, and two in the kind of the next. The base's frame then passed for torn, and the node for one that never had the group.
+Seeds 0 to 500,000 had ten failures, and we read each. In eight, the base of a group with no whole replica passed for torn, because the frame behind it was unrecognisable, overwritten by a start, or never written for lack of room.
+In two, every header of the last frame had a bad bit.
 
 **Why it was missed.** A start knew of a frame only from a checksum that passed, and each reading added another place to look for one. All of that evidence lay in the same few blocks as the damage, where the start also writes.
 
