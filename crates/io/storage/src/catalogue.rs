@@ -48,6 +48,9 @@ pub(crate) struct Base {
     /// There is damage in the checkpoint or in the log after it, though the group's state is whole in memory.
     #[serde(skip)]
     pub is_rotten: bool,
+    /// The last segment in which the start met a hole. A hole behind the group's records may have its loose entries.
+    #[serde(skip)]
+    pub last_hole: SegmentNumber,
 }
 
 impl Base {
@@ -108,6 +111,7 @@ impl Catalogue {
                     beginning_spot: place.spot,
                     logged_bytes: 0,
                     is_rotten: false,
+                    last_hole: 0,
                 };
                 self.bases.insert(group, base);
                 return old.filter(|old| Some(*old) != file);
@@ -204,7 +208,9 @@ impl Catalogue {
 
     /// Whether a segment that no whole group needs must be kept for a damaged one.
     pub fn keeps(&self, segment: SegmentNumber) -> bool {
-        let spans = |base: &Base| (base.place.spot.segment..=base.last_spot.segment).contains(&segment);
+        let spans = |base: &Base| {
+            (base.place.spot.segment..=base.last_spot.segment.max(base.last_hole)).contains(&segment)
+        };
         self.doubt.as_ref().is_some_and(|doubt| segment < doubt.before) || self.aside.values().any(spans)
     }
 

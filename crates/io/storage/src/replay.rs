@@ -93,8 +93,11 @@ pub(crate) fn replay(
                         holes.push((Name::Segment(from.segment).to_string(), from.offset));
                         skipped.push(from..to);
                         unbroken.retain(|group| !catalogue.bases[group].reaches_into(from..to));
-                        // The others would have it among their records as soon as they log another.
-                        catalogue.bases.values_mut().for_each(|base| base.is_rotten |= base.place.spot < to);
+                        for base in catalogue.bases.values_mut().filter(|base| base.place.spot < to) {
+                            // The others would have it among their records as soon as they log another.
+                            base.is_rotten = true;
+                            base.last_hole = to.segment - u64::from(to.offset == 0);
+                        }
                     }
                     Found::Record(place, record) if unbroken.contains(&record.group()) => {
                         let group = record.group();
