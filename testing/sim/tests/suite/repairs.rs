@@ -168,8 +168,14 @@ fn a_full_disk_is_given_no_replica() {
         capacity = capacity.saturating_sub(1 << 10);
         world.node(2).unwrap().status(false).disk_low
     }));
+    let homes_given_to_it = |world: &World| {
+        Vec::from_iter(world.view().unwrap().homes.iter().map(|home| home.wanted.contains(&2)))
+    };
+    let before = homes_given_to_it(&world);
     resize(&mut world, 0, &[5]);
     await_removal(&mut world, &[5]);
+    assert!(world.node(2).unwrap().status(false).disk_low, "the disk has not stayed full");
+    assert!(homes_given_to_it(&world).into_iter().zip(before).all(|(is, was)| was || !is));
 }
 
 #[test]
