@@ -43,8 +43,8 @@ Sweeps of 900 seeds then had 3, 7 and 2 stuck, as these were found in turn:
 - A follower that had fallen behind held a large undecided try, and could not take the home's new size beside it. It now goes on with the entries, and takes the claim when that fits.
 - One seed we did not explain. A node that has just started took entries without limit until storage had looked at the disk, which may have been the cause, and now takes one at a time.
 
-**Open.** In the last sweep of 900, seed 174 of `churn_at_the_limits` had a try that still found room at some homes and not at others a minute later. The cluster went on. Waiting in line instead of retrying would cure it, but a leader
-must then hold entries back, which a change of voters does not allow for.
+In the last sweep of 900, seed 174 of `churn_at_the_limits` had a try that still found room at some homes and not at others a minute later. The cluster went on. Waiting in line instead of retrying would cure it, but a leader
+must then hold entries back, which a change of voters does not allow for. [A review](#a-review) took this up.
 
 A staged test also showed, by chance, that a free gave no room at an idle follower: it stayed in the backlog until more was written.
 
@@ -79,6 +79,19 @@ It has no forced homes.
 | what | why it was missed | fix |
 |---|---|---|
 | **One try in doubt stopped its whole home, frees included,** against P5. It took 640 KiB on disks of 4 MiB. The pages that it reserved brought the share for undecided tries below what it held, so every other try waited for the lost home. | The tests of outages had unlimited disks, and those of full disks had no long doubt. | Tries that need none of the awaited homes get an eighth of the share besides. The share allows for a copy in the log, which is a fifth of it, and a try in doubt soon has none. |
+| **A slow section never committed** if it needed more pages than its home's share. Its wish had lapsed before each next try. Three homes' wishes did so in turn at one try in 2 s. | Every test retried at once. | A section that comes back after its wish has lapsed gets twice as long. |
 | A start with no room to rescue its last frame left its groups set aside until somebody restarted the node. | It was known. | Storage says when there is room, as it does when a refused block can be read. The node then restarts itself if a replica is still waiting. |
+
+Seed 174 had stopped failing by chance, so we timed the sections of `churn_at_the_limits` instead. The slow ones logged in vain about as fast as checkpoints trimmed. In 350 seeds:
+
+| | sections over 6 s | the slowest |
+|---|---|---|
+| as it was | 16 | 18.0 s |
+| Storage goes on trimming after it has made way. | 16 | 18.0 s |
+| A refusal after that begins a new wait. | 21 | 22.0 s |
+| The back-off goes on doubling. | 15 | one never ended, which showed the lapsing wishes |
+| **The back-off goes on growing, in even steps.** | 2 | 6.5 s |
+
+With that and the longer wishes, 1,500 seeds all came through, and the slowest section took 7.8 s. There is still no line, so this is no bound.
 
 We weighed bounding ended epochs by refusing new programs at a full node. It would refuse overwrites that are promised to go on, and bound nothing: a program that only frees, or is only refused, leaves a record too.

@@ -149,6 +149,22 @@ fn one_try_takes_all_the_memory_that_is_left_and_no_more() {
     );
 }
 
+/// Each try comes back after the room that the last one asked for has been given up.
+#[test]
+fn a_slow_section_that_needs_more_than_its_homes_share_gets_it() {
+    let (mut world, a, _) = stage_with(with_memory_for(200, Setup::new(3, 3, 3)));
+    let outcome = world.perform(a, async |program| {
+        let body = async |it: &mut Try<Program>| {
+            program.sleep(6 * SECOND).await;
+            let runs = (0..11).map(|nth| 3 * nth * PAGES_PER_RUN);
+            runs.flat_map(|first| first..first + PAGES_PER_RUN)
+                .try_for_each(|page| it.write(page * PAGE, &[1]))
+        };
+        run(&program, Mode::Writing, body).await
+    });
+    assert_eq!(outcome, Ok(()));
+}
+
 #[test]
 fn tries_that_are_undecided_keep_their_room_through_a_failover() {
     let (mut world, a, b) = stage_with(with_memory_for(100, Setup::new(6, 2, 3).on_machines(3)));

@@ -28,6 +28,8 @@ const LONGEST_CHANCES: Duration = Duration::from_millis(150);
 const LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED: u32 = 2;
 /// A try that needed lines this often was following pointers.
 const DEPENDENT_STEPS: u32 = 3;
+/// Backing off this often takes a large section a second.
+const LOSSES_BEFORE_SLOWING_FURTHER: u32 = 12;
 const MAX_REFETCHED_PAGES: usize = 1024;
 const MAX_LOST_LINES: usize = 256;
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
@@ -156,9 +158,11 @@ impl History {
     /// How long to wait before the next try, after one that wrote so much.
     ///
     /// The homes that said yes have logged it all. If another had no room in its log, quick retries would fill theirs in turn, and
-    /// no try might ever find room at all of them. So a large one slows down to about a megabyte a second.
+    /// no try might ever find room at all of them. So a large one slows down to about a megabyte a second, and then further, since
+    /// the logs may be trimmed more slowly than that.
     pub fn back_off(&self, written_bytes: usize) -> Duration {
-        let longest = Duration::from_micros(written_bytes as u64).max(LONGEST_BACK_OFF);
+        let slowdown = (self.idle_losses.saturating_sub(LOSSES_BEFORE_SLOWING_FURTHER) / 2).max(1);
+        let longest = (Duration::from_micros(written_bytes as u64) * slowdown).max(LONGEST_BACK_OFF);
         match self.idle_losses {
             0 | 1 => Duration::ZERO,
             losses => Duration::from_micros(125 << losses.min(14)).min(longest),
@@ -203,6 +207,16 @@ mod tests {
         history.consider_claims(true, Now::ZERO);
         let claims = [0, 1, 2].map(|page| history.claim(Lines { page, mask: 1 }));
         assert_eq!(claims, [Claim::Exclusive, Claim::Exclusive, Claim::Shared]);
+    }
+
+    #[test]
+    fn a_large_section_that_keeps_losing_to_nobody_logs_ever_less_in_vain() {
+        let waits_ms = |bytes| {
+            [14, 20, 28]
+                .map(|idle_losses| History { idle_losses, ..History::default() }.back_off(bytes).as_millis())
+        };
+        assert_eq!(waits_ms(200_000), [200, 800, 1600]);
+        assert_eq!(waits_ms(1_000), [64; 3]);
     }
 
     #[test]

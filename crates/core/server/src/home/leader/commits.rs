@@ -184,7 +184,7 @@ impl Leader {
         let appetite = Appetite::of(&prepare.ops, &state.pages);
         let bytes = payload_bytes(&prepare.ops, prepare.batch.as_ref().map_or(&[], |batch| &batch.returns));
         let home = (&self.tries, &state.pages);
-        self.growth.admit_try(&appetite, bytes, &prepare.participants, home, &self.leadership, cx)?;
+        self.growth.admit_try(&appetite, bytes, prepare, home, &self.leadership, cx)?;
         Ok(appetite.new_pages)
     }
 

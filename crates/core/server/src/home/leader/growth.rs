@@ -4,11 +4,12 @@
 //! that it is full. Each try's new pages are counted before the vote, and stay reserved until it is decided.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use holdfast_replication::Leadership;
 use holdfast_replication::host::{Shortage, Taker};
-use holdfast_wire::ids::{GroupId, HomeId};
-use holdfast_wire::message::{Participants, Refusal, SlotPart};
+use holdfast_wire::ids::{Age, GroupId, HomeId};
+use holdfast_wire::message::{Participants, Prepare, Refusal, SlotPart};
 use holdfast_wire::ops::{Op, Ops, are_zeroes};
 use holdfast_wire::room::Claim;
 use holdfast_wire::space::PAGE_BYTES;
@@ -56,15 +57,28 @@ struct Doubt {
     awaited: BTreeSet<HomeId>,
 }
 
+/// The size that a try has waited to bring the home to.
+///
+/// A yes does not end it, since the try may yet lose at another home, and must then find its room at all of them at once.
+#[derive(Clone, Copy)]
+struct Wish {
+    pages: u64,
+    /// None for a part of a slot.
+    section: Option<Age>,
+    /// How long the next try is waited for.
+    lasts: Duration,
+    until: Now,
+}
+
 pub(super) struct Growth {
     group: GroupId,
     /// The most pages that the parts of slots can bring which are logged and not applied.
     arriving_pages: u64,
     /// The size of the prepares that are logged and not applied.
     unapplied_bytes: usize,
-    /// The size that a try has lately waited to bring the home to, and until when it is expected back. A yes does not end that, since
-    /// the try may yet lose at another home, and must then find its room at all of them at once.
-    wanted: Option<(u64, Now)>,
+    wish: Option<Wish>,
+    /// The last one that ran out. If its section comes back, that is slow, and gets twice as long.
+    lapsed_wish: Option<Wish>,
     doubt: Doubt,
 }
 
@@ -74,19 +88,20 @@ impl Growth {
             group: GroupId::Home(home),
             arriving_pages: 0,
             unapplied_bytes: 0,
-            wanted: None,
+            wish: None,
+            lapsed_wish: None,
             doubt: Doubt::default(),
         }
     }
 
     fn claim(&self, tries: &Tries, pages: &Pages) -> Claim {
         let pages = pages.count() + tries.new_pages() + self.arriving_pages;
-        Claim { pages, wanted_pages: self.wanted.map_or(0, |(wanted, _)| wanted.saturating_sub(pages)) }
+        Claim { pages, wanted_pages: self.wish.map_or(0, |wish| wish.pages.saturating_sub(pages)) }
     }
 
     /// Before the round's entries leave, since they take the claim along.
     pub fn announce(&mut self, tries: &Tries, pages: &Pages, cx: &mut Host) {
-        self.wanted.take_if(|(_, until)| cx.clock.now >= *until);
+        self.lapsed_wish = self.wish.take_if(|wish| cx.clock.now >= wish.until).or(self.lapsed_wish);
         cx.room.set_claim(self.group, self.claim(tries, pages));
     }
 
@@ -112,7 +127,7 @@ impl Growth {
         &mut self,
         appetite: &Appetite,
         bytes: usize,
-        participants: &Participants,
+        prepare: &Prepare,
         (tries, pages): (&Tries, &Pages),
         leadership: &Leadership,
         cx: &mut Host,
@@ -123,13 +138,13 @@ impl Growth {
         }
         let most_bytes = cx.most_undecided_bytes();
         let fits = tries.bytes() == 0
-            || self.allows_undecided((tries.bytes() + bytes) as u64, participants, most_bytes);
+            || self.allows_undecided((tries.bytes() + bytes) as u64, &prepare.participants, most_bytes);
         let taken = match appetite.stores {
             true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
             _ if !fits => Err(Shortage::Passing),
             // A program that has just freed memory counts on having it.
             true => self
-                .take(appetite.new_pages, bytes, self.claim(tries, pages), leadership, cx)
+                .take(appetite.new_pages, bytes, Some(prepare.age), self.claim(tries, pages), leadership, cx)
                 .map_err(|shortage| if pages.is_shrinking() { Shortage::Passing } else { shortage }),
             false => cx.take_room(self.group, self.claim(tries, pages), bytes as u64, Taker::Essential),
         };
@@ -155,7 +170,7 @@ impl Growth {
     ) -> bool {
         let claim = self.claim(tries, pages);
         let has_room = !leadership.out_of_room
-            && self.take(most_pages_in(part), part.bytes.len(), claim, leadership, cx).is_ok();
+            && self.take(most_pages_in(part), part.bytes.len(), None, claim, leadership, cx).is_ok();
         if has_room {
             self.arriving_pages += most_pages_in(part);
         }
@@ -170,18 +185,21 @@ impl Growth {
         &mut self,
         new_pages: u64,
         bytes: usize,
+        section: Option<Age>,
         before: Claim,
         leadership: &Leadership,
         cx: &mut Host,
     ) -> Result<(), Shortage> {
         let pages = before.pages + new_pages;
         if let Some(quota) = leadership.quota.filter(|quota| new_pages > 0 && pages > quota.ready_pages) {
-            self.wanted.take_if(|(wanted, _)| *wanted > quota.most_pages);
+            self.wish.take_if(|wish| wish.pages > quota.most_pages);
             if pages > quota.most_pages {
                 return Err(Shortage::Lasting);
             }
-            if self.wanted.is_none_or(|(wanted, _)| pages >= wanted) {
-                self.wanted = Some((pages, cx.clock.now + cx.timers.give_up));
+            if self.wish.is_none_or(|wish| pages >= wish.pages) {
+                let lapsed = self.lapsed_wish.filter(|wish| section.is_some() && wish.section == section);
+                let lasts = lapsed.map_or(cx.timers.give_up, |wish| 2 * wish.lasts);
+                self.wish = Some(Wish { pages, section, lasts, until: cx.clock.now + lasts });
             }
             return Err(Shortage::Passing);
         }
