@@ -1,9 +1,10 @@
-//! Tests that the crates and their modules depend on each other as `docs/internals/architecture.md` says, and that the
-//! documents keep their form.
+//! Tests that the crates and their modules depend on each other as `docs/internals/architecture.md` says, that the
+//! core has few constant durations, and that the documents keep their form.
 #![cfg(test)]
 #![deny(missing_docs)]
 
 mod documents;
+mod durations;
 mod graph;
 mod modules;
 

@@ -24,6 +24,20 @@ pub fn with_paths_from(root: &Path, first: &str) -> Vec<String> {
     users.map(|(name, _)| name).collect()
 }
 
+/// All of a crate's items, with each module's in its place.
+pub fn items(root: &Path) -> Vec<Item> {
+    flatten(parse(root), root.parent().unwrap())
+}
+
+fn flatten(items: Vec<Item>, parent_folder: &Path) -> Vec<Item> {
+    let open = |item| {
+        let Item::Mod(module) = item else { return vec![item] };
+        let folder = parent_folder.join(module.ident.to_string());
+        flatten(items_of(&module, &folder), &folder)
+    };
+    items.into_iter().flat_map(open).collect()
+}
+
 fn graph_of(items: &[Item], folder: &Path) -> Graph {
     // `crate::Name` means the module that the root took the name from.
     let mut origins = BTreeMap::new();
@@ -73,18 +87,22 @@ fn paths_by_module(items: &[Item], folder: &Path) -> BTreeMap<String, BTreeSet<S
     modules
 }
 
-/// From a module `depth` levels down, as many `super`s lead to the root.
-fn scan_module(module: &ItemMod, parent_folder: &Path, depth: usize, paths: &mut BTreeSet<Segments>) {
+/// None for a module of tests.
+fn items_of(module: &ItemMod, folder: &Path) -> Vec<Item> {
     if module.attrs.iter().any(|it| it.meta.to_token_stream().to_string().replace(' ', "") == "cfg(test)") {
-        return;
+        return Vec::new();
     }
-    let folder = parent_folder.join(module.ident.to_string());
-    let items = match &module.content {
+    match &module.content {
         Some((_, items)) => items.clone(),
         None if folder.join("mod.rs").exists() => parse(&folder.join("mod.rs")),
         None => parse(&folder.with_extension("rs")),
-    };
-    for item in items {
+    }
+}
+
+/// From a module `depth` levels down, as many `super`s lead to the root.
+fn scan_module(module: &ItemMod, parent_folder: &Path, depth: usize, paths: &mut BTreeSet<Segments>) {
+    let folder = parent_folder.join(module.ident.to_string());
+    for item in items_of(module, &folder) {
         if let Item::Mod(child) = &item {
             scan_module(child, &folder, depth + 1, paths);
             continue;

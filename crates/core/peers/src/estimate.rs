@@ -62,7 +62,7 @@ impl Estimate {
     /// How much longer it has been silent than a link that carries only probes may well be. After an outage, that says nothing.
     pub fn overdue(&self, timers: &Timers, now: Now) -> Option<Duration> {
         let silence = Some(now - self.heard_at?).filter(|&silence| silence < timers.outage)?;
-        Some(silence.saturating_sub(timers.heartbeat * 6 / 5))
+        Some(silence.saturating_sub(timers.late_heartbeat()))
     }
 
     #[inline]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::layout::{Layout, NodeInfo};
+use holdfast_wire::message::MAX_ECHO_AGE;
 use holdfast_wire::note::Note;
 use holdfast_wire::time::Now;
 
@@ -47,8 +48,7 @@ pub struct Config {
     pub ceiling_step: u64,
     /// How many stamps a [`Lease`](holdfast_wire::lease::Lease) lasts. A fence skips that many, so it should be well below `ceiling_step`.
     pub lease_stamps: u64,
-    /// A prepare whose echo of this node's clock is older waits for a sign of life from its coordinator. With the time to
-    /// settle a try, it makes up the 5 s of P3.
+    /// See [`MAX_ECHO_AGE`].
     pub max_echo_age: Now,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
     pub feed_changes: usize,
@@ -81,7 +81,7 @@ impl Config {
             max_uncommitted_bytes: 32 << 20,
             ceiling_step: 1 << 20,
             lease_stamps: 1 << 17,
-            max_echo_age: Now::from_secs(2),
+            max_echo_age: MAX_ECHO_AGE,
             feed_changes: 1 << 16,
             held_commits: 256,
             age_step: AGE_STEP,

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 /// Latencies fall into buckets, four to each doubling, from 64 us to a minute. The last has no limit.
 const BUCKETS: usize = 82;
 const BUCKETS_PER_DOUBLING: u64 = 4;
+/// No commit is quicker. It is part of the format of the counts.
 const FIRST_LIMIT_US: u64 = 64;
 
 /// The bucket's latencies are below this.

@@ -12,8 +12,8 @@ use crate::time::Now;
 
 /// An end that has nothing to say sends an empty segment this often. That acknowledges, and shows that it lives.
 pub const HEARTBEAT: Duration = Duration::from_millis(50);
-/// By now the acknowledgement is overdue, even if it waited for a heartbeat.
-const RESEND_AFTER: Duration = HEARTBEAT.saturating_mul(3);
+/// After so many the acknowledgement is overdue, even if it waited for one.
+const HEARTBEATS_BEFORE_RESENDING: u32 = 3;
 /// Segments further ahead of a gap than this are dropped, and come again.
 const MAX_SEGMENTS_AHEAD: u64 = 1024;
 
@@ -86,7 +86,7 @@ impl<Out: Clone, In> Channel<Out, In> {
     pub fn flush(&mut self, now: Now, mut send: impl FnMut(Segment<Out>)) {
         let received = self.received;
         if let Some((items, sent_at)) = self.unacknowledged.front_mut()
-            && now >= *sent_at + RESEND_AFTER
+            && now >= *sent_at + HEARTBEAT * HEARTBEATS_BEFORE_RESENDING
         {
             *sent_at = now;
             send(Segment { sequence: self.acknowledged, received, items: items.clone() });

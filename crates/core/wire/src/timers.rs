@@ -2,7 +2,8 @@
 //!
 //! A duration that has to do with waiting for another process is one of the [`Timers`], all of which follow from the cluster's
 //! failover time. So they keep their order when the operator changes that. A constant is for what must *not* change with it: the
-//! bounds of the promises, what two ends have agreed on, and the pace of chores. Each says which of those it is.
+//! bounds of the promises, what two ends have agreed on, and the pace of chores. Each says which of those it is, and a test
+//! in `testing/structure` allows no more than 40.
 //!
 //! No answer's correctness depends on any of them.
 
@@ -48,6 +49,12 @@ impl Timers {
             give_up: failover * 25,
             memory: failover * 100,
         }
+    }
+
+    /// 60 ms. A peer that has been silent for longer is late, if only by a little.
+    #[inline]
+    pub fn late_heartbeat(&self) -> Duration {
+        self.heartbeat * 6 / 5
     }
 
     /// A link between cells counts as down after this: a little less than it takes for a lost request to be sent again.

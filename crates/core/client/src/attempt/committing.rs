@@ -22,9 +22,6 @@ enum Part<'a> {
     OnlyRead(Lines),
 }
 
-/// How long each question waits when a call's try must be settled: the usual timeout.
-const LEAST_SETTLING_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
-
 impl<P: Port> Try<P> {
     /// Makes all of the try's writes visible and durable, or none. Only [`Failure::Unknown`] leaves open which, as does
     /// dropping the future. [`outcome`](crate::outcome) then tells.
@@ -48,7 +45,7 @@ impl<P: Port> Try<P> {
         let result = self.commit().await;
         let (Err(Failure::Unknown), Some(id)) = (result, self.this.id) else { return result };
         // An answer that comes after its question's deadline is dropped, so a short timeout could miss every one.
-        let timeout = self.port.timeout().max(LEAST_SETTLING_TIMEOUT);
+        let timeout = self.port.timeout().max(self.shared.timers.give_up * 2);
         let failure = loop {
             let deadline = self.port.now().saturating_add(timeout);
             match port::outcome_by(&mut self.port, id, deadline).await {

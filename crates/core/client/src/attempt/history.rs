@@ -32,6 +32,9 @@ const DEPENDENT_STEPS: u32 = 3;
 const LOSSES_BEFORE_SLOWING_FURTHER: u32 = 12;
 const MAX_REFETCHED_PAGES: usize = 1024;
 const MAX_LOST_LINES: usize = 256;
+/// About a round trip on a fast network. It doubles with each loss that no claim would have prevented.
+const BACK_OFF_UNIT: Duration = Duration::from_micros(125);
+/// A small try then costs the homes next to nothing, and still gets many chances within P6.
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
 
 #[derive(Default)]
@@ -165,7 +168,7 @@ impl History {
         let longest = (Duration::from_micros(written_bytes as u64) * slowdown).max(LONGEST_BACK_OFF);
         match self.idle_losses {
             0 | 1 => Duration::ZERO,
-            losses => Duration::from_micros(125 << losses.min(14)).min(longest),
+            losses => (BACK_OFF_UNIT * (1 << losses.min(14))).min(longest),
         }
     }
 

@@ -26,8 +26,8 @@ const MAX_EXTENTS_PER_READ: usize = 32;
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// A writing try that has fetched from a page this often is walking through it, and asks for the rest.
 const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
+/// How often a try that waits for a new slot map looks: about what it takes the root to log one.
 const MAP_POLL: Duration = Duration::from_millis(5);
-const MAP_TIMEOUT: Duration = Duration::from_millis(300);
 /// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
 pub const GARBLED: Failure = Failure::Conflict(None);
 
@@ -325,7 +325,7 @@ impl<P: Port> Try<P> {
     /// A slot can be given away as of a stamp that the root issues before it has changed the map. A read-only try
     /// with such a stamp waits for the change. Returns false if none came.
     async fn await_new_map(&mut self) -> Result<bool, Failure> {
-        let give_up_at = self.port.now() + MAP_TIMEOUT;
+        let give_up_at = self.port.now() + self.shared.timers.retry * 3;
         while self.shared.slot_map().map_version == self.this.slot_map.map_version {
             if self.port.now() >= give_up_at {
                 return Ok(false);

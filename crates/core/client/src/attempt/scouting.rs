@@ -9,14 +9,16 @@ use super::Try;
 use super::reading::Data;
 use crate::port::{Failure, Port, Query, Question};
 
-/// How long to wait before looking whether the coordinator has given the home up.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
-
 impl<P: Port> Try<P> {
+    /// How long to wait before looking whether the coordinator has given the home up.
+    fn first_timeout(&self) -> Duration {
+        self.shared.timers.failover * 3
+    }
+
     /// Like [`Try::prefetch`], but false if a home is not answering.
     pub async fn reach(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
         self.begin_call()?;
-        let (end, mut timeout) = (self.deadline(), FIRST_TIMEOUT);
+        let (end, mut timeout) = (self.deadline(), self.first_timeout());
         while self.renew_timeout(ranges, &mut timeout, end)? {
             match self.fetch_ranges(ranges, true).await {
                 Ok(()) => return Ok(true),
@@ -31,7 +33,7 @@ impl<P: Port> Try<P> {
     /// try, and nothing is validated. None if a home is not answering.
     pub async fn peek(&mut self, ranges: &[(u64, usize)]) -> Option<Vec<u8>> {
         self.begin_call().ok()?;
-        let (end, mut timeout) = (self.deadline(), FIRST_TIMEOUT);
+        let (end, mut timeout) = (self.deadline(), self.first_timeout());
         while self.renew_timeout(ranges, &mut timeout, end).ok()? {
             let questions = extents(ranges).map(|extent| {
                 let read = Read::new(When::Peek, [extent][..].into());

@@ -11,8 +11,9 @@ use std::time::Duration;
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::time::Now;
 
-/// A home whose lines are in use is asked for a notice twice in the time of a commit, within these bounds.
+/// A home whose lines are in use is asked for a notice twice in the time of a commit, but no oftener than this, for what the notices cost.
 const SHORTEST_PERIOD: Duration = Duration::from_millis(1);
+/// Nor more seldom than this, or tries would run on stale lines for long, and lose.
 const LONGEST_PERIOD: Duration = Duration::from_millis(30);
 /// A notice is believed for this many periods, so that the next one is usually there in time.
 const PERIODS_BELIEVED: u32 = 8;

@@ -10,14 +10,14 @@
 use std::time::Duration;
 
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 
 use super::timeouts::Timeouts;
 
+/// A sweep visits every open request. This is how closely a program's timeouts are kept.
 const SWEEP_EVERY: Duration = Duration::from_millis(15);
 /// Rounds are a beat apart at most, so a gap this long means that the process was paused.
 const PAUSE: Duration = Duration::from_secs(1);
-/// Time that the process slept through says nothing of the cluster, which gets this long to answer afterwards.
-const GRACE_AFTER_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Clock {
     now: Now,
@@ -31,8 +31,13 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(now: Now) -> Clock {
-        Clock { now, awake: Now::ZERO, woke_at: None, next_sweep: now, timeouts: Timeouts::default() }
+    pub fn new(timers: Timers, now: Now) -> Clock {
+        Clock { now, awake: Now::ZERO, woke_at: None, next_sweep: now, timeouts: Timeouts::new(timers) }
+    }
+
+    #[inline]
+    pub fn timers(&self) -> &Timers {
+        self.timeouts.timers()
     }
 
     #[inline]
@@ -66,8 +71,9 @@ impl Clock {
         deadline <= self.now
     }
 
+    /// Time that the process slept through says nothing of the cluster, which gets as long to answer as after a failover.
     pub fn was_just_paused(&self) -> bool {
-        self.woke_at.is_some_and(|at| self.now < at + GRACE_AFTER_PAUSE)
+        self.woke_at.is_some_and(|at| self.now < at + self.timeouts.longest_resend())
     }
 
     /// A moment within the last pause, if that has just ended. Threads wake in any order, so it is well before the end.

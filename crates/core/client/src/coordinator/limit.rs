@@ -21,11 +21,12 @@ const LARGEST_RISE: usize = USUAL / STEP_PART;
 /// Between these shares of retries among all tries, the rate hardly depends on the limit.
 const FEW_RETRIES_PERCENT: usize = 8;
 const MANY_RETRIES_PERCENT: usize = 12;
-/// For each step by which sections wait longer than is usual, one more try in a hundred may be a retry.
+/// Sections may queue for a tenth of what P6 allows, before their coordinator accepts more losses.
 const USUAL_WAIT: Duration = Duration::from_millis(200);
 /// While the tries themselves are slow, a section is better off in the queue than running several times.
 const LAGS_IN_USUAL_WAIT: u32 = 8;
-const WAIT_PER_PERCENT: Duration = Duration::from_millis(40);
+/// For each usual wait by which sections are overdue, so many more tries in a hundred may be retries.
+const PERCENT_PER_USUAL_WAIT: u32 = 5;
 /// On data so hot that still more lose, more tries would only lower the rate, and lengthen the wait.
 const MOST_EXTRA_PERCENT: usize = 12;
 /// While sections wait long or the cluster is swamped, a sample must not take seconds to gather.
@@ -71,7 +72,7 @@ impl Limit {
         if !self.adapts {
             return;
         }
-        let extra_percent = (overdue.div_duration_f32(WAIT_PER_PERCENT) as usize).min(MOST_EXTRA_PERCENT);
+        let extra_percent = (overdue.div_duration_f32(USUAL_WAIT / PERCENT_PER_USUAL_WAIT) as usize).min(MOST_EXTRA_PERCENT);
         if percent >= MANY_RETRIES_PERCENT + extra_percent {
             // A limit that nobody reaches has no effect, and a swamped cluster cannot wait for it to come down.
             let from = if is_swamped { self.tries.min(most_in_flight) } else { self.tries };

@@ -24,14 +24,11 @@ use super::stamper::STAMP_LIFE;
 use crate::Shared;
 use crate::port::{Done, Failure};
 
-/// After this long without a word from the root's leader, its other replicas are tried too.
+/// After this long without a word from the root's leader, its other replicas are tried too. It goes by the beats, since they must
+/// reach the next leader before a fence, whatever the failover time.
 const LEADER_SILENCE: Duration = Duration::from_millis(250);
-/// After this long the root may have moved to nodes that the view does not name. A cluster file may be far older.
-const ROOT_SILENCE: Duration = Duration::from_secs(2);
-/// A compute node that has never joined, and has had no word from any node for this long, asks them all. The first nodes
-/// of its cluster file may be long gone, however many they are.
-const CLUSTER_SILENCE: Duration = Duration::from_secs(1);
-/// It gets round them in so many beats.
+/// A compute node that has never joined, and has had no word from any node for an outage, asks them all. The first nodes
+/// of its cluster file may be long gone, however many they are. It gets round them in so many beats.
 const BEATS_PER_SEARCH: usize = 32;
 
 pub struct Membership {
@@ -187,7 +184,7 @@ impl Membership {
 
     /// The newest nodes first, since they are the likeliest to be left.
     fn search_for_cluster(&mut self, request: &RootRequest, clock: &Clock, router: &mut Router) {
-        if self.last_epoch != 0 || clock.since(self.heard_any_node_at) < CLUSTER_SILENCE {
+        if self.last_epoch != 0 || clock.since(self.heard_any_node_at) < clock.timers().outage {
             return;
         }
         let count = router.view().nodes.len();
@@ -207,7 +204,8 @@ impl Membership {
         if nodes.is_empty() || silence > LEADER_SILENCE {
             nodes.extend(router.view().root.hosts());
         }
-        if silence > if self.last_epoch == 0 { LEADER_SILENCE } else { ROOT_SILENCE } {
+        // No failover takes so long, so the root may have moved to nodes that the view does not name. A cluster file may be far older.
+        if silence > if self.last_epoch == 0 { LEADER_SILENCE } else { clock.timers().outage * 2 } {
             nodes.extend(router.view().any_node(self.voice.until));
         }
         nodes.sort_unstable();

@@ -106,13 +106,14 @@ impl<T> Coordinator<T> {
         let view = View::knowing(&config.layout, &config.added);
         let lot = FxBuildHasher.hash_one(&config.name);
         let outbox = Outbox::new(Uplink::new(&config.layout, &view, config.local_node, lot, now));
-        let shared = Arc::new(Shared::new(&view, cache, config.layout.timing.timers(), config.slow_log));
+        let timers = config.layout.timing.timers();
+        let shared = Arc::new(Shared::new(&view, cache, timers, config.slow_log));
         Coordinator {
-            clock: Clock::new(now),
+            clock: Clock::new(timers, now),
             router: Router::new(view, outbox, shared.clone()),
             membership: Membership::new(config.name, config.purpose, shared.clone(), now),
             joiners: Joiners::new(),
-            lateness: Lateness::new(config.layout.timing.timers()),
+            lateness: Lateness::new(timers),
             stamper: Stamper::new(config.stamp_asks_in_flight),
             stamp_waiters: Vec::new(),
             tries: OpenTries::new(config.tries_in_flight),

@@ -13,7 +13,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{HomeRequest, Notice, RequestId, Subscription};
@@ -27,7 +26,6 @@ use super::router::Router;
 use crate::Shared;
 use crate::port::Done;
 
-const TIMEOUT: Duration = Duration::from_millis(250);
 /// In a cluster with no more homes than this, asking all at once costs less than a second round trip.
 const FEW_HOMES: usize = 32;
 /// The most pieces of changed lines that wait to be fetched again, over all homes.
@@ -249,8 +247,9 @@ impl<T> Notices<T> {
     }
 
     pub fn sweep(&mut self, clock: &Clock, router: &mut Router, completions: &mut Completions<T>) {
+        let timeout = clock.timers().stall / 2;
         let is_lost = |&(&(home, _), ask): &(&(HomeId, RequestId), &Ask)| {
-            ask.sent.is_some_and(|(at, on)| clock.since(at) > TIMEOUT || on != Some(router.generation(home)))
+            ask.sent.is_some_and(|(at, on)| clock.since(at) > timeout || on != Some(router.generation(home)))
         };
         let lost: Vec<_> = self.asks.iter().filter(is_lost).map(|(&key, _)| key).collect();
         for key in lost {

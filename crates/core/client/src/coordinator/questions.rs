@@ -4,10 +4,9 @@
 //! come back as one completion, so its thread wakes once. Questions are idempotent, so they are sent again to each new
 //! leader, and after a while to the same one. The first answer to each counts, and later ones are dropped.
 
-use std::time::Duration;
 
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
-use holdfast_wire::message::{Claim, HomeReply, Read, RequestId, When};
+use holdfast_wire::message::{Claim, HomeReply, MAX_WATCH, Read, RequestId, When};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
@@ -16,12 +15,6 @@ use super::completions::Completions;
 use super::open_tries::OpenTries;
 use super::router::Router;
 use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Questions, Role};
-
-const LONGEST_RESEND: Duration = Duration::from_secs(2);
-/// A home's word that a read is queued holds until it would have been repeated.
-const QUEUED_FOR: Duration = Duration::from_millis(2500);
-/// A home sits on a watch for about this long.
-const WATCH_HELD_FOR: Duration = Duration::from_millis(1100);
 
 pub struct Rounds<T> {
     /// By the request id of the first question; the others follow on.
@@ -68,7 +61,7 @@ impl<T> Rounds<T> {
             return completions.push(round.ticket, Err(Failure::Invalid("this cluster has no such home")));
         }
         if matches!(questions[0].query, Query::Watch { .. }) {
-            round.due_at += WATCH_HELD_FOR;
+            round.due_at += MAX_WATCH + clock.timers().retry;
             if let Some(caller) = round.caller {
                 tries.stand_aside(caller.number, clock, router);
             }
@@ -260,6 +253,7 @@ impl<T> Round<T> {
             return Some(Err(Failure::Fenced));
         }
         let late_by = clock.since(self.due_at);
+        let longest_resend = clock.timeouts.longest_resend();
         let expired = clock.has_passed(self.deadline);
         let needed =
             || self.asked.questions.iter().filter(|question| question.answer.is_none() && !question.optional);
@@ -268,7 +262,8 @@ impl<T> Round<T> {
         }
         if expired {
             let culprit = needed().min_by_key(|question| router.is_alive(question.home, clock))?;
-            let is_queued = self.queued_at.is_some_and(|at| clock.since(at) < QUEUED_FOR);
+            // A home's word that a read is queued holds until it would have been repeated.
+            let is_queued = self.queued_at.is_some_and(|at| clock.since(at) < longest_resend + clock.timers().stall);
             if is_queued && self.asked.may_lose && router.is_alive(culprit.home, clock) {
                 return Some(Ok(()));
             }
@@ -277,9 +272,9 @@ impl<T> Round<T> {
         let resend = self.resend_at.unwrap_or(self.due_at + clock.timeouts.first_resend()) <= clock.now();
         if resend {
             // Gaps grow only once a lost copy can no longer decide whether the section freezes.
-            let is_recent = late_by < LONGEST_RESEND || clock.was_just_paused();
+            let is_recent = late_by < longest_resend || clock.was_just_paused();
             let gap = if is_recent { clock.timeouts.first_resend() } else { late_by };
-            self.resend_at = Some(clock.now() + gap.min(LONGEST_RESEND));
+            self.resend_at = Some(clock.now() + gap.min(longest_resend));
         }
         for (request, question) in (first..).zip(&mut self.asked.questions) {
             if question.answer.is_some() || question.optional {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, Term, TryKey};
-use holdfast_wire::message::{Decision, HomeRequest, Message};
+use holdfast_wire::message::{Decision, HomeRequest, MAX_ECHO_AGE, Message};
 use holdfast_wire::time::{Now, Reading};
 use holdfast_wire::view::{View, ViewUpdate};
 
@@ -21,13 +21,10 @@ use super::clock::Clock;
 use super::outbox::Outbox;
 use crate::Shared;
 
-/// After this long without a word any leader is believed, since the operator may have started the group anew.
-const TERM_FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// Decisions kept for a home's next leader, which otherwise has to settle those tries before it unlocks.
 const MAX_KEPT_DECISIONS: usize = 1024;
-const KEEP_DECISIONS_FOR: Duration = Duration::from_secs(3);
 /// A route in use asks this often for its leader's clock, so that the prepares' echoes are young.
-const READING_INTERVAL: Duration = Duration::from_millis(750);
+const READING_INTERVAL: Duration = MAX_ECHO_AGE.saturating_mul(3).checked_div(8).expect("8 is not 0");
 
 pub struct Router {
     view: View,
@@ -40,7 +37,7 @@ pub struct Router {
 #[derive(Default)]
 struct Route {
     leader: Option<NodeId>,
-    /// Outlasts the leader. It falls only after [`TERM_FORGOTTEN_AFTER`].
+    /// Outlasts the leader. It falls only after a long silence.
     term: Term,
     /// Changes whenever `leader` or `term` does.
     generation: u32,
@@ -54,6 +51,11 @@ struct Route {
     sought_since: Option<Now>,
     /// Oldest first, and at most [`MAX_KEPT_DECISIONS`].
     decisions: VecDeque<(TryKey, Decision, Now)>,
+}
+
+/// A home that takes longer to get a new leader has had several elections, and may as well settle the tries.
+fn keep_decisions_for(clock: &Clock) -> Duration {
+    clock.timers().outage * 3
 }
 
 fn who_leads(home: HomeId) -> Message {
@@ -114,7 +116,7 @@ impl Router {
     pub fn send_decision(&mut self, home: HomeId, key: TryKey, decision: Decision, clock: &Clock) {
         let kept = &mut self.routes[home as usize].decisions;
         while kept.len() >= MAX_KEPT_DECISIONS
-            || kept.front().is_some_and(|old| old.2 + KEEP_DECISIONS_FOR < clock.now())
+            || kept.front().is_some_and(|old| old.2 + keep_decisions_for(clock) < clock.now())
         {
             kept.pop_front();
         }
@@ -166,7 +168,8 @@ impl Router {
         clock: &mut Clock,
     ) {
         let route = &self.routes[home as usize];
-        let is_forgotten = route.heard_at.is_some_and(|at| clock.since(at) > TERM_FORGOTTEN_AFTER);
+        // After a long silence any leader is believed, since the operator may have started the group anew.
+        let is_forgotten = route.heard_at.is_some_and(|at| clock.since(at) > clock.timers().give_up);
         let by_view = self.view.homes[home as usize].leader.map_or(0, |(_, term)| term);
         // A leader that was only cut off when its home was forced on has data that no longer exists.
         if term < route.term && !is_forgotten || generation(term) < generation(by_view) {
@@ -261,7 +264,7 @@ impl Router {
         route.term = term;
         route.generation = route.generation.wrapping_add(1);
         if let Some(leader) = leader {
-            let recent = route.decisions.iter().filter(|(.., at)| clock.now() < *at + KEEP_DECISIONS_FOR);
+            let recent = route.decisions.iter().filter(|(.., at)| clock.now() < *at + keep_decisions_for(clock));
             for &(key, decision, _) in recent {
                 self.outbox.send(leader, Message::ToHome(home, HomeRequest::Decide(key, decision)));
             }

@@ -5,11 +5,10 @@
 //! wait there, and any other is sent again. That one step repairs a lost call, a lost answer, a lapse and a failover.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use holdfast_wire::copies::{Voice, try_tag};
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
-use holdfast_wire::message::{
+use holdfast_wire::message::{MAX_ECHO_AGE, 
     Call, CallId, CallOutcome, FromCaller, HomeRequest, POLL_INTERVAL, Poll, Standing, ToCaller,
 };
 use holdfast_wire::serials::Serials;
@@ -21,8 +20,6 @@ use super::completions::Completions;
 use super::router::Router;
 use crate::port::{CallNews, Done, Failure, NewCall};
 
-/// A call is sent only with a reading of the witness's clock that is this young, which leaves it time to get there.
-const READING_LIFE: Duration = Duration::from_secs(1);
 /// A witness is polled early once so many calls have ended, so that it need not keep their results.
 const ENDED_CALLS_PER_POLL: usize = 256;
 /// For a call that is to be sent again under the next epoch.
@@ -112,7 +109,8 @@ impl<T> SentCalls<T> {
         self.is_idle = false;
         account.poll_if_due(around);
         let unsent = Unsent { ticket, deadline, call };
-        match account.reading.filter(|&(_, at)| around.clock.since(at) < READING_LIFE) {
+        // A call is sent only with a reading of the witness's clock that leaves it time to get there.
+        match account.reading.filter(|&(_, at)| around.clock.since(at) < MAX_ECHO_AGE / 2) {
             Some((echo, _)) => account.send(unsent, echo, around),
             None => account.unsent.push(unsent),
         }

@@ -2,36 +2,44 @@
 //!
 //! Whatever it does costs messages or aborts a try. With fixed times, a cluster that is slow because it is swamped would
 //! get more of both just when it can least afford them, and stay swamped. So each time grows with the *lag*: how long
-//! commits have lately taken. Commits wait for no other section, so the lag tells of the machines and not of contention.
+//! commits have lately taken. Commits wait for no other section, so the lag tells of the machines and not of contention. Where
+//! commits are quick, each time follows from the cluster's [`Timers`].
 
 use std::time::Duration;
 
 use holdfast_wire::message::SETTLE_DELAY_STEP;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 
 /// How many commits the moving mean remembers, roughly.
 const COMMITS_IN_MEAN: u32 = 64;
-const LONGEST_LAG: Duration = Duration::from_secs(1);
 /// When one machine's stall ends, hundreds of slow commits end together, and say nothing of the next ones. So within each
-/// period a commit counts as at most this many times the lag at its start.
-const RISE_PERIOD: Duration = Duration::from_millis(250);
+/// half of a stall a commit counts as at most this many times the lag at its start.
 const RISE_TIMES: u32 = 3;
-const LOWEST_CAP: Duration = Duration::from_millis(100);
-/// Also how much longer the locks of a silent compute node may last.
+/// It is also how much longer the locks of a silent compute node may last, so P6 bounds it.
 const MOST_EXTRA_BEFORE_SETTLING: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub struct Timeouts {
+    timers: Timers,
     lag: Duration,
     cap: Duration,
     cap_until: Now,
 }
 
 impl Timeouts {
+    pub fn new(timers: Timers) -> Timeouts {
+        Timeouts { timers, lag: Duration::ZERO, cap: Duration::ZERO, cap_until: Now::ZERO }
+    }
+
+    #[inline]
+    pub fn timers(&self) -> &Timers {
+        &self.timers
+    }
+
     pub fn note_commit(&mut self, took: Duration, now: Now) {
         if now >= self.cap_until {
-            self.cap = (self.lag * RISE_TIMES).clamp(LOWEST_CAP, LONGEST_LAG);
-            self.cap_until = now + RISE_PERIOD;
+            self.cap = (self.lag * RISE_TIMES).clamp(self.timers.retry, self.timers.outage);
+            self.cap_until = now + self.timers.stall / 2;
         }
         self.lag = (self.lag * (COMMITS_IN_MEAN - 1) + took.min(self.cap)) / COMMITS_IN_MEAN;
     }
@@ -40,49 +48,54 @@ impl Timeouts {
         self.lag
     }
 
-    fn lags(&self, count: u32, least_ms: u64) -> Duration {
-        (self.lag * count).max(Duration::from_millis(least_ms))
+    fn lags(&self, count: u32, least: Duration) -> Duration {
+        (self.lag * count).max(least)
     }
 
     /// A request that is unanswered for this long raises the question of who leads.
     pub fn suspect_after(&self) -> Duration {
-        self.lags(3, 100)
+        self.lags(3, self.timers.retry)
     }
 
     pub fn probe_every(&self) -> Duration {
-        self.lags(2, 40)
+        self.lags(2, self.timers.failover / 5)
     }
 
     /// A leader counts as alive for this long after its last word.
     pub fn alive_for(&self) -> Duration {
-        self.lags(6, 400)
+        self.lags(6, self.timers.failover * 2)
     }
 
     /// A try that has waited this long for a silent group stands aside.
     pub fn stalled_after(&self) -> Duration {
-        self.lags(4, 300)
+        self.lags(4, self.timers.retry * 3)
     }
 
     pub fn first_resend(&self) -> Duration {
-        self.lags(4, 400)
+        self.lags(4, self.timers.failover * 2)
+    }
+
+    /// Long enough for a failover at the slowest, and for finding the new leader.
+    pub fn longest_resend(&self) -> Duration {
+        self.timers.outage * 2
     }
 
     /// How long optional questions may keep their caller waiting.
     pub fn for_optional(&self) -> Duration {
-        self.lags(3, 60)
+        self.lags(3, self.timers.late_heartbeat())
     }
 
     pub fn ask_for_stamp_again(&self) -> Duration {
-        self.lags(1, 60)
+        self.lags(1, self.timers.late_heartbeat())
     }
 
     pub fn ask_witness_again(&self) -> Duration {
-        self.lags(2, 200)
+        self.lags(2, self.timers.failover)
     }
 
     /// A try counts as in flight for this long at most.
     pub fn turn(&self) -> Duration {
-        self.lags(8, 100)
+        self.lags(8, self.timers.retry)
     }
 
     /// How many [`SETTLE_DELAY_STEP`]s later than `usual` a try is to be settled.
@@ -98,7 +111,8 @@ mod tests {
 
     #[test]
     fn a_burst_of_slow_commits_hardly_delays_settling_but_lasting_slowness_does() {
-        let (mut timeouts, ms) = (Timeouts::default(), Duration::from_millis);
+        let ms = Duration::from_millis;
+        let mut timeouts = Timeouts::new(Timers::new(ms(200)));
         let extra = |timeouts: &Timeouts| SETTLE_DELAY_STEP * timeouts.steps_before_settling(ms(400)).into();
         (0..1000).for_each(|at| timeouts.note_commit(ms(20), ms(at)));
         (0..600).for_each(|nth| timeouts.note_commit(ms(1000), ms(2000 + nth / 10)));

@@ -53,6 +53,7 @@ use crate::shared::Shared;
 
 /// A round ends after this many runs or this long, so that messages are taken in and sent.
 const MAX_RUNS_PER_ROUND: usize = 256;
+/// About what a commit takes, so that a round adds little to a call.
 const MAX_ROUND: Duration = Duration::from_millis(2);
 /// A batch takes no more calls once it has touched this many lines, or has results of this size.
 const MAX_BATCH_LINES: usize = 1 << 18;

@@ -18,7 +18,7 @@ use crate::time::{Reading, Time};
 pub const MAX_CALL_BYTES: usize = 64 << 10;
 /// The most entries in [`Call::reads`].
 pub const MAX_CALL_HINTS: usize = 64;
-/// How often a process sends a [`Poll`] to each witness of its calls.
+/// How often a process sends a [`Poll`] to each witness of its calls. The witness counts on it, to tell who is alive.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A hash of a procedure's name, the length of its output and the build of its program.

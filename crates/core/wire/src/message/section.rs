@@ -301,6 +301,11 @@ pub struct Renewal {
 
 /// How long a claim outlives its compute node's last word of it, at most. Renew at every beat.
 pub const CLAIM_LAPSE: std::time::Duration = std::time::Duration::from_millis(600);
+/// A watch is answered by then, changed or not. Its coordinator counts on that, to tell a quiet line from a lost request.
+pub const MAX_WATCH: std::time::Duration = std::time::Duration::from_secs(1);
+/// A prepare whose echo of its home's clock is older waits for a sign of life from its coordinator. With the time to settle a try, it
+/// makes up the 5 s of P3.
+pub const MAX_ECHO_AGE: std::time::Duration = std::time::Duration::from_secs(2);
 /// The unit of [`Prepare::settle_delay`]. A try gets one for each MiB.
 pub const SETTLE_DELAY_STEP: std::time::Duration = std::time::Duration::from_millis(25);
 

@@ -35,8 +35,8 @@ use crate::port::{Caller, Commit, Done, Failure};
 
 /// With no more commits than this under way, latency matters more than the number of messages.
 const LIGHT_LOAD: usize = 4;
-/// How much longer each MiB of a try is given to reach the disks.
-const TIMEOUT_PER_MIB: Duration = Duration::from_millis(100);
+/// How many [`SETTLE_DELAY_STEP`]s each MiB of a try is given to reach the disks. Its homes count one, from when they have it.
+const STEPS_PER_MIB: u32 = 4;
 
 pub struct Voting<T> {
     /// Each lacks at least one yes.
@@ -187,8 +187,7 @@ impl<T> Voting<T> {
         }
 
         let timeout = self.settle_after
-            + SETTLE_DELAY_STEP * u32::from(lag_steps)
-            + TIMEOUT_PER_MIB * u32::from(size_mib);
+            + SETTLE_DELAY_STEP * (u32::from(lag_steps) + STEPS_PER_MIB * u32::from(size_mib));
         let sent = Sent {
             ticket,
             caller,

@@ -4,7 +4,6 @@
 //! settled, and its program would be in doubt. So nothing is sent until the try has a young stamp and every participant a
 //! leader that is alive. A try that cannot get these fails cleanly, and has locked nothing.
 
-use std::time::Duration;
 
 use holdfast_wire::ids::{GroupId, TryId, TryKey};
 use holdfast_wire::time::{Now, Time};
@@ -16,11 +15,7 @@ use crate::coordinator::router::Router;
 use crate::coordinator::stamper::Stamper;
 use crate::port::Failure;
 
-/// How long to wait for a witness that the try does not otherwise need. The next try picks another.
-const IDLE_WITNESS_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_LARGE_BYTES_IN_FLIGHT: usize = 32 << 20;
-/// By now a large try is stuck at some home, and no longer in a queue.
-const LARGE_TURN_LAPSE: Duration = Duration::from_secs(2);
 
 /// Each queue is first come, first served.
 pub struct Waiting<T> {
@@ -106,7 +101,8 @@ impl<T> Waiting<T> {
             (None, Some(_)) => self.keep(unsent, Lack::Room),
             (None, None) if expired => unsent.fail(Failure::Unavailable(GroupId::Root)),
             (None, None) => self.keep(unsent, Lack::Stamp),
-            (Some(_), _) if !is_needed && (expired || clock.since(unsent.since) > IDLE_WITNESS_TIMEOUT) => {
+            // It waits only briefly for a witness that it does not otherwise need. The next try picks another.
+            (Some(_), _) if !is_needed && (expired || clock.since(unsent.since) > clock.timers().stall / 2) => {
                 unsent.fail(Failure::Conflict(None))
             }
             (Some(home), _) if expired => unsent.fail(Failure::Unavailable(GroupId::Home(home))),
@@ -122,7 +118,8 @@ impl<T> Waiting<T> {
     /// The commits that had this lack, to be checked again.
     pub fn take(&mut self, lack: Lack, clock: &Clock) -> Vec<Unsent<T>> {
         if let Lack::Room = lack {
-            self.large.retain(|&(.., sent_at)| clock.now() < sent_at + LARGE_TURN_LAPSE);
+            // By then a large try is stuck at some home, and no longer in a queue.
+            self.large.retain(|&(.., sent_at)| clock.now() < sent_at + clock.timers().outage * 2);
         }
         std::mem::take(self.queue(lack))
     }

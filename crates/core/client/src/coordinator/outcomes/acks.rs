@@ -17,7 +17,7 @@ use crate::coordinator::clock::Clock;
 use crate::coordinator::router::Router;
 
 /// Programs are promised two minutes.
-const KEEP_OUTCOMES_FOR: Duration = Duration::from_secs(150);
+pub(super) const KEEP_OUTCOMES_FOR: Duration = Duration::from_secs(150);
 /// How often the acknowledgements are noted down, and repeated in case they were lost.
 const MARK_EVERY: Duration = Duration::from_secs(10);
 /// Under load, a witness is told once so many tries have ended. That bounds what a crash leaves unacknowledged.

@@ -14,8 +14,9 @@ use std::time::Duration;
 use holdfast_wire::ids::{Epoch, HomeId, TryId};
 use holdfast_wire::time::Now;
 
-/// Each is twice as long as a witness keeps an acknowledged outcome.
-const KEEP_WHILE_LIVE: Duration = Duration::from_secs(300);
+use super::acks::KEEP_OUTCOMES_FOR;
+
+/// A loss is kept twice as long as a witness keeps an acknowledged outcome, which for an ended epoch is a day.
 const KEEP_ONCE_ENDED: Duration = Duration::from_secs(2 * 24 * 3600);
 const BLOCK_BITS: u64 = 512;
 
@@ -101,7 +102,7 @@ impl RecentTries {
         self.by_epoch.retain(|&epoch, tries| {
             if live == Some(epoch) {
                 tries.active_at = awake;
-                tries.blocks.retain(|_, block| root_heard_at < block.changed_at + KEEP_WHILE_LIVE);
+                tries.blocks.retain(|_, block| root_heard_at < block.changed_at + KEEP_OUTCOMES_FOR * 2);
             }
             awake < tries.active_at + KEEP_ONCE_ENDED
         });

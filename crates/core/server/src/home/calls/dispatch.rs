@@ -15,8 +15,6 @@ const MAX_BYTES_PER_SESSION: usize = 8 << 20;
 /// How long an executor may take to open its session: one that has just been started, or one that must find a new leader.
 /// Nobody else is asked to volunteer meanwhile, since a second executor would have to warm up.
 const TIME_TO_OPEN: Duration = HEARTBEAT.saturating_mul(4);
-/// A caller that has been silent for longer is probably dead. It may be the executor that is to be replaced.
-const VOLUNTEER_HEARD_WITHIN: Duration = POLL_INTERVAL.saturating_mul(2);
 
 pub struct Dispatch {
     backlogs: BTreeMap<ProcedureId, Backlog>,
@@ -167,7 +165,8 @@ impl Calls {
     /// Asks the next of the calls' callers to volunteer, if any is alive. Returns the last that has been asked.
     fn ask_next(&mut self, keys: impl Iterator<Item = Key>, last_asked: Epoch, now: Now) -> Epoch {
         let Callers(callers) = &self.callers;
-        let is_heard = |epoch| callers[&epoch].heard.is_some_and(|(_, at)| now < at + VOLUNTEER_HEARD_WITHIN);
+        // A caller that has missed a poll is probably dead. It may be the executor that is to be replaced.
+        let is_heard = |epoch| callers[&epoch].heard.is_some_and(|(_, at)| now < at + POLL_INTERVAL * 2);
         let candidates = keys.filter(|&(epoch, _)| is_heard(epoch));
         let next = candidates.min_by_key(|&(epoch, _)| (epoch <= last_asked, epoch));
         if let Some(waiting) = next.and_then(|key| self.callers.get(key)) {

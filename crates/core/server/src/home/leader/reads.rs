@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_wire::ids::Peer;
-use holdfast_wire::message::{Claim, HomeReply, HomeRequest, Read, When};
+use holdfast_wire::message::{MAX_WATCH, Claim, HomeReply, HomeRequest, Read, When};
 use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::time::Now;
 
@@ -24,8 +24,6 @@ use crate::host::Host;
 /// After this long in a line that stands still a read stops waiting for older sections, and any other request is dropped, to be sent again.
 /// It bounds the wait behind a slow section, which has nothing to do with failures.
 const MAX_WAIT: Duration = Duration::from_secs(5);
-/// A watch is answered by then, changed or not. Its coordinator counts on that, to tell a quiet line from a lost request.
-const MAX_WATCH: Duration = Duration::from_secs(1);
 pub(super) const MAX_WAITING_REQUESTS: usize = 1 << 17;
 
 struct Parked {
