@@ -47,6 +47,21 @@ A relay remembered 64 asks and dropped the oldest, so with a late root it droppe
 
 A large try was settled at its first home before its last had it. Longer timeouts would hold locks for as long as the link is slow, and no length suits every link. Homes could already set a prepare aside, so we used that.
 
+## What a review found
+It ran the simulator's rack with two sites, with most machines limping, with limps that come and go, and with a limp and a death together. The tests had only had one limp at a time, and none of over 200 ms.
+
+- **A hand-over that never ended.** Of three machines, one was starved and another dead, and nothing committed again. With one peer left nobody could tell who limped, so the preferred leader was handed its home back.
+  That took it longer than the 200 ms that a hand-over had. By then the leader had logged more, so the successor deposed it and lost, and was asked again as soon as the leader was back. A hand-over now gets three round trips.
+  A slow disk can make a successor as late, and no probe shows that, so one that has backfired is also not repeated for 20 s.
+- **A right to claim that never ended.** It was given to a section, for all its retries. At 450 ms most of those lose, and each held the line for longer: the others fell from 145 sections a second to 1, with sections of 5.7 s.
+  It is now for one try. They keep 88 or more, with 1.3 s, and the late program commits about once a minute.
+- **Not cured.** With one machine of three 120 ms late, another's death costs 1.4 to 3.5 s. When every round trip leaps to 600 ms, there are 16 elections before the timeouts have grown. Staggering the candidates by the round trip made that 10,
+  and helped a machine that was 400 ms late, but mostly added 0.5 to 0.9 s to the first case, so it was left out. A program that is 60 ms late does not count as limping, and leaves the others a quarter of a busy line.
+
+## Constant durations
+There were 72, if all are counted: 18 were not declared as plain `Duration` constants, such as the nine least waits of a coordinator. Most of a program's did not follow the failover time at all, so on a slow network it suspected leaders and gave up witnesses as early as ever.
+They now do, with the same values at the default. Those that only restated another, such as how long a home holds a watch, are computed from it. That leaves 40. The beats' timing stays constant, since the time to a fence is set apart.
+
 ## What was not done
 - **The code is longer, not shorter:** 1,770 lines where there were 1,280, without tests. The averages of heartbeats and pulses are gone, and the test for losses shares its estimate and its verdict with the one for delay.
   But late machines and programs had no code at all. Stragglers, receipts and the coordinator's lag keep averages of their own: they work below a millisecond or were tuned on FLEET, and we had no FLEET to check a replacement on.

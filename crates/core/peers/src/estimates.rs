@@ -202,6 +202,11 @@ impl Estimates {
         wait.mul_f64((self.common_lateness * TIMES_LATENESS).clamp(failover, stall).div_duration_f64(stall))
     }
 
+    /// What a round trip to the node may well take. Zero if it is not probed.
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.delay.generous())
+    }
+
     /// Whether the link to the node has just been gravely slower than this node's others. Either end may be to blame.
     pub fn lags(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.lags)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use holdfast_client::Mode;
-use holdfast_sim::world::{Limp, Program};
+use holdfast_sim::world::{Envelope, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, NodeId, Peer};
@@ -184,6 +184,54 @@ fn a_late_program_does_not_slow_a_busy_line_and_still_gets_its_turn() {
     rack.demand_no_harm(5, LATE, 10 * SECOND);
     let later = rack.run_for(10 * SECOND);
     assert!(rack.figures(later, |machine| machine == 5).1 > 0, "the late program commits nothing");
+}
+
+/// Its tries are often settled before their last vote, so a section loses many in a row.
+#[test]
+fn nor_does_a_very_late_one_stop_the_line() {
+    let mut rack = Rack::new(6, 0, fight);
+    rack.limp(5, Limp::Late(450 * MILLI));
+    let during = rack.run_for(20 * SECOND);
+    let (_, slowest) = rack.figures(during, |machine| machine != 5);
+    assert!(slowest <= P6_BOUND, "a section took {slowest} us");
+}
+
+/// With one peer left, neither can tell which of them limps. So the homes go back to the one that does, if only it is quick enough
+/// to take them.
+#[test]
+fn a_machine_that_limps_and_a_sound_one_go_on_without_the_third() {
+    let mut rack = Rack::new(3, 0, rewrite);
+    rack.limp(0, Limp::Starved(200 * MILLI));
+    rack.run_for(5 * SECOND);
+    rack.world.pause(Peer::Node(1));
+    rack.run_for(4 * SECOND);
+    for _ in 0..7 {
+        let during = rack.run_for(4 * SECOND);
+        assert!(rack.figures(during.clone(), |machine| machine != 0).0 > 0, "all stood still in {during:?}");
+    }
+}
+
+/// It is told to take over later than any round trip has been, so the leader has logged more by the time that it stands.
+#[test]
+fn a_successor_that_always_stands_too_late_is_seldom_asked() {
+    let mut rack = Rack::new(3, 0, rewrite);
+    let is_call_to_stand = |it: &Envelope| it.to == Peer::Node(0) && is_raft(it, "take-over");
+    rack.world.pause(Peer::Node(0));
+    rack.run_for(SECOND);
+    rack.world.resume(Peer::Node(0));
+    let (before, groups) = (elections(&rack.world), 2);
+    let end = rack.world.now() + 15 * SECOND;
+    while rack.world.now() < end {
+        rack.world.intercept(is_call_to_stand);
+        if rack.world.run_until(SECOND, |world| !world.intercepted().is_empty()) {
+            rack.run_for(400 * MILLI);
+        }
+        rack.world.stop_intercepting().iter().for_each(|it| rack.world.deliver(it));
+    }
+    // Its own, which it loses, and the one that follows.
+    let held = elections(&rack.world) - before;
+    assert!((1..=2 * groups).contains(&held), "{held} elections");
+    assert!(rack.world.run_until(30 * SECOND, World::has_preferred_leaders));
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub struct History {
     pub lapses: u32,
     /// Whether the next try claims what it reads. Once set, it stays.
     claims: bool,
-    /// Even if its process limps.
+    /// The next try may, even if its process limps.
     pub has_right_to_claim: bool,
     first_lost_at: Option<Now>,
     uses: FxHashMap<PageNo, Use>,
@@ -155,7 +155,7 @@ impl History {
 
     /// One loss may be bad luck.
     pub fn wants_right_to_claim(&self) -> bool {
-        self.claims && !self.has_right_to_claim && self.failed_tries > 1
+        self.claims && self.failed_tries > 1
     }
 
     /// How long to wait before the next try, after one that wrote so much.

@@ -416,8 +416,10 @@ impl<P: Port> Try<P> {
         }
     }
 
-    /// Even a try that loses holds locks for a round trip, so a process that limps must not keep trying.
+    /// Even a try that loses holds locks for a round trip, so a process that limps must not keep trying. The right is for one try, since
+    /// that may lose too.
     async fn await_right_to_claim(&mut self) -> Result<(), Failure> {
+        self.history.has_right_to_claim = false;
         if !self.shared.limps() || !self.history.wants_right_to_claim() {
             return Ok(());
         }

@@ -72,7 +72,8 @@ impl Limit {
         if !self.adapts {
             return;
         }
-        let extra_percent = (overdue.div_duration_f32(USUAL_WAIT / PERCENT_PER_USUAL_WAIT) as usize).min(MOST_EXTRA_PERCENT);
+        let extra_percent =
+            (overdue.div_duration_f32(USUAL_WAIT / PERCENT_PER_USUAL_WAIT) as usize).min(MOST_EXTRA_PERCENT);
         if percent >= MANY_RETRIES_PERCENT + extra_percent {
             // A limit that nobody reaches has no effect, and a swamped cluster cannot wait for it to come down.
             let from = if is_swamped { self.tries.min(most_in_flight) } else { self.tries };

@@ -4,7 +4,6 @@
 //! come back as one completion, so its thread wakes once. Questions are idempotent, so they are sent again to each new
 //! leader, and after a while to the same one. The first answer to each counts, and later ones are dropped.
 
-
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
 use holdfast_wire::message::{Claim, HomeReply, MAX_WATCH, Read, RequestId, When};
 use holdfast_wire::time::Now;
@@ -263,7 +262,8 @@ impl<T> Round<T> {
         if expired {
             let culprit = needed().min_by_key(|question| router.is_alive(question.home, clock))?;
             // A home's word that a read is queued holds until it would have been repeated.
-            let is_queued = self.queued_at.is_some_and(|at| clock.since(at) < longest_resend + clock.timers().stall);
+            let is_queued =
+                self.queued_at.is_some_and(|at| clock.since(at) < longest_resend + clock.timers().stall);
             if is_queued && self.asked.may_lose && router.is_alive(culprit.home, clock) {
                 return Some(Ok(()));
             }

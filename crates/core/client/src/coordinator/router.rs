@@ -264,7 +264,8 @@ impl Router {
         route.term = term;
         route.generation = route.generation.wrapping_add(1);
         if let Some(leader) = leader {
-            let recent = route.decisions.iter().filter(|(.., at)| clock.now() < *at + keep_decisions_for(clock));
+            let recent =
+                route.decisions.iter().filter(|(.., at)| clock.now() < *at + keep_decisions_for(clock));
             for &(key, decision, _) in recent {
                 self.outbox.send(leader, Message::ToHome(home, HomeRequest::Decide(key, decision)));
             }

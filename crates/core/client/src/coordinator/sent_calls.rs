@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use holdfast_wire::copies::{Voice, try_tag};
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
-use holdfast_wire::message::{MAX_ECHO_AGE, 
-    Call, CallId, CallOutcome, FromCaller, HomeRequest, POLL_INTERVAL, Poll, Standing, ToCaller,
+use holdfast_wire::message::{
+    Call, CallId, CallOutcome, FromCaller, HomeRequest, MAX_ECHO_AGE, POLL_INTERVAL, Poll, Standing, ToCaller,
 };
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::{Now, Reading};

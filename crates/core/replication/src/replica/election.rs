@@ -12,7 +12,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use holdfast_wire::ids::NodeId;
+use holdfast_wire::ids::{NodeId, Term};
 use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
@@ -27,6 +27,8 @@ use crate::machine::StateMachine;
 const ELECTIONS_IN_VAIN: u32 = 4;
 /// A follower is in step if it has what was committed this many ticks ago.
 const IN_STEP_TICKS: usize = 8;
+/// A successor takes one to catch up and one to ask for votes. The third is slack.
+const ROUND_TRIPS_TO_HAND_OVER: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Election {
@@ -41,10 +43,33 @@ pub(super) struct Election {
     elected_at: Option<Now>,
     heartbeat_at: Now,
     greet_at: Now,
-    /// When a hand-over last began, and for what impairment.
-    handed_over: Option<(Now, Option<Impairment>)>,
+    /// The last one that was begun.
+    hand_over: Option<HandOver>,
     /// A leader's commit index at each of the last few ticks, oldest first.
     commits: VecDeque<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct HandOver {
+    began: Now,
+    impairment: Option<Impairment>,
+    /// The leader logs nothing until then. An entry that its successor lacked would cost that one the election.
+    ends_at: Now,
+    /// The term in which it ran out of time, if it did.
+    given_up_in: Option<Term>,
+}
+
+impl HandOver {
+    fn begin<S>(round_trip: Duration, cx: &Host<S>) -> HandOver {
+        let ends_at = cx.clock.now + cx.timers.failover.max(round_trip * ROUND_TRIPS_TO_HAND_OVER);
+        HandOver { began: cx.clock.now, impairment: cx.health.impairment, ends_at, given_up_in: None }
+    }
+
+    /// Whether the successor has lately stood too late, and so only deposed this leader. Doing that again would stop the group again.
+    fn has_backfired<S>(&self, core: &Core, cx: &Host<S>) -> bool {
+        self.given_up_in.is_some_and(|term| term < core.term())
+            && cx.clock.now < self.began + cx.timers.memory
+    }
 }
 
 /// A leader has stepped down of its own accord, and is to stand again at that time.
@@ -278,7 +303,8 @@ impl Election {
     ) -> Option<SteppedDown> {
         let limps = cx.health.impairment == Some(Impairment::Limps);
         // A failed hand-over refuses prepares while it lasts, so it is kept short and not soon repeated.
-        if let Some((began, impairment)) = self.handed_over {
+        if let Some(hand_over) = &mut self.hand_over {
+            let HandOver { began, impairment, ends_at, .. } = *hand_over;
             if cx.clock.now < began + cx.timers.failover {
                 return None;
             }
@@ -288,7 +314,13 @@ impl Election {
             {
                 return Some(stepped_down);
             }
-            core.raft.abort_hand_over();
+            if core.raft.is_handing_over() {
+                if cx.clock.now < ends_at {
+                    return None;
+                }
+                core.raft.abort_hand_over();
+                hand_over.given_up_in = Some(core.term());
+            }
             // The limp may be why the last one failed, before it was noticed.
             if cx.clock.now < began + cx.timers.outage && (!limps || impairment == cx.health.impairment) {
                 return None;
@@ -296,12 +328,12 @@ impl Election {
         }
         if let Some(successor) = self.successor(core, machine, cx) {
             tracing::info!(group = %core.group, successor, impairment = ?cx.health.impairment, "handing over");
-            self.handed_over = Some((cx.clock.now, cx.health.impairment));
+            self.hand_over = Some(HandOver::begin(cx.estimates.round_trip(successor), cx));
             core.raft.hand_over(successor);
         } else if limps && has_sound_follower(core, cx) {
             let stepped_down = abdicate(core, cx)?;
             // That follower was behind, and the limp might have kept it so.
-            self.handed_over = Some((cx.clock.now, cx.health.impairment));
+            self.hand_over = Some(HandOver::begin(Duration::ZERO, cx));
             return Some(stepped_down);
         }
         None
@@ -321,6 +353,9 @@ impl Election {
             cx.health.impairment.filter(|&it| it != Impairment::StuckDisk || are_others_quicker());
         // Only the first choice is worth a hand-over from a leader that is sound and wanted.
         let stays = impairment.is_none() && wanted.contains(&cx.me());
+        if stays && self.hand_over.is_some_and(|it| it.has_backfired(core, cx)) {
+            return None;
+        }
         let probation = match impairment {
             Some(_) => cx.timers.stall,
             // The lead cannot swing back to a replica that is leaving, and other groups wait for this move to end.

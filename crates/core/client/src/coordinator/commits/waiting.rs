@@ -4,7 +4,6 @@
 //! settled, and its program would be in doubt. So nothing is sent until the try has a young stamp and every participant a
 //! leader that is alive. A try that cannot get these fails cleanly, and has locked nothing.
 
-
 use holdfast_wire::ids::{GroupId, TryId, TryKey};
 use holdfast_wire::time::{Now, Time};
 
@@ -102,7 +101,9 @@ impl<T> Waiting<T> {
             (None, None) if expired => unsent.fail(Failure::Unavailable(GroupId::Root)),
             (None, None) => self.keep(unsent, Lack::Stamp),
             // It waits only briefly for a witness that it does not otherwise need. The next try picks another.
-            (Some(_), _) if !is_needed && (expired || clock.since(unsent.since) > clock.timers().stall / 2) => {
+            (Some(_), _)
+                if !is_needed && (expired || clock.since(unsent.since) > clock.timers().stall / 2) =>
+            {
                 unsent.fail(Failure::Conflict(None))
             }
             (Some(home), _) if expired => unsent.fail(Failure::Unavailable(GroupId::Home(home))),

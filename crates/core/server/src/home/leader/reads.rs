@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_wire::ids::Peer;
-use holdfast_wire::message::{MAX_WATCH, Claim, HomeReply, HomeRequest, Read, When};
+use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_WATCH, Read, When};
 use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::time::Now;
 
