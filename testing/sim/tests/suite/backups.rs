@@ -75,3 +75,25 @@ fn a_later_pass_waits_for_a_write_that_is_in_doubt() {
 fn a_later_pass_waits_for_a_zeroing_that_is_in_doubt() {
     assert_eq!(copy_while_in_doubt(|attempt, at| attempt.zero(at / PAGE_BYTES as u64, 1).unwrap()), [0, 0]);
 }
+
+/// The oracle judges each part of a listing by itself, and would not miss one that nobody asked for.
+#[test]
+fn a_later_pass_follows_a_listing_through_all_its_parts() {
+    const PAGES: u64 = 200;
+    let (mut world, a, b) = stage();
+    assert!(PAGES as usize > 4 * world.setup.chunk_bytes / 256, "each home's listing has several parts");
+    let fill = |world: &mut World, value| {
+        let body = async move |attempt: &mut Try<Program>| {
+            (0..PAGES).try_for_each(|page| attempt.write(page * PAGE_BYTES as u64, &[value]))
+        };
+        world.perform(a, async move |program| run(&program, Mode::Writing, body).await).unwrap();
+    };
+    fill(&mut world, 7);
+    let mut backup = Backup::after_one_pass(&mut world, b);
+    fill(&mut world, 8);
+    let firsts = world.perform(b, async move |program| {
+        assert!(backup.end_pass(&program).await);
+        Vec::from_iter(backup.pages.values().map(|page| page[0]))
+    });
+    assert_eq!(firsts, [8; PAGES as usize]);
+}
