@@ -30,3 +30,15 @@ A step still grows with the size of one try, up to its 60 MiB: a leader validate
 `large-free` with one home and 2 GiB does not pass reliably on a crowded machine. With the zeroes left out it passed at a load of 66, had two elections at 100, and two calls of over 2 s at 248.
 Since old versions are kept once it has run once, and passed. In three runs several nodes had a round of 0.45 to 0.7 s in the same minute. A profile of one of them shows no such burst of work, so the threads were waiting:
 for a core, for the kernel's memory, or for a helper that had the state. We have not found out which.
+
+## The system or the load
+Both. A review timed each long round of a node by its thread's own processor time, and by its wait for a core. The machine had a load of 110 to 125 on 32 cores, and the cluster three nodes and one home.
+
+| one try | the longest round | on a core | waiting for one | elections |
+|---|---|---|---|---|
+| 16 MiB in whole pages | 166 ms | 129 ms | 63 ms | 0 |
+| 55 MiB in whole pages, while it is sent to the followers | 530 and 561 ms | 345 ms | 245 ms | 2 |
+| 64 bytes to each of 262,144 pages, which is 16 MiB too | 0.2 to 3.4 s | 0.17 to 3.3 s | under 0.4 s | 0 to 3 |
+
+So a quiet machine would stall too, for two thirds as long or more. Half of the last case's profile is the kernel clearing fresh pages. A GiB of those took 0.2 s in some runs and over 3 s in others, presumably when the
+virtual machine had never touched them. Each replica pays that in turn as it enacts the try. The cure is to enact a large try in steps under its locks, and it has not been built.
