@@ -28,8 +28,7 @@ Freeing on another thread was the plain way for a dropped replica. But the core 
 A step still grows with the size of one try, up to its 60 MiB: a leader validates it in one round, and enacts it in one. At 43 MB that took 0.45 s here, which can cost an election.
 
 `large-free` with one home and 2 GiB does not pass reliably on a crowded machine. With the zeroes left out it passed at a load of 66, had two elections at 100, and two calls of over 2 s at 248.
-Since old versions are kept once it has run once, and passed. In three runs several nodes had a round of 0.45 to 0.7 s in the same minute. A profile of one of them shows no such burst of work, so the threads were waiting:
-for a core, for the kernel's memory, or for a helper that had the state. We have not found out which.
+Since old versions are kept once it has run once, and passed. In three runs several nodes had a round of 0.45 to 0.7 s in the same minute. A profile of one of them shows no such burst of work, so the threads were waiting.
 
 ## The system or the load
 Both. A review timed each long round of a node by its thread's own processor time, and by its wait for a core. The machine had a load of 110 to 125 on 32 cores, and the cluster three nodes and one home.
@@ -42,3 +41,9 @@ Both. A review timed each long round of a node by its thread's own processor tim
 
 So a quiet machine would stall too, for two thirds as long or more. Half of the last case's profile is the kernel clearing fresh pages. A GiB of those took 0.2 s in some runs and over 3 s in others, presumably when the
 virtual machine had never touched them. Each replica pays that in turn as it enacts the try. The cure is to enact a large try in steps under its locks, and it has not been built.
+
+`large-free` failed once more under that timing, with two elections in each group and a slowest section of 1.49 s. At the 80,000 frees the leader had a round of 211 ms: 145 on a core, and 66 waiting for one. So a quiet machine
+passes, but with little to spare against a failover time of 200 ms. A test on a new cluster hides that, since a node waits 500 ms for its first 20 s.
+
+While the 2 GiB were written, the followers had rounds of up to 0.9 s, in some of which they neither ran nor waited for a core. We infer that they waited for a helper that had the state. A follower's backlog is
+bounded in bytes of the log, and a few bytes there can be a fresh page. That caused no election, but one follower counted as limping.
