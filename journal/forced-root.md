@@ -104,3 +104,15 @@ An independent reader found nothing wrong with the census, the orphans or the re
 | Discarded replicas that were the home again left lines locked for good, at intact homes too. They never denied a vote of the survivor's term, and were never told of a try that the survivor had settled. | Neither model has tries, and no staged test had one in doubt there. | A void term is denied. A former root's try is asked about as a forced home's is, and its abort frees no lock until it is committed. |
 
 The ledger's excuse for a lost vote lasted until the word was next written, and counted the word's own former homes as voters. It now ends when the word's home has decided the try.
+
+## A second reading
+Each was reproduced in a staged run.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A second `force --root` deleted every copy of an intact home.** The first had gone back to an order's discarded replicas, and dropped its survivor. The second went on from the view of a node that had slept through all that, knew the order to be in effect, and dropped the others. | The `orders` model forces a root on only from what the *last* root knew, or from nothing. | A copy that has missed a whole root forgets all orders. The model now has such copies, and fails without that. |
+| **`hf_outcome` denied a commit that had returned, and of which a part stayed.** The witness was discarded replicas, or had aborted for another home's lost vote. | Only a witness that the root knew to be forced on held back, and no test asked after a forced root. | After any `force`, no witness denies an earlier try. The price: a true abort from before is `HF_FORGOTTEN` too. |
+| **An intact home aborted a commit that a third home had made,** because the forced home answered first. | The staged test and `--forces` have at most two homes in a section. | A lost vote is an answer of its own, and aborts only once all the others have answered. |
+
+The rest of that loss cannot be avoided. If no home has the decision, a lost yes and a lost no leave the same logs, and committing after a no would apply a section that failed its validation.
+Two intact homes can still disagree, if the decision reaches one just after it has answered.

@@ -11,7 +11,7 @@ use holdfast_admin::{Operator, Status, Survey, Surveyor};
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::view::forcing::Survivor;
 use holdfast_wire::view::orders::Step;
-use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId};
+use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId, View};
 
 use crate::options::ClusterOption;
 
@@ -84,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     stuck.iter().try_for_each(|remains| crate::print(&format!("{remains}\n")))?;
     let is_root = stuck[0].group == GroupId::Root;
     if is_root {
-        warn_of_two_sides(layout, &survey)?;
+        warn_of_two_sides(layout, &salvaged, &survey)?;
     }
     ensure!(args.accept_loss, "nothing was changed. To go on and bear that loss, add --accept-loss");
 
@@ -124,9 +124,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Names the homes of which a forced root would discard one log, without knowing which of the two went on.
-fn warn_of_two_sides(layout: &Layout, survey: &Survey) -> anyhow::Result<()> {
+fn warn_of_two_sides(layout: &Layout, salvaged: &View, survey: &Survey) -> anyhow::Result<()> {
     for group in (0..layout.homes).map(GroupId::Home) {
-        if let Some([earlier, later]) = survey.view.sides_of(group, survey.statuses()) {
+        if let Some([earlier, later]) = salvaged.sides_of(group, survey.statuses()) {
             crate::print(&format!(
                 "{group}: was once forced on from the log of nodes {later:?}, and the root has forgotten \
                  that. Nodes {earlier:?} have another. Whichever side answers first is kept, and the other's commits since then \
@@ -205,7 +205,8 @@ impl fmt::Display for Remains {
         if *group != GroupId::Root {
             write!(
                 f,
-                " Other homes keep their part of a commit that is lost here, unless they still have it in doubt: then it is LOST there too."
+                " Other homes keep their part of a commit that is lost here, unless they have yet to hear that it committed: \
+                 then it may be LOST there too, though its program was told that it had succeeded."
             )?;
         }
         if let Some(repair) = replica.repair.as_ref().filter(|repair| repair.lost_pages > 0) {

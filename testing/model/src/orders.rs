@@ -24,6 +24,8 @@ pub enum Rule {
     OrphanIsNotBelieved,
     /// Such a survivor is dropped only once the others have answered.
     OrphanIsKept,
+    /// A copy from before the last root forgets what it knew of the order.
+    OldCopyForgets,
 }
 
 /// How much may happen.
@@ -86,6 +88,8 @@ struct View {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
     root: View,
+    /// Which fates the roots before it came to know, by their number.
+    former_fates: [bool; 4],
     survivors_view: View,
     has_obeyed: bool,
     is_marked: bool,
@@ -122,7 +126,8 @@ impl Scope {
                 only_if(is_open && world.has_obeyed && (world.is_marked || !is_marked))?;
                 only_if(is_marked || !is_forgotten(world.root) || !self.has(Rule::OrphanIsNotBelieved))?;
                 // A survivor that was dropped is a lost disk like any other, and its reports are long gone.
-                only_if(is_alive)?;
+                // One that has heard that it is void is as good as dropped.
+                only_if(is_alive && world.survivors_view.fate != Fate::Void)?;
                 world.root.fate = Fate::InEffect;
                 world.took_effect |= world.root.history == 0;
             }
@@ -150,7 +155,9 @@ impl Scope {
             }
             Step::ForceRoot(fate) => {
                 only_if(world.root.history < self.forced_roots)?;
-                only_if(fate == Fate::Unknown || fate == world.root.fate)?;
+                let is_remembered = world.former_fates[fate as usize] && !self.has(Rule::OldCopyForgets);
+                only_if(fate == Fate::Unknown || fate == world.root.fate || is_remembered)?;
+                world.former_fates[world.root.fate as usize] = true;
                 // The order dies with the root that gave it.
                 let fate = if fate == Fate::Pending { Fate::Unknown } else { fate };
                 world.root = View { history: world.root.history + 1, fate };
@@ -193,7 +200,7 @@ impl Model for Scope {
                     || (world.is_marked && !world.is_survivor_dropped)
             }),
             Property::always(A_COPY_IS_KEPT, |_, world: &World| {
-                !world.is_survivor_dropped || world.have_others_answered
+                !world.is_survivor_dropped || (world.have_others_answered && !world.are_others_dropped)
             }),
             Property::sometimes("the last root finds the order in effect", |scope: &Scope, world: &World| {
                 world.root == View { history: scope.forced_roots, fate: Fate::InEffect } && world.has_written

@@ -57,21 +57,19 @@ impl View {
     /// the latest history, mark of a restore and time.
     pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
         let statuses: Vec<_> = statuses.collect();
-        // Judged by this view's own history: to a later one, every order that it has not seen in effect would look void.
-        let replicas = statuses.iter().flat_map(|status| &status.replicas);
-        let replicas = replicas.filter(|it| it.members.forced_from.is_none());
-        let replicas =
-            Vec::from_iter(replicas.filter(|it| !self.is_withdrawn(it.group, generation(it.term))));
         for status in &statuses {
             self.take_in_mark(status.restore_mark);
+            self.forget_orders_before(&status.history);
             if self.history.kinship(&status.history) == Kinship::Later {
                 self.history.clone_from(&status.history);
             }
         }
         self.forcing.salvaged_time = statuses.iter().map(|status| status.milestone).max().unwrap_or_default();
-        for replica in replicas {
+        let replicas = statuses.iter().flat_map(|status| &status.replicas);
+        for replica in replicas.filter(|it| it.members.forced_from.is_none()) {
             let members: Vec<NodeId> = replica.members.all().collect();
             if let GroupId::Home(home) = replica.group
+                && !self.is_withdrawn(replica.group, generation(replica.term))
                 && let Some(group) = self.homes.get_mut(home as usize)
                 && replica.members.changed_at > group.changed_at
                 && members.iter().all(|&node| (node as usize) < self.nodes.len())

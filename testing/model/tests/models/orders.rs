@@ -22,3 +22,9 @@ fn every_rule_is_needed() {
         assert_eq!(fails(Scope { forced_roots: 1, without: Some(rule) }).property, property, "{rule:?}");
     }
 }
+
+#[test]
+fn a_copy_that_has_missed_a_root_must_forget_the_order() {
+    let scope = Scope { forced_roots: 2, without: Some(Rule::OldCopyForgets) };
+    assert_eq!(fails(scope).property, A_COPY_IS_KEPT);
+}

@@ -145,6 +145,7 @@ impl Wiretap {
                     agree(&mut self.proposals, (key, from), proposal, "proposals")
                 }
                 Testimony::Decided(decision) => self.decided(key, decision),
+                Testimony::Lost => self.decided(key, Decision::Abort),
             },
             HomeRequest::Executor(FromExecutor::Orders(_, ref orders)) => {
                 let shares = orders.items().iter().filter(|order| matches!(order, Order::Share(_)));

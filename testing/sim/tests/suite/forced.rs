@@ -7,7 +7,9 @@ use holdfast_sim::world::{Death, Envelope, Job, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::generation;
+use holdfast_wire::ids::TryId;
 use holdfast_wire::message::{FeedCursor, HomeRequest, Led, RootReply, RootRequest, Subscriber};
+use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::PAGES_PER_RUN;
 use holdfast_wire::time::Time;
 use holdfast_wire::view::forcing::Survivor;
@@ -1280,4 +1282,118 @@ fn discarded_replicas_that_are_the_home_again_settle_a_try_that_the_others_have_
     force_home_1_unknown_to_the_discarded(&mut world);
     go_back_to_the_discarded(&mut world);
     assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 7]);
+}
+
+/// Node 8 sleeps through a whole forced root, which went back to the discarded replicas. Then its view is the only one left.
+#[test]
+fn a_view_that_slept_through_a_forced_root_voids_neither_side_of_an_order() {
+    let (mut world, _) = stage_three_homes();
+    force_home_1_unknown_to_the_discarded(&mut world);
+    world.pause(Peer::Node(8));
+    let links = world.isolate(&[Peer::Node(8)]);
+    [0, 1, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    force_root_from_node_2(&mut world, 3);
+    force_home_0(&mut world);
+    [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
+    world.mend(&[3, 4].map(|node| (Peer::Node(5), Peer::Node(node))));
+    assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
+    world.start(5);
+    write_y(&mut world);
+    world.run_for(5 * SECOND);
+
+    (0..8).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    (0..3).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    start_all(&mut world, 0..8);
+    world.mend(&links);
+    world.resume(Peer::Node(8));
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    force_home_0(&mut world);
+    assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// A new program commits 7 to the words, and dies once it has sent the decision.
+fn commit_sevens(world: &mut World, words: &'static [u64]) -> TryId {
+    let writer = world.attach();
+    let id = world.perform(writer, async move |program| {
+        holdfast_sim::load::join(&program).await;
+        let mut attempt = program.begin(Mode::Writing);
+        words.iter().for_each(|&at| put(&mut attempt, at, 7));
+        let id = attempt.id();
+        attempt.commit().await.map(|_| id)
+    });
+    world.run_for(20 * MILLI);
+    world.kill(writer, Death::Killed);
+    id.expect("every home serves")
+}
+
+fn fresh_outcome(world: &mut World, id: TryId) -> Option<Outcome> {
+    let asker = world.attach();
+    world.perform(asker, async move |program| {
+        holdfast_sim::load::join(&program).await;
+        holdfast_sim::load::outcome(&program, id).await
+    })
+}
+
+/// The survivor witnessed the commit, and home 2 keeps its part. Whoever believed "aborted" would add that part again.
+#[test]
+fn discarded_replicas_that_are_the_home_again_deny_no_commit_to_a_program() {
+    let (mut world, _) = stage_three_homes();
+    force_home_1_unknown_to_the_discarded(&mut world);
+    let id = commit_sevens(&mut world, &[Y, W]);
+    assert_eq!(id.witness, 1);
+    go_back_to_the_discarded(&mut world);
+    assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 7]);
+    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
+}
+
+/// Three homes commit, and these do not hear of it. Node 5 has missed home 1's vote, and is all that is left of that home.
+fn lose_one_vote_of_three(unaware: &'static [HomeId]) -> (World, TryId) {
+    let (mut world, _) = stage_three_homes();
+    world.kill(Peer::Node(5), Death::Killed);
+    world.intercept(move |it| {
+        unaware.iter().any(|&home| is_decision(it, home))
+            || is_settling(it)
+            || matches!(it.message, Message::PassOn(..))
+    });
+    let id = commit_sevens(&mut world, &[0, Y, W]);
+    assert_eq!(id.witness, 0);
+    [3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.start(5);
+    world.run_for(2 * SECOND);
+    (world, id)
+}
+
+/// Home 2 has the decision, and sleeps while home 1 is forced on.
+#[test]
+fn a_lost_vote_undoes_no_commit_that_a_third_home_knows_of() {
+    let (mut world, id) = lose_one_vote_of_three(&[0]);
+    (6..9).for_each(|node| world.pause(Peer::Node(node)));
+    world.stop_intercepting();
+    world.force(GroupId::Home(1));
+    world.run_for(2 * SECOND);
+    (6..9).for_each(|node| world.resume(Peer::Node(node)));
+    world.run_for(2 * SECOND);
+    assert_eq!([0, Y, W].map(|at| fresh_read(&mut world, at)), [7, 1, 7]);
+    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Committed));
+}
+
+/// Home 2 gets the program's decision only after it has told the witness that it has none.
+#[test]
+fn an_intact_witness_denies_no_commit_to_a_program_after_another_home_is_forced_on() {
+    let (mut world, id) = lose_one_vote_of_three(&[0, 2]);
+    let late = world.stop_intercepting().into_iter().find(|it| is_decision(it, 2)).expect("it was sent");
+    world.intercept(|it| {
+        is_decision(it, 2)
+            || (is_settling(it) && matches!(it.from, Peer::Node(6..)))
+            || matches!(it.message, Message::PassOn(..))
+    });
+    world.force(GroupId::Home(1));
+    world.run_for(3 * SECOND);
+    world.deliver(&late);
+    world.run_for(100 * MILLI);
+    world.stop_intercepting();
+    assert_eq!([0, Y, W].map(|at| fresh_read(&mut world, at)), [0, 1, 7]);
+    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
 }

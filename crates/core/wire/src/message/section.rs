@@ -532,6 +532,8 @@ pub enum Testimony {
     Prepared(Time),
     /// It knows how the try ended. One that has no yes, and can no longer log one, says `Abort`.
     Decided(Decision),
+    /// The same, but `force` has given up the log that would have had its yes. The try aborts unless another knows better.
+    Lost,
 }
 
 /// Which tries a home will never ask another about.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::orders::{Order, Step};
 use super::{Moved, View};
 use crate::disk::Members;
-use crate::identity::{ProcessId, generation};
+use crate::identity::{History, Kinship, ProcessId, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, Term};
 use crate::layout::NodeInfo;
 use crate::outcome::Outcome;
@@ -63,8 +63,8 @@ pub struct Forcing {
     withdrawn: BTreeMap<HomeId, u64>,
     /// How many orders have taken effect. A program that attached before one of them may hold what was given up, and is refused for good.
     pub losses: u64,
-    /// For each home that was forced on, the next epoch at the time. It may have lost the commits of any earlier one.
-    lost_below: BTreeMap<HomeId, Epoch>,
+    /// The next epoch when a home was last forced on. The commits of any earlier one may be lost, in whole or in part.
+    lost_below: Epoch,
     /// How far the stamps had got when the root was last forced on, by the nodes' notes.
     pub salvaged_time: Time,
     /// The root was forced on, and has yet to hear from every home. Until then, slots and homes may not be where the view says.
@@ -148,7 +148,7 @@ impl View {
     pub(crate) fn note_forced(&mut self, home: HomeId, generation: u64) {
         self.forcing.pending.retain(|&other, (_, ordered)| other != home || *ordered > generation);
         self.forcing.losses += 1;
-        self.forcing.lost_below.insert(home, self.next_epoch);
+        self.forcing.lost_below = self.next_epoch;
         self.computes.clear();
         self.call_off_moves_of(home);
     }
@@ -165,9 +165,10 @@ impl View {
         }
     }
 
-    /// What a witness may say of a try, given what its ledger says. One that was forced on cannot tell "no" from "lost".
-    pub fn vouched_outcome(&self, witness: HomeId, epoch: Epoch, outcome: Outcome) -> Outcome {
-        let may_be_lost = self.forcing.lost_below.get(&witness).is_some_and(|&below| epoch < below);
+    /// What a witness may say of a try, given what its ledger says. After a `force` none can tell "no" from "lost": it may have
+    /// aborted for a vote that another home lost, or be the replicas that a forgotten order discarded.
+    pub fn vouched_outcome(&self, epoch: Epoch, outcome: Outcome) -> Outcome {
+        let may_be_lost = epoch < self.forcing.lost_below.max(self.forcing.first_epoch);
         if may_be_lost && outcome == Outcome::Aborted { Outcome::Forgotten } else { outcome }
     }
 
@@ -179,8 +180,25 @@ impl View {
         (self.history.generation() > 0).then(|| self.order(steps.collect()))
     }
 
+    /// For a view that a root will be forced on from. The root of a later `history` may have gone back to the other side of any
+    /// order, and dropped the side that this view knows to be the home. So the census must find out afresh which is left.
+    pub(crate) fn forget_orders_before(&mut self, history: &History) {
+        if self.history.kinship(history) != Kinship::Later {
+            return;
+        }
+        self.begin_census();
+        self.forcing.withdrawn.clear();
+        for group in &mut self.homes {
+            group.leader.take_if(|(_, term)| generation(*term) > 0);
+            if generation(group.changed_at.term) > 0 {
+                group.changed_at = Position::default();
+            }
+        }
+    }
+
     /// Becomes the newer of the two views, with all the nodes and the latest members that either has.
     pub fn take_in(&mut self, salvaged: &View) {
+        self.forget_orders_before(&salvaged.history);
         let mut older = salvaged.clone();
         if older.version >= self.version {
             std::mem::swap(self, &mut older);
@@ -309,17 +327,20 @@ mod tests {
     fn a_forced_witness_still_vouches_for_the_commits_that_it_has() {
         let mut view = view();
         view.note_forced(0, 1);
-        assert_eq!(view.vouched_outcome(0, view.next_epoch - 1, Outcome::Committed), Outcome::Committed);
+        assert_eq!(view.vouched_outcome(view.next_epoch - 1, Outcome::Committed), Outcome::Committed);
     }
 
     #[test]
-    fn a_forced_witness_denies_only_the_tries_of_later_epochs() {
-        let mut view = view();
-        view.note_forced(0, 1);
-        let told = |witness, epoch| view.vouched_outcome(witness, epoch, Outcome::Aborted);
-        assert_eq!(told(0, view.next_epoch - 1), Outcome::Forgotten);
-        assert_eq!(told(0, view.next_epoch), Outcome::Aborted);
-        assert_eq!(told(1, view.next_epoch - 1), Outcome::Aborted);
+    fn after_a_force_a_witness_denies_only_the_tries_of_later_epochs() {
+        let forces: [fn(&mut View); 2] = [|view| view.note_forced(0, 1), View::begin_census];
+        for force in forces {
+            let mut view = view();
+            let told = |view: &View, epoch| view.vouched_outcome(epoch, Outcome::Aborted);
+            assert_eq!(told(&view, view.next_epoch - 1), Outcome::Aborted);
+            force(&mut view);
+            assert_eq!(told(&view, view.next_epoch - 1), Outcome::Forgotten);
+            assert_eq!(told(&view, view.next_epoch), Outcome::Aborted);
+        }
     }
 
     #[test]
@@ -412,6 +433,26 @@ mod tests {
         salvaged.homes[0].wanted = vec![3, 4, 5];
         own.take_in(&salvaged);
         assert_eq!(own, salvaged);
+    }
+
+    /// The copy is the survivor's own, or the operator's.
+    #[test]
+    fn a_copy_that_has_missed_a_root_knows_of_no_order() {
+        let mut copy = view();
+        copy.order_force(0, SURVIVOR);
+        lead(&mut copy, 1);
+        copy.homes[0].changed_at.term = first_term_of(1);
+        copy.order_force(0, SURVIVOR);
+        copy.withdraw_force(0, first_term_of(1), 2);
+        let later = NodeStatus { history: copy.history.branch(2), ..NodeStatus::default() };
+        let mut salvaged = copy.clone();
+        salvaged.salvage([later].iter());
+        copy.version += 1;
+        copy.take_in(&salvaged);
+        for view in [copy, salvaged] {
+            assert_eq!((view.generation_of(HOME), view.homes[0].changed_at), (0, Position::default()));
+            assert!(!view.is_withdrawn(HOME, 2));
+        }
     }
 
     #[test]

@@ -69,7 +69,12 @@ impl Settler {
         };
         let settling = open.settling.get_or_insert_with(|| {
             let unheard = yes.participants.iter().filter(|other| other.home != self.home).collect();
-            Box::new(Settling { unheard, largest_proposal: yes.proposal, retry: cx.timers.heartbeat })
+            Box::new(Settling {
+                unheard,
+                largest_proposal: yes.proposal,
+                lacks_a_vote: false,
+                retry: cx.timers.heartbeat,
+            })
         });
         open.settle_at = cx.clock.now + settling.retry;
         let way = if settling.retry == cx.timers.heartbeat { Way::Straight } else { Way::AnyWay };
@@ -86,7 +91,7 @@ impl Settler {
             let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal, way };
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, inquiry));
         }
-        settling.unheard.is_empty().then_some(Decision::Commit(settling.largest_proposal))
+        settling.verdict()
     }
 
     /// Answers another participant. None if this leader cannot tell yet, or must not.
@@ -116,7 +121,8 @@ impl Settler {
         }
         // No earlier leader's yes survived. This makes sure that this one gives none either.
         orders.rule_out(key);
-        Some(Testimony::Decided(Decision::Abort))
+        let has_that_log = generation(self.term) == generation(term);
+        Some(if has_that_log { Testimony::Decided(Decision::Abort) } else { Testimony::Lost })
     }
 
     /// Returns the decision, once the answers amount to one.
@@ -137,10 +143,12 @@ impl Settler {
             Testimony::Prepared(proposal) => {
                 settling.unheard.retain(|participant| participant.home != from);
                 settling.largest_proposal = settling.largest_proposal.max(proposal);
-                if !settling.unheard.is_empty() {
-                    return None;
-                }
-                Decision::Commit(settling.largest_proposal)
+                settling.verdict()?
+            }
+            Testimony::Lost => {
+                settling.lacks_a_vote |= settling.unheard.iter().any(|participant| participant.home == from);
+                settling.unheard.retain(|participant| participant.home != from);
+                settling.verdict()?
             }
         };
         // Only the witness spreads the word. If each participant did, the messages would grow with their square.

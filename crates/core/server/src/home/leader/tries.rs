@@ -57,11 +57,22 @@ impl Open {
 
 /// What the other participants have said so far.
 pub(super) struct Settling {
-    /// The participants that have not yet said yes.
+    /// The participants that have not yet answered.
     pub unheard: Vec<Participant>,
     /// Of this home and of those that have said yes.
     pub largest_proposal: Time,
+    /// One has lost its vote, which may have been a no.
+    pub lacks_a_vote: bool,
     pub retry: Duration,
+}
+
+impl Settling {
+    /// What the answers amount to, if nobody knows the decision. None until all have answered.
+    pub fn verdict(&self) -> Option<Decision> {
+        let decision =
+            if self.lacks_a_vote { Decision::Abort } else { Decision::Commit(self.largest_proposal) };
+        self.unheard.is_empty().then_some(decision)
+    }
 }
 
 #[derive(Default)]

@@ -144,7 +144,7 @@ impl Witness {
         let open =
             key.and_then(|&key| tries.get(key).map(|open| (key, open.settling.is_none() && !open.decided)));
         if let (None, Some((outcome, tag))) = (open, answer) {
-            let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
+            let outcome = cx.view.vouched_outcome(epoch, outcome);
             reply(self.home, asker.0, HomeReply::Outcome(asker.1, outcome, tag, self.latest_commit), cx);
             return None;
         }
@@ -174,7 +174,7 @@ impl Witness {
         cx: &mut Host,
     ) {
         let Some(outcome) = outcome else { return };
-        let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
+        let outcome = cx.view.vouched_outcome(epoch, outcome);
         for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
             reply(self.home, peer, HomeReply::Outcome(request, outcome, tag, self.latest_commit), cx);
         }
