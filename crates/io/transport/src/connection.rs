@@ -175,6 +175,11 @@ impl Connection {
         self.haste.is_on()
     }
 
+    /// Whether the other machine was not acknowledging at the last [check](Connection::check).
+    pub fn is_unanswered(&self) -> bool {
+        self.silence.is_some()
+    }
+
     /// Asks the kernel, since what is read now may have come long ago.
     pub fn heard(&self) -> Heard {
         let totals = socket::delivery(&self.stream).segments;

@@ -9,7 +9,8 @@
 //! - `socket`: TCP and its options; `losses`: what its counts say; `resolver`: host names
 //! - `tls`: the handshake, by rustls; `records`: TLS records after it
 //! - [`frames`]: messages within the stream; [`greeting`]: the first frames
-//! - `connection`: one socket with all of those; `outbox`: what waits to be sent; `excerpts`: what may go by several
+//! - `connection`: one socket with all of those; `outbox`: what waits to be sent; `excerpts`: what may go by several;
+//!   `receipts`: whether it still brings anything
 //! - `endpoint`: who is linked to whom
 
 #![deny(missing_docs)]
@@ -24,6 +25,7 @@ pub mod greeting;
 mod losses;
 mod outbox;
 mod pacer;
+mod receipts;
 mod records;
 mod resolver;
 mod socket;

@@ -9,6 +9,9 @@
 //! A link whose other machine stops acknowledging is not left to TCP's back-off: we dial around it, and
 //! after a while drop it. A paused or busy process is different, since its kernel still answers; its link
 //! stays, and only the bound on its outbox applies.
+//!
+//! We also dial around a link that is [mute](crate::receipts). That replaces it only if the other process greets us first. One that was
+//! merely paused or busy answers on the link as soon as it runs, which ends the dial.
 
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
@@ -19,11 +22,13 @@ use holdfast_wire::message::HomeReply;
 use holdfast_wire::{Message, NodeId, Peer};
 
 use super::{Endpoint, Event, Key, hedges, unique_number};
-use crate::connection::{Failure, Stage};
+use crate::connection::{Connection, Failure, Hedge, Stage};
 use crate::greeting::{Hello, Mark, Verdict};
+use crate::receipts::Receipts;
+use crate::socket::Delivery;
 use crate::{Refusal, frames, socket};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Replacing a link loses what is in flight, so a run of lost packets must not be enough.
 const REDIAL_AFTER: Duration = Duration::from_millis(800);
 const DROP_AFTER: Duration = Duration::from_secs(2);
@@ -41,6 +46,11 @@ impl Endpoint {
                 self.compare_histories(key, &hello)?;
                 if self.is_replaced(&hello) {
                     return Err(Refusal::Replaced.into());
+                }
+                if let Some(link) = self.routes.get(&hello.from).and_then(|route| route.link) {
+                    let Delivery { all_acked, bytes_per_s, .. } =
+                        socket::delivery(&self.connections[link].stream);
+                    tracing::warn!(node, all_acked, bytes_per_s, "replacing a link that stands still");
                 }
                 self.hello.mark.dials += 1;
                 self.connections[key].name = self.hello.mark;
@@ -64,7 +74,7 @@ impl Endpoint {
                     Verdict::Full => return Err(Refusal::Full.into()),
                 };
                 self.dial_mut(node).greeting = None;
-                self.begin_link(key, Peer::Node(node), mark);
+                self.begin_link(key, Peer::Node(node), mark, Receipts::default());
             }
             Stage::Stranger => {
                 let hello = self.hello.read_other(body)?;
@@ -88,7 +98,7 @@ impl Endpoint {
                 self.connections[key].say(&verdict);
                 self.connections[key].name = hello.mark;
                 self.forget_stranger(key);
-                self.begin_link(key, peer, hello.mark);
+                self.begin_link(key, peer, hello.mark, Receipts::of_listener(Instant::now()));
             }
             Stage::Hedge(peer, _) => self.greet_as_hedge(key, peer, body)?,
             Stage::Connecting(_) | Stage::Link(..) => unreachable!("not greeting"),
@@ -144,7 +154,7 @@ impl Endpoint {
         greeting.is_some_and(|key| self.connections[key].stage == Stage::AwaitingVerdict(node))
     }
 
-    fn begin_link(&mut self, key: Key, peer: Peer, mark: Mark) {
+    fn begin_link(&mut self, key: Key, peer: Peer, mark: Mark, receipts: Receipts) {
         tracing::debug!(?peer, "linked");
         if let Peer::Node(node) = peer {
             self.end_dial(node);
@@ -156,9 +166,8 @@ impl Endpoint {
         self.counters.links_made += 1;
         let route = self.routes.entry(peer).or_default();
         route.link = Some(key);
-        if !std::mem::replace(&mut route.unflushed, true) {
-            self.unflushed.push(peer);
-        }
+        route.receipts = receipts;
+        self.flush_soon(peer);
     }
 
     /// Closes the link, if there is one, and drops what waits: it may begin in the middle of a frame.
@@ -220,30 +229,62 @@ impl Endpoint {
         self.check_due.get_or_insert_with(|| Instant::now() + CHECK_INTERVAL);
     }
 
-    /// Looks at every connection that has something in flight, or hedges to think of.
+    /// Bytes have come on a connection that was at this stage.
+    pub(super) fn note_reading(&mut self, stage: Stage) {
+        let (Stage::Link(peer, _) | Stage::Hedge(peer, Hedge::Dialled | Hedge::Accepted)) = stage else {
+            return;
+        };
+        let route = self.routes.get_mut(&peer).expect("it has a link");
+        route.receipts.note_reading();
+        if route.receipts.is_open() {
+            self.flush_soon(peer);
+        } else if !self.connections[route.link.expect("it has a link")].is_unanswered() {
+            self.stop_dialling_around(peer);
+        }
+    }
+
+    /// The link has recovered, but the other end may have switched already.
+    fn stop_dialling_around(&mut self, peer: Peer) {
+        if let Peer::Node(node) = peer
+            && !self.awaits_verdict(peer)
+        {
+            self.end_dial(node);
+        }
+    }
+
+    fn needs_checking(&self, connection: &Connection) -> bool {
+        connection.in_flight
+            || self.needs_tending(connection)
+            || matches!(connection.stage, Stage::Link(peer, _) if self.routes[&peer].receipts.is_open())
+    }
+
+    /// Looks at every connection that has something in flight, a receipt outstanding, or hedges to think of.
     pub(super) fn check_links(&mut self, now: Instant) {
         self.excerpt_bytes_left = hedges::EXCERPT_BYTES_PER_CHECK;
-        let busy = self
-            .connections
-            .iter()
-            .filter(|(_, connection)| connection.in_flight || self.needs_tending(connection));
+        let busy = self.connections.iter().filter(|(_, connection)| self.needs_checking(connection));
         for key in busy.map(|(key, _)| key).collect::<Vec<_>>() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             let silence = connection.check(now);
-            let stage = connection.stage;
-            if let Stage::Link(peer, _) = stage {
-                self.tend_hedges(peer, now);
-            }
-            match stage {
+            match connection.stage {
                 Stage::Link(..) if silence >= DROP_AFTER => self.fail(key, Failure::Stalled),
-                Stage::Link(Peer::Node(node), _) if silence >= REDIAL_AFTER => self.dial(node),
-                // It has recovered, so stop dialling around it, unless the other end may have switched.
-                Stage::Link(peer @ Peer::Node(node), _) if !self.awaits_verdict(peer) => self.end_dial(node),
-                Stage::Link(..) => {}
+                Stage::Link(peer, _) => self.check_link(peer, silence, now),
                 _ if silence >= REDIAL_AFTER => self.fail(key, Failure::Stalled),
                 _ => {}
             }
             self.check_soon();
+        }
+    }
+
+    fn check_link(&mut self, peer: Peer, silence: Duration, now: Instant) {
+        self.tend_hedges(peer, now);
+        let receipts = &self.routes[&peer].receipts;
+        let is_stalled = silence.max(receipts.mute_for(now)) >= REDIAL_AFTER;
+        if receipts.is_due(CHECK_INTERVAL, now) {
+            self.flush_soon(peer);
+        }
+        match peer {
+            Peer::Node(node) if is_stalled => self.dial(node),
+            _ => self.stop_dialling_around(peer),
         }
     }
 }

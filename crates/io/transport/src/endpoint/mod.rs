@@ -30,6 +30,7 @@ use crate::connection::{Connection, Failure, Hedge, Received, Stage};
 use crate::excerpts::{Excerpt, Tail};
 use crate::greeting::{Hello, Mark};
 use crate::outbox::{BATCH_BYTES, Outbox, Pool};
+use crate::receipts::Receipts;
 use crate::resolver::Resolver;
 use crate::tls::Credentials;
 use crate::{ClusterFile, Counters, Refusal, Waker, frames, socket};
@@ -94,11 +95,18 @@ struct Route {
     tail: Tail,
     /// How much of the link's incoming stream has been delivered, by whichever connection.
     delivered: u64,
+    receipts: Receipts,
     /// Whether the peer is in `Endpoint::unflushed`.
     unflushed: bool,
 }
 
 impl Route {
+    /// Writes some of what was kept for the link, or else an empty excerpt. The link must be writable, and between two frames.
+    fn write_excerpts(&self, link: &mut Connection, scratch: &mut Vec<u8>, counters: &mut Counters) {
+        let excerpts = self.tail.excerpts(&mut link.offsets.written, self.delivered);
+        link.write_plain(&excerpts, scratch, counters);
+    }
+
     /// Writes one batch on the link, or keeps it for the hedges while the link is busy. False if neither can be done.
     fn advance(
         &mut self,
@@ -109,8 +117,7 @@ impl Route {
     ) -> bool {
         let is_writable = link.write_unsent(counters);
         if is_writable && link.offsets.written < self.tail.end() {
-            let excerpts = self.tail.excerpts(&mut link.offsets.written, self.delivered);
-            link.write_plain(&excerpts, scratch, counters);
+            self.write_excerpts(link, scratch, counters);
             return true;
         }
         let is_kept = !self.hedges.is_empty() && self.outbox.is_next_whole();
@@ -293,6 +300,14 @@ impl Endpoint {
         self.unflushed = peers;
     }
 
+    fn flush_soon(&mut self, peer: Peer) {
+        if let Some(route) = self.routes.get_mut(&peer)
+            && !std::mem::replace(&mut route.unflushed, true)
+        {
+            self.unflushed.push(peer);
+        }
+    }
+
     /// Returns whether there is more that could be written at once.
     fn flush_peer(&mut self, peer: Peer) -> bool {
         let Some(route) = self.routes.get_mut(&peer) else { return false };
@@ -305,6 +320,13 @@ impl Endpoint {
         };
         let link = &mut self.connections[key];
         let scratch = &mut self.write_buffer;
+        let now = Instant::now();
+        if !route.outbox.is_empty() {
+            route.receipts.note_writing(now);
+        } else if route.receipts.is_due(link::CHECK_INTERVAL, now) && link.write_unsent(&mut self.counters) {
+            route.write_excerpts(link, scratch, &mut self.counters);
+            route.receipts.note_writing(now);
+        }
         let more = (0..MAX_BATCHES_PER_TURN)
             .all(|_| route.advance(link, &mut self.pool, scratch, &mut self.counters));
         route.unflushed = more;
@@ -416,7 +438,7 @@ impl Endpoint {
             if !connection.readable {
                 break;
             }
-            let is_link = matches!(connection.stage, Stage::Link(..));
+            let stage = connection.stage;
             let handled = match connection.read(buffer, &self.credentials, &mut self.counters)? {
                 Received::Nothing => Ok(()),
                 Received::Secured => {
@@ -432,11 +454,12 @@ impl Endpoint {
                         self.heard.push(node);
                     }
                     self.connections[key].splitter = splitter;
+                    self.note_reading(stage);
                     handled
                 }
             };
             // Even after a failure: the other end is owed the verdict. What a link has left to write is for the flush.
-            if !is_link {
+            if !matches!(stage, Stage::Link(..)) {
                 self.connections[key].write_unsent(&mut self.counters);
             }
             handled?;

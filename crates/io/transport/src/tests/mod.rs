@@ -4,6 +4,7 @@ mod cluster_file;
 mod faults;
 mod identity;
 mod links;
+mod relayed;
 mod strangers;
 mod wire;
 

@@ -1,0 +1,98 @@
+//! Links that stand still although each kernel is answered, made by a relay that stops passing bytes on.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use holdfast_wire::Peer;
+
+use super::{Process, cluster, deliver, numbered, run, run_for};
+use crate::Event;
+
+const NODE: Peer = Peer::Node(0);
+const TO_NODE: usize = 0;
+const FROM_NODE: usize = 1;
+
+/// For each direction of the relay's first connection: whether its bytes are held back.
+type Valves = [Arc<AtomicBool>; 2];
+
+fn pump(mut from: TcpStream, mut to: TcpStream, is_shut: &AtomicBool) {
+    let mut bytes = [0; 4096];
+    while let Ok(len @ 1..) = from.read(&mut bytes) {
+        if !is_shut.load(Relaxed) && to.write_all(&bytes[..len]).is_err() {
+            break;
+        }
+    }
+    if !is_shut.load(Relaxed) {
+        let _ = to.shutdown(Shutdown::Both);
+    }
+}
+
+/// A node, and a compute node whose link to it leads through a relay.
+fn relayed_pair() -> (Process, Process, Valves) {
+    let mut cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let relay_address = listener.local_addr().unwrap().to_string();
+    let address = std::mem::replace(&mut cluster.layout.nodes[0].address, relay_address);
+    let valves = Valves::default();
+    let mut first_valves = Some(valves.clone());
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            // A dial's spare attempts say nothing.
+            let (Ok(1), Ok(far)) = (near.peek(&mut [0]), TcpStream::connect(&address)) else { continue };
+            let [to_node, from_node] = first_valves.take().unwrap_or_default();
+            let (near_too, far_too) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+            thread::spawn(move || pump(near, far, &to_node));
+            thread::spawn(move || pump(far_too, near_too, &from_node));
+        }
+    });
+    let mut compute = Process::compute(&cluster);
+    deliver(&mut compute, &mut node);
+    (node, compute, valves)
+}
+
+/// The compute node asks again and again, as a coordinator does, until it has an answer.
+fn is_answered_with_a_mute(direction: usize) {
+    let (mut node, mut compute, valves) = relayed_pair();
+    valves[direction].store(true, Relaxed);
+    run([&mut node, &mut compute], |[node, compute]| {
+        compute.endpoint.send(NODE, &numbered(1, 1));
+        for event in node.heard.drain(..) {
+            if let Event::Message(from, message) = event {
+                node.endpoint.send(from, &message);
+            }
+        }
+        compute.heard.contains(&Event::Message(NODE, numbered(1, 1)))
+    });
+}
+
+#[test]
+fn a_link_that_brings_no_answers_is_replaced() {
+    is_answered_with_a_mute(FROM_NODE);
+}
+
+#[test]
+fn so_is_one_that_takes_no_questions() {
+    is_answered_with_a_mute(TO_NODE);
+}
+
+#[test]
+fn a_node_that_has_nothing_to_say_or_is_paused_keeps_its_link() {
+    let cluster = cluster(1);
+    let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    deliver(&mut compute, &mut node);
+    for number in 0..10 {
+        compute.endpoint.send(NODE, &numbered(number, 1));
+        match number {
+            4..8 => run_for([&mut compute], Duration::from_millis(350)),
+            _ => run_for([&mut node, &mut compute], Duration::from_millis(350)),
+        }
+    }
+    run([&mut node, &mut compute], |[node, _]| node.heard.len() == 10);
+    assert_eq!((compute.endpoint.counters().links_made, compute.heard), (1, vec![]));
+}
