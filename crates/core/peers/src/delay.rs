@@ -47,7 +47,7 @@ impl Delay {
 }
 
 /// What at least half of the values do not exceed.
-pub fn lower_median(values: impl Iterator<Item = Duration>) -> Option<Duration> {
+pub fn lower_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     let middle = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable(middle).1)

@@ -7,8 +7,9 @@ use std::time::Duration;
 use holdfast_client::{Failure, Mode, Port, Try};
 use holdfast_sim::world::Program;
 use holdfast_sim::{MILLI, Micros, SECOND, World};
-use holdfast_wire::Peer;
+use holdfast_wire::message::HomeReply;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::{Message, Peer};
 
 use crate::stage::*;
 
@@ -82,6 +83,27 @@ fn a_thread_that_hangs_for_a_minute_costs_the_others_little() {
     for (sections, slowest) in [job_beside(1, sleep), job_beside(2, sleep), job_beside(2, wander)] {
         assert!(sections * 100 >= usual * 97, "{sections} sections against {usual}");
         assert!(slowest < FIRST_BOUND + NOTICE, "a section took {slowest} us");
+    }
+}
+
+/// As behind a narrow link: the homes are heard, and its renewals reach them, but one answer does not come.
+#[test]
+fn a_claim_lapses_although_its_try_still_waits_for_an_answer() {
+    for deaf_to in [0, 1] {
+        let (mut world, a, b) = stage();
+        let pace = start_job(&mut world, [b, b]);
+        let mut attempt = world.perform(a, async |program| reach_try(&program, 2).await);
+        world.intercept(move |envelope| {
+            envelope.to == a
+                && matches!(envelope.message, Message::FromHome(home, HomeReply::Data { .. }) if home == deaf_to)
+        });
+        world.spawn(a, async move |_| {
+            attempt.retry().await.unwrap();
+            attempt.prefetch(&[(X, 8), (Y + PAGE_BYTES as u64, 8)]).await
+        });
+        world.run_for(11 * SECOND);
+        let slowest = pace.slowest.get();
+        assert!((FIRST_BOUND..2 * FIRST_BOUND).contains(&slowest), "a section took {slowest} us");
     }
 }
 

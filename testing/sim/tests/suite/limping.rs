@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use holdfast_client::Mode;
+use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Envelope, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
@@ -338,5 +338,69 @@ fn stalls_that_everybody_has_cause_no_election() {
             world.run_for(10 * MILLI);
         }
         assert_eq!(elections(&world), before, "seed {seed}");
+    }
+}
+
+/// How long a try's locks last once its program has fallen silent, if its commits had been slow and so many of two others' too.
+fn locks_last(slow_others: usize) -> Micros {
+    let (mut world, a, b) = stage();
+    let c = world.attach();
+    world.perform(c, async |program| load::join(&program).await);
+    let slow = [a, b, c][..=slow_others].to_vec();
+    // Only the votes are late, so no program finds that it limps.
+    world.intercept(move |envelope| slow.contains(&envelope.to) && is_yes(envelope));
+    for (nth, peer) in (1..).zip([a, b, c]) {
+        world.spawn(peer, async move |program| {
+            loop {
+                let body = async |it: &mut Try<Program>| {
+                    [X, Y].into_iter().try_for_each(|at| it.write(at + nth * PAGE_BYTES as u64, &[1]))
+                };
+                _ = run(&program, Mode::Writing, body).await;
+                program.sleep(50 * MILLI).await;
+            }
+        });
+    }
+    world.run_for(60 * SECOND);
+    let mut attempt = write_both(&mut world, a);
+    world.spawn(a, async move |_| attempt.commit().await);
+    world.run_for(20 * MILLI);
+    world.pause(a);
+    let paused_at = world.now();
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+    world.now() - paused_at
+}
+
+#[test]
+fn slow_commits_earn_locks_more_time_only_if_most_programs_have_them() {
+    let [alone, all] = [0, 2].map(locks_last);
+    assert!(alone < 500 * MILLI && all > SECOND, "{alone} and {all} us");
+}
+
+/// The others would wait for twice as long each time.
+#[test]
+fn a_late_program_gets_longer_claims_for_a_slow_body_and_not_for_its_link() {
+    for (body, reads) in [(1500 * MILLI, 0), (0, 24)] {
+        let mut rack = Rack::new(6, 0, fight);
+        let late = rack.world.attach();
+        rack.world.limp(&[late], LATE);
+        let section = rack.world.spawn(late, async move |program| {
+            load::join(&program).await;
+            let mut pages = 64..;
+            let body = async |attempt: &mut Try<Program>| {
+                let value = get(attempt, X).await?;
+                for page in pages.by_ref().step_by(2).take(reads) {
+                    get(attempt, page * PAGE_BYTES as u64).await?;
+                }
+                program.sleep(body).await;
+                attempt.write(X, &(value + 1).to_le_bytes())
+            };
+            run(&program, Mode::Writing, body).await
+        });
+        let during = rack.run_for(40 * SECOND);
+        let (_, slowest) = rack.figures(during, |_| true);
+        match reads {
+            0 => assert!(section.is_done()),
+            _ => assert!(slowest < 1500 * MILLI, "a section took {slowest} us"),
+        }
     }
 }

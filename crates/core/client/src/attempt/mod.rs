@@ -107,6 +107,8 @@ struct Progress {
     forgot_reads: bool,
     lines: LineUse,
     began: Now,
+    /// How long it has waited for the cluster, if it is a retry.
+    waited: Duration,
     /// The cache's count of doubts when it began.
     doubts: u64,
     /// It follows a try that failed, or that waited for a change.
@@ -172,6 +174,7 @@ impl Progress {
             forgot_reads: false,
             lines: LineUse::default(),
             began,
+            waited: Duration::ZERO,
             doubts: shared.cache.doubts(),
             is_sequel: false,
             extensions: 0,
@@ -293,9 +296,7 @@ impl<P: Port> Try<P> {
             if let Failure::Conflict(Some(offset)) | Failure::Busy(offset) = failure {
                 self.note_loss(offset / PAGE_BYTES as u64);
             }
-            if matches!(failure, Failure::Conflict(Some(_)))
-                && self.this.claims_lapse_at.is_some_and(|at| self.port.now() >= at)
-            {
+            if matches!(failure, Failure::Conflict(Some(_))) && self.deserves_longer_claims() {
                 self.history.lapses += 1;
             }
             // An invalid try's reads may yet be confirmed, and keep their claims for that.
@@ -304,6 +305,19 @@ impl<P: Port> Try<P> {
             }
         }
         failure
+    }
+
+    /// Whether the try's claims may have lapsed, here or at a home, and the next should have more time.
+    fn deserves_longer_claims(&self) -> bool {
+        let Some(lapse_at) = self.this.claims_lapse_at else { return false };
+        let Progress { began, waited, was_queued, caller, .. } = self.this;
+        let now = self.port.now();
+        // A home counts from its own grant, which may be as early as the try's beginning.
+        let has_lapsed = now >= if was_queued { lapse_at } else { began + caller.claim_bound() };
+        // The others wait for a slow body, but for a bad link only so long.
+        let in_body = now.saturating_sub(began + waited);
+        has_lapsed
+            && (!self.shared.limps() || caller.claim_bound() <= self.port.claim_bound().first + in_body)
     }
 
     fn end(&mut self) {
@@ -522,10 +536,13 @@ impl<P: Port> Try<P> {
     }
 
     async fn wait_for(&mut self, deadline: Now, task: Task) -> Result<Done, Failure> {
-        let start = self.timeline.is_some().then(|| (Step::of(&task), self.port.now()));
+        let is_timed = self.timeline.is_some() || self.this.caller.role == Role::Retry;
+        let start = is_timed.then(|| (Step::of(&task), self.port.now()));
         let result = port::call(&mut self.port, deadline, task).await;
-        if let (Some(timeline), Some((step, from))) = (&mut self.timeline, start) {
-            timeline.add(step, from, self.port.now());
+        if let Some((step, from)) = start {
+            let now = self.port.now();
+            self.this.waited += now.saturating_sub(from);
+            self.timeline.iter_mut().for_each(|timeline| timeline.add(step, from, now));
         }
         result
     }

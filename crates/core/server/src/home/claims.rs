@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Age, Peer};
-use holdfast_wire::message::{CLAIM_LAPSE, Claim, RequestId};
+use holdfast_wire::message::{CLAIM_LAPSE, Claim, Renewal, RequestId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
@@ -37,7 +37,7 @@ struct Place {
     claim: Claim,
     /// None once the read has been answered.
     waiter: Option<Waiter>,
-    /// When it began to wait, or was answered.
+    /// When it began to wait, or was first answered.
     since: Now,
 }
 
@@ -222,7 +222,7 @@ impl Claims {
             holder.pages.push(lines.page);
         }
         match queue[own.clone()].iter_mut().find(|place| (place.mask, place.claim) == (lines.mask, claim)) {
-            Some(place) if place.waiter.is_some() && waiter.is_some() => place.waiter = waiter,
+            Some(place) if place.waiter.is_some() == waiter.is_some() => place.waiter = waiter,
             Some(place) => {
                 if place.waiter.is_some() {
                     *moved_at = Some(now);
@@ -333,27 +333,35 @@ impl Claims {
         }
     }
 
-    pub fn renew(&mut self, age: Age, now: Now) {
+    /// The coordinator ends a try's claims at their bound, but counts from when it has all its answers. Behind a bad link that may be
+    /// seconds after they were granted, so the bound is kept here too.
+    pub fn renew(&mut self, Renewal { age, bound_ms, .. }: Renewal, now: Now) {
+        let granted_at = self.granted_claims(age).map(|(_, claim)| claim.since).min().unwrap_or(now);
+        let at_last = granted_at + Duration::from_millis(bound_ms.into()) + self.unrenewed_lapse;
         if let Some(Holder { lapses_at: Some(at), .. }) = self.holders.get_mut(&age) {
-            *at = now + self.renewal_lasts;
+            *at = at_last.min(now + self.renewal_lasts);
         }
+    }
+
+    fn granted_claims(&self, age: Age) -> impl Iterator<Item = (PageNo, &Place)> {
+        let pages = self.holders.get(&age).into_iter().flat_map(|holder| &holder.pages);
+        pages.flat_map(move |&page| {
+            let places = self.places(page);
+            let own = places[places_of(places, age)].iter();
+            own.filter(|place| !place.is_turn() && place.waiter.is_none()).map(move |place| (page, place))
+        })
     }
 
     /// Of the claims that the section has had for longer than any turn lasts, the one that most others wait for: its offset,
     /// their number, and how long it has been held.
     pub fn worst_holdup(&self, age: Age, now: Now) -> Option<(u64, u64, Duration)> {
-        let holdups = self.holders.get(&age)?.pages.iter().flat_map(|&page| {
-            let places = self.places(page);
-            let is_long_held = |place: &&Place| {
-                !place.is_turn() && place.waiter.is_none() && now >= place.since + self.unrenewed_lapse
-            };
-            places[places_of(places, age)].iter().filter(is_long_held).filter_map(move |held| {
-                let waits = |it: &&Place| it.waiter.is_some() && held.holds_up(it.age, it.claim);
-                let masks =
-                    places.iter().filter(waits).map(|it| it.mask & held.mask).filter(|&mask| mask != 0);
-                let offset = Lines { page, mask: masks.clone().next()? }.offset();
-                Some((offset, masks.count() as u64, now - held.since))
-            })
+        let long_held = self.granted_claims(age).filter(|(_, held)| now >= held.since + self.unrenewed_lapse);
+        let holdups = long_held.filter_map(|(page, held)| {
+            let waits = |it: &&Place| it.waiter.is_some() && held.holds_up(it.age, it.claim);
+            let waiting = self.places(page).iter().filter(waits);
+            let masks = waiting.map(|it| it.mask & held.mask).filter(|&mask| mask != 0);
+            let offset = Lines { page, mask: masks.clone().next()? }.offset();
+            Some((offset, masks.count() as u64, now - held.since))
         });
         holdups.max_by_key(|&(_, waiting, _)| waiting)
     }

@@ -286,7 +286,7 @@ pub enum HomeReply {
     Passed(TryKey, Reading),
 }
 
-/// A section that still wants its places in line, and whose it is. All but the age is for the operator.
+/// A section that still wants its places in line, and whose it is. The epoch and the thread are for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     /// What its places are kept under.
@@ -295,7 +295,7 @@ pub struct Renewal {
     pub epoch: Epoch,
     /// The system's number for the thread that began the try, or 0.
     pub thread: u32,
-    /// How long its coordinator lets this try keep its claims.
+    /// How long this try may keep its claims.
     pub bound_ms: u32,
 }
 
@@ -455,6 +455,8 @@ pub struct Prepare {
     /// How many [`SETTLE_DELAY_STEP`]s longer than usual its prepares may take to arrive everywhere, because it is large or
     /// the cluster is slow. Settling it sooner would abort it.
     pub settle_delay: u8,
+    /// How many of those are because its coordinator's commits have been slow. A home grants no more of them than others ask for.
+    pub lag_steps: u8,
     /// The version of the map by which the try was split among its homes.
     pub map_version: u64,
     /// Set if the try is an executor's batch of calls.

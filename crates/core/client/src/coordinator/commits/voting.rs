@@ -164,6 +164,7 @@ impl<T> Voting<T> {
                 witness: (home == id.witness).then_some(Witness { serial: id.serial }),
                 direct,
                 settle_delay: size_mib + lag_steps,
+                lag_steps,
                 map_version,
                 batch: batch.next(),
                 kept: self.subscription(home, &kept),

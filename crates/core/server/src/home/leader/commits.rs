@@ -228,7 +228,8 @@ impl Leader {
         state: &State,
         cx: &Host,
     ) {
-        let Prepare { key, participants, witness, direct, settle_delay, ops, batch, kept, .. } = prepare;
+        let settle_delay = self.allowances.grant(&prepare, cx.clock.now);
+        let Prepare { key, participants, witness, direct, ops, batch, kept, .. } = prepare;
         let session = batch.as_ref().map(|batch| batch.session);
         let returns = batch.map(|batch| batch.returns).unwrap_or_default();
         assert!(proposal > self.clock.time(), "a write must not fall within a span that was promised");
@@ -247,7 +248,7 @@ impl Leader {
         let yes = Yes { key, proposal, participants, witness, report, returns, ops };
         // The witness settles first, so that usually only one participant does.
         let deference = if witness.is_some() { Duration::ZERO } else { cx.timers.retry };
-        // A coordinator that asks for more time knows that commits are slow, however punctual the machines are.
+        // Coordinators that ask for more time know that commits are slow, however punctual the machines are.
         let timeout = cx.shared.config.layout.timing.settle();
         let timeout = if settle_delay == 0 { cx.estimates.shorten(timeout) } else { timeout };
         let settle_at = cx.clock.now + deference + timeout + SETTLE_DELAY_STEP * u32::from(settle_delay);

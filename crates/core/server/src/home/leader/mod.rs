@@ -7,6 +7,7 @@
 //! queued, and loses them when its decision is enacted, which is before any later yes in the log. Nothing here outlives the term.
 
 mod acks;
+mod allowances;
 mod answers;
 mod backups;
 mod clock;
@@ -44,6 +45,7 @@ use holdfast_wire::space::{LineMask, Lines};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::{Now, Time};
 
+use self::allowances::Allowances;
 use self::answers::Source;
 use self::clock::Clock;
 use self::executing::Supplier;
@@ -90,6 +92,7 @@ pub struct Leader {
     growth: Growth,
     witness: Witness,
     settler: Settler,
+    allowances: Allowances,
     forgetting: Forgetting,
     calls: Calls,
 
@@ -128,6 +131,7 @@ impl Leader {
             growth: Growth::new(home),
             witness: Witness::new(home, stamp),
             settler: Settler { home, term },
+            allowances: Allowances::default(),
             forgetting: Forgetting::new(home, cx.clock.now),
             calls: Calls::new(home, cx.clock.now),
             reads: Reads::default(),
@@ -218,7 +222,7 @@ impl Leader {
             HomeRequest::Renew(renewals) => {
                 self.interests.claims.renewal_lasts = cx.estimates.shorten(CLAIM_LAPSE);
                 for renewal in renewals {
-                    self.interests.claims.renew(renewal.age, cx.clock.now);
+                    self.interests.claims.renew(renewal, cx.clock.now);
                     self.statistics.look_for_holdup(renewal, &self.interests.claims, cx.clock.now);
                 }
             }
@@ -395,6 +399,7 @@ impl Leader {
         reads.expire_waiting(&mut source, state, cx);
         self.latecomers.challenge(cx);
         self.forgetting.tick(&state.books.commits, self.clock.time(), cx);
+        self.allowances.tick(&cx.timers, cx.clock.now);
         for key in settle::overdue(&self.tries, cx) {
             self.settle(key, state, cx);
         }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use holdfast_wire::ids::{Age, Peer};
-use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Message, Read, Refusal, When};
+use holdfast_wire::message::{
+    Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Message, Read, Refusal, Renewal, When,
+};
 use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use holdfast_wire::time::{Span, Time};
 
@@ -222,7 +224,8 @@ fn a_read_stops_waiting_for_an_older_section_in_the_end() {
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), Some(HomeReply::Queued(1)));
     let answered_after = (1..100).find(|_| {
         for age in [OLDER, AGE] {
-            bench.leader.interests.claims.renew(age, bench.cx.clock.now);
+            let renewal = Renewal { age, epoch: 1, thread: 0, bound_ms: u32::MAX };
+            bench.leader.interests.claims.renew(renewal, bench.cx.clock.now);
         }
         bench.answer_after(Duration::from_millis(100)).is_some()
     });
