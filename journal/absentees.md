@@ -35,14 +35,29 @@ The simulator's `--repairs` found one stall, in 2 of its first 600 seeds. The la
 ## What an independent reader found
 | what | why it was missed | now |
 |---|---|---|
-| **A lost write.** Node 0 comes back with a disk from while node 2 was dismissed, and node 1's disk refuses to be read. They went on without node 2, which had everything. | The model has no damage, so it took "one of their disks would show the return" for granted beside one old disk. | Damage that may hide an entry ends the excuse, unless the rest are a quorum. |
+| **A lost write.** Node 0 comes back with a disk from while node 2 was dismissed, and node 1's disk refuses to be read. They went on without node 2, which had everything. | The model has no damage, so it took "one of their disks would show the return" for granted beside one old disk. | Damage that may hide an entry ends the excuse. |
 | **A wait without end.** The power fails while a return is logged and not committed, and that node stays dark. The election waited for it, but `status` did not name it, so `replace` gave no word. | `status` had its own copy of the rule, which knew only the applied members. | Each replica says whose votes it needs. |
 | A command that was paused after its word gave the node up to the homes in a later outage. | Only the root's half of the word was made once. The other was made from each fresh view. | Both are made once, and the homes' half lapses with the order's timeout. |
-| A node that was given up and removed made a second root with one empty node, since its disk still excused the third. | The documents said that its removal ends the fault. The model and the assumptions say that its hearing of that does. | Not fixed, but documented. The two look exactly like a survivor and its emptied partner. |
+| A node that was given up and removed made a second root with one empty node, since its disk still excused the third. | The documents said that its removal ends the fault. The model and the assumptions say that its hearing of that does. | See below. |
 
-We weighed letting any such damage end the excuse. A group of five with one member dead and one unreadable would then block, with three good disks.
+## What a second reader found
+The first had left three cases. Each was then staged in the simulator, and failed.
+
+| what | why it was missed | now |
+|---|---|---|
+| **A second root,** as in the last row above. | The excuse took an empty disk for one that had seen no return. The model never empties a disk beside an old one. | An empty disk ends the excuse, unless every quorum has a replica that has kept running. |
+| **A lost write** among five: two old disks, one empty or unreadable, one that was behind, and the returned member away. | The same. We had also let three disks that look whole outweigh a damaged one. | The same, and any damage that may hide an entry ends it. |
+| **A wait without end,** with everybody present. A returning member had the best log, and nobody knew its return to be committed. It could not stand, and the others deferred to it. | The model asks whether *some* candidate can win, and loses no commit index on an intact disk. | It stands, and its entry admits it. |
+| The same wait, when a dismissed member had been mended with a peer's state, and so had as good a log. | The model has no damage. | The others rank before it. |
+
+The second row has a price. Five voters with one dead and one unreadable now wait after a power loss, with three good disks, until the dead node is started, be it empty. Those disks look exactly as in the lost write,
+which a group bore before there were dismissals, so we chose to wait. The operator's word asks for undamaged disks too. The test that demanded going on now demands the wait, and then the data.
+
+We weighed asking for a running replica even when all disks look whole. That would bear any number of old disks, but every power loss with a node dead would need the operator.
 
 ## What is left
 - A pair cannot lose a member by the word, since one voter is no quorum. Start the node empty, as before.
 - A damaged replica that settles for what its peers have still waits to hear from a dismissed voter.
+- The process of a node that was given up may never have stopped. If it meets only an emptied partner, the two look exactly like a survivor and its partner, and make a second root. That takes two bad disks of three.
+- The model lacks the rule on empty and damaged disks, which only ever makes a group wait. The simulator stages it.
 - In the model a node that is given up stays a home's one bad disk for as long as the word stands, so no walk puts an old disk beside it.

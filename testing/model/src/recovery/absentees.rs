@@ -109,6 +109,8 @@ impl World {
             _ => configurations.clone().map(counted).fold(Set::default(), Set::union),
         };
         let dismissed = configurations.clone().map(|it| it.dismissed).fold(Set::default(), Set::union);
+        let has_returned = !self.tree[self[candidate].last].members.dismissed.has(self[candidate].node);
+        let dismissed = if has_returned { dismissed.without(self[candidate].node) } else { dismissed };
         let excused = dismissed.minus(needed);
         let suffices = |out: Set| configurations.clone().all(|it| it.has_quorum_without(out));
         let left_out = match scope.without {

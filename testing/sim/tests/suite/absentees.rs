@@ -5,6 +5,7 @@ use holdfast_sim::{MILLI, Micros, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::disk::Members;
 use holdfast_wire::message::{ReplicaBody, decode};
+use holdfast_wire::status::Standing;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::stage::*;
@@ -147,8 +148,61 @@ fn nor_does_it_beside_a_disk_that_may_hide_the_return() {
     assert_serves(&mut world, 2);
 }
 
+/// Node 2 was dismissed when node 0 went dark for good. The others cannot tell node 0 that it has been removed since.
 #[test]
-fn a_majority_of_whole_disks_goes_on_beside_such_a_disk() {
+fn a_node_that_was_given_up_makes_no_second_root_with_an_empty_one() {
+    let (mut world, _) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    world.start(2);
+    assert_blocked(&mut world);
+    assert!(world.give_up(&[0], 5 * SECOND));
+    resize(&mut world, 1, &[0]);
+    await_removal(&mut world, &[0]);
+    await_whole(&mut world);
+    let peer = world.attach();
+    write(&mut world, peer, X, 2);
+
+    lose_all_power(&mut world);
+    put_disk(&mut world, 1, MemoryDisk::new(1));
+    start_all(&mut world, [0, 1]);
+    assert_blocked(&mut world);
+    start_all(&mut world, [2, 3]);
+    assert_serves(&mut world, 2);
+}
+
+/// Nodes 0, 1 and 2 commit the return of node 4 while node 3 is away. Then two of them have old disks, and the third none.
+#[test]
+fn five_voters_bear_two_old_disks_beside_a_lost_one() {
+    for is_empty in [false, true] {
+        let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+        world.kill(Peer::Node(4), Death::PowerLoss);
+        world.run_for(A_FEW_SECONDS);
+        let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
+        world.kill(Peer::Node(3), Death::PowerLoss);
+        world.start(4);
+        world.run_for(2 * SECOND);
+        write(&mut world, a, X, 2);
+        world.run_for(SECOND);
+
+        lose_all_power(&mut world);
+        old.into_iter().for_each(|(node, disk)| put_disk(&mut world, node, disk));
+        match is_empty {
+            true => put_disk(&mut world, 2, MemoryDisk::new(1)),
+            false => make_unreadable(&mut world, 2),
+        }
+        start_all(&mut world, 0..4);
+        assert_blocked(&mut world);
+        assert_eq!(world.awaited(), [4]);
+        world.start(4);
+        assert_serves(&mut world, 2);
+    }
+}
+
+/// The four cannot tell this from the case above. An empty node in the dead one's place says that it has nothing more.
+#[test]
+fn a_majority_of_restarted_disks_goes_on_beside_a_lost_one_once_all_answer() {
     let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
     world.kill(Peer::Node(4), Death::PowerLoss);
     world.run_for(A_FEW_SECONDS);
@@ -156,7 +210,61 @@ fn a_majority_of_whole_disks_goes_on_beside_such_a_disk() {
     lose_all_power(&mut world);
     make_unreadable(&mut world, 3);
     start_all(&mut world, 0..4);
+    assert_blocked(&mut world);
+    put_disk(&mut world, 4, MemoryDisk::new(1));
+    world.start(4);
     assert_serves(&mut world, 2);
+}
+
+/// Every quorum that could have committed a return has one of the nodes that kept running.
+#[test]
+fn two_of_five_that_kept_running_go_on_beside_an_empty_disk() {
+    let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+    world.kill(Peer::Node(4), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    write(&mut world, a, X, 2);
+    put_disk(&mut world, 0, MemoryDisk::new(1));
+    restart(&mut world, 1);
+    world.start(0);
+    assert_serves(&mut world, 2);
+}
+
+/// Node 0's process hangs while node 2 is dismissed, and wakes when all who knew of its successor are away or unreadable.
+#[test]
+fn a_woken_twin_excuses_nobody_beside_a_disk_that_may_hide_the_return() {
+    let (mut world, a) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    world.replace_hung(0, MemoryDisk::new(1));
+    world.start(0);
+    assert_serves(&mut world, 1);
+    world.start(2);
+    await_whole(&mut world);
+    write(&mut world, a, X, 2);
+
+    (1..3).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.swap_twins(0);
+    make_unreadable(&mut world, 1);
+    world.start(1);
+    assert_blocked(&mut world);
+}
+
+/// Node 0 is dismissed, and is mended with node 2's state. So it is the first of those with the best log.
+#[test]
+fn a_dismissed_member_that_was_mended_leaves_the_election_to_the_others() {
+    let (mut world, _) = stage_three();
+    world.ask_for_checkpoint(0, GroupId::Home(0));
+    world.run_for(SECOND);
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    lose_all_power(&mut world);
+    let disk = world.disk(0);
+    let (checkpoint, _) =
+        disk.list().unwrap().into_iter().find(|(name, _)| name.starts_with("checkpoint")).unwrap();
+    disk.tamper(&checkpoint, |bytes| bytes.fill(7));
+    put_disk(&mut world, 1, MemoryDisk::new(1));
+    start_all(&mut world, 0..3);
+    assert_serves(&mut world, 1);
 }
 
 /// The disk refuses every block that it has, until that is written again.
@@ -219,6 +327,37 @@ pub fn a_return_that_is_only_logged_ends_the_excuse() {
     world.start(2);
     await_whole(&mut world);
     assert!(world.view().unwrap().next_epoch >= next_epoch);
+}
+
+/// Node 0 logs its return to the root in a frame that is torn before the commit index. No other disk has that index either.
+#[test]
+fn a_member_with_the_best_log_stands_though_nobody_knows_its_return_to_be_committed() {
+    let (mut world, _) = stage_three();
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    let leader = world.leader(GroupId::Root).unwrap();
+    let old = world.drive(leader).disk.copy();
+    world.start(0);
+    assert!(world.run_until_sent(5 * SECOND, readmits).is_some());
+    for _ in 0..100 {
+        world.intercept(move |envelope| envelope.to != Peer::Node(leader));
+        world.run_for(MILLI);
+        // Only the root's replicas hear anything, and nothing of what is committed.
+        for mut envelope in world.stop_intercepting() {
+            let Message::Replica(it) = &mut envelope.message else { continue };
+            if let (GroupId::Root, ReplicaBody::Raft(raft)) = (it.group, &mut it.body) {
+                raft.commit = Default::default();
+                world.deliver(&envelope);
+            }
+        }
+    }
+    assert_eq!(world.replicas()[&GroupId::Root][0].1.standing, Standing::Following);
+
+    lose_all_power(&mut world);
+    put_disk(&mut world, leader, old);
+    start_all(&mut world, 0..3);
+    assert_serves(&mut world, 1);
+    await_whole(&mut world);
 }
 
 /// X is 2 on the disks of `dark` and of one other node. All lose power, and the other two come back.

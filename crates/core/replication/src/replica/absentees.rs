@@ -11,6 +11,8 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::disk::Members;
 use holdfast_wire::ids::NodeId;
 
+use super::recovery::{Accounts, last_intact_entry};
+
 /// Whom one election goes on without.
 #[derive(Debug, Default)]
 pub(super) struct Absentees {
@@ -24,38 +26,51 @@ pub(super) struct Absentees {
 }
 
 /// The members that some of these configurations does not excuse.
-pub(super) fn needed_members(configurations: &[Members]) -> BTreeSet<NodeId> {
+pub(super) fn needed_members(configurations: &[Members], accounts: &Accounts) -> BTreeSet<NodeId> {
     let heeded = if planted(Bug::ReturnedMemberExcused) { &configurations[..1] } else { configurations };
+    let is_in_doubt = configurations.iter().any(|members| may_have_lost_a_return(members, accounts));
     // A lone voter may have admitted a learner again, and promoted it, with no second disk to remember that.
     let needed = heeded.iter().flat_map(|members| {
-        members.all().filter(|&node| !members.is_dismissed(node) || members.voters.len() == 1)
+        members.all().filter(|&node| is_in_doubt || !members.is_dismissed(node) || members.voters.len() == 1)
     });
     needed.collect()
 }
 
-/// Whether a dismissed member's return may be hidden by damage, and forgotten by the one disk that looks whole.
-/// `hiding` are the nodes whose damaged disks may have held an entry that no log has.
-pub(super) fn may_hide_a_return(members: &Members, hiding: &BTreeSet<NodeId>) -> bool {
-    !members.has_quorum(|voter| !members.is_dismissed(voter) && !hiding.contains(&voter))
+/// Whether a dismissed member's return may be lost with an empty or damaged disk. The rest of the quorum that committed it is a
+/// minority, whose disks may all be old.
+pub(super) fn may_have_lost_a_return(members: &Members, accounts: &Accounts) -> bool {
+    let counts = |voter| !members.is_dismissed(voter);
+    let counting = || accounts.iter().filter(|(node, _)| members.voters.contains(node) && counts(**node));
+    let remembers = |voter| accounts.get(&voter).is_some_and(|it| it.has_been_admitted);
+    let best = last_intact_entry(accounts);
+    // One that has kept running may be a woken twin, which is borne beside damage, but not beside an empty disk.
+    counting().any(|(_, it)| it.unsalvaged_entry > best)
+        || counting().any(|(_, it)| it.blank)
+            && members.has_quorum(|voter| counts(voter) && !remembers(voter))
 }
 
 impl Absentees {
     /// `configurations` are the candidate's applied members and any later ones, and `gone` the nodes that the operator has given up.
-    pub fn new(configurations: &[Members], gone: &BTreeSet<NodeId>, hiding: &BTreeSet<NodeId>) -> Absentees {
-        let dismissed: BTreeSet<NodeId> =
-            configurations.iter().flat_map(|it| it.dismissed.iter().copied()).collect();
-        let excused = match configurations.iter().any(|members| may_hide_a_return(members, hiding)) {
-            true => BTreeSet::new(),
-            false => &dismissed - &needed_members(configurations),
-        };
+    pub fn new(
+        candidate: NodeId,
+        configurations: &[Members],
+        accounts: &Accounts,
+        gone: &BTreeSet<NodeId>,
+    ) -> Absentees {
+        let latest: BTreeSet<NodeId> =
+            configurations.last().into_iter().flat_map(|it| it.dismissed.iter().copied()).collect();
+        // A member is sent its own return only once that is committed, or by a recall. It may be the only one that can stand.
+        let has_returned = |node: &NodeId| *node == candidate && !latest.contains(node);
+        let dismissed = configurations.iter().flat_map(|it| it.dismissed.iter().copied());
+        let dismissed: BTreeSet<NodeId> = dismissed.filter(|node| !has_returned(node)).collect();
+        let excused = &dismissed - &needed_members(configurations, accounts);
 
         let can_spare = |nodes: &BTreeSet<NodeId>| {
             configurations.iter().all(|members| members.has_quorum(|voter| !nodes.contains(&voter)))
         };
         if gone.is_subset(&excused) || !can_spare(gone) {
             // They are too many only if a recall, as below, is in the log and not known to be committed. It is finished then.
-            let latest = configurations.last().into_iter().flat_map(|it| it.dismissed.iter().copied());
-            let left_out = if can_spare(&dismissed) { dismissed } else { latest.collect() };
+            let left_out = if can_spare(&dismissed) { dismissed } else { latest };
             Absentees { excused, left_out, is_by_word: false }
         } else if can_spare(&(&dismissed | gone)) {
             Absentees { excused: &excused | gone, left_out: &dismissed | gone, is_by_word: true }

@@ -37,6 +37,7 @@ pub(super) struct AdmissionState {
     /// The entry in which this replica, as the winner of a recovery election, admitted its voters.
     won_at: Option<Position>,
     has_rejoined: bool,
+    has_been_admitted: bool,
 }
 
 impl AdmissionState {
@@ -48,7 +49,13 @@ impl AdmissionState {
         {
             incarnation = former.incarnation;
         }
-        AdmissionState { incarnation, admitted_at: None, won_at: None, has_rejoined: false }
+        AdmissionState {
+            incarnation,
+            admitted_at: None,
+            won_at: None,
+            has_rejoined: false,
+            has_been_admitted: false,
+        }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -57,6 +64,11 @@ impl AdmissionState {
 
     pub fn admitted_at(&self) -> Option<Position> {
         self.admitted_at
+    }
+
+    /// This incarnation or an earlier one has caught up, with no restart since. So it has all that its node has acknowledged.
+    pub fn has_been_admitted(&self) -> bool {
+        self.has_been_admitted
     }
 
     /// It has voted, or heard from a leader, since it started. So its group goes on without whatever its disk has lost.
@@ -71,6 +83,7 @@ impl AdmissionState {
     /// The entry at `at` admits this incarnation, and is flushed with all before it.
     pub fn confirm(&mut self, at: Position) {
         self.admitted_at = Some(at);
+        self.has_been_admitted = true;
     }
 
     /// Becomes a new incarnation, which no earlier leader can count on.

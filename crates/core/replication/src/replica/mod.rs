@@ -306,6 +306,8 @@ impl<M: StateMachine> Replica<M> {
             true => Standing::Following,
         };
         let voters = self.core.members().voters.iter().copied();
+        let Replica { recovery, core, election, durability, repair, loose, machine, .. } = self;
+        let local = Local { core, election, durability, repair, loose, machine };
         let mut status = ReplicaStatus {
             group: self.core.group,
             standing,
@@ -313,7 +315,7 @@ impl<M: StateMachine> Replica<M> {
             last: self.core.last(),
             applied: self.core.applied(),
             members: self.core.members().clone(),
-            electors: absentees::needed_members(&recovery::configurations(&self.core)).into_iter().collect(),
+            electors: recovery.electors(&local, cx),
             in_step: voters
                 .filter(|&voter| self.core.is_leader() && self.election.is_in_step(&self.core, voter, cx))
                 .collect(),

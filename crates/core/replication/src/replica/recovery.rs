@@ -19,7 +19,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::view::View;
 use holdfast_wire::view::absentees::Word;
 
-use super::absentees::{Absentees, may_hide_a_return};
+use super::absentees::{Absentees, may_have_lost_a_return, needed_members};
 use super::core::{Core, reply_as_absent};
 use super::durability::Durability;
 use super::election::Election;
@@ -29,7 +29,7 @@ use super::repair::Repair;
 use crate::host::Host;
 use crate::machine::StateMachine;
 
-type Accounts = BTreeMap<NodeId, Account>;
+pub(super) type Accounts = BTreeMap<NodeId, Account>;
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
@@ -106,24 +106,18 @@ pub fn answer_as_absent<S>(from: NodeId, probe: &ReplicaMessage, cx: &mut Host<S
 /// entry that no log has, and so may a damaged disk, the two may have committed it.
 fn has_enough_disks(members: &Members, accounts: &Accounts, absentees: &Absentees) -> bool {
     let best = last_intact_entry(accounts);
-    let hiding = may_hide_an_entry(accounts);
-    let is_whole = |account: &Account| !(account.blank || !hiding.is_empty() && account.torn_entry > best);
+    let lacks_an_entry = accounts.values().any(|it| it.unsalvaged_entry > best);
+    let is_whole = |account: &Account| !(account.blank || lacks_an_entry && account.torn_entry > best);
     let may_have_forgotten = |voter| !accounts.get(&voter).is_some_and(is_whole);
     let are_all_whole =
         members.voters.iter().all(|&it| absentees.excused.contains(&it) || !may_have_forgotten(it));
-    let has_nothing_more = |voter| members.is_dismissed(voter) && !may_hide_a_return(members, &hiding);
+    let has_nothing_more = |voter| members.is_dismissed(voter) && !may_have_lost_a_return(members, accounts);
     let overlaps = !members.has_quorum(|voter| may_have_forgotten(voter) && !has_nothing_more(voter));
     overlaps && (are_all_whole || !absentees.is_by_word) || planted(Bug::EmptyDisksSuffice)
 }
 
-/// The nodes whose damaged disks may have held an entry that no log has.
-fn may_hide_an_entry(accounts: &Accounts) -> BTreeSet<NodeId> {
-    let best = last_intact_entry(accounts);
-    accounts.iter().filter(|(_, it)| it.unsalvaged_entry > best).map(|(&node, _)| node).collect()
-}
-
 /// Where the winner's log will end. A draft outbids any shorter log, and the best log takes the loose entries that continue it.
-fn last_intact_entry(accounts: &Accounts) -> Position {
+pub(super) fn last_intact_entry(accounts: &Accounts) -> Position {
     let mut last = accounts.values().map(|it| it.last.max(it.salvaged_entry)).max().unwrap_or_default();
     while accounts.values().any(|it| it.loose.contains(&last.next())) {
         last = last.next();
@@ -185,7 +179,7 @@ fn offered_log(core: &Core) -> Position {
 }
 
 /// The applied members, and any later ones.
-pub(super) fn configurations(core: &Core) -> Vec<Members> {
+fn configurations(core: &Core) -> Vec<Members> {
     let later = membership::unapplied(&core.raft).map(|(_, members)| members);
     [core.members().clone()].into_iter().chain(later).collect()
 }
@@ -207,11 +201,13 @@ fn awaits_its_voters(core: &Core) -> bool {
     core.is_leader() && core.members().has_quorum(has_voted)
 }
 
-/// Whether this replica has the best log, or the first of the best.
+/// Whether this replica has the best log, or the first of the best. A dismissed member may have been mended with it, but cannot stand.
 fn is_best(core: &Core, accounts: &Accounts) -> bool {
     let rank = |node: NodeId| core.latest_members().all().position(|it| it == node).unwrap_or(usize::MAX);
     let replicas = accounts.iter().filter(|(_, account)| !account.voters.is_empty());
-    let best = replicas.max_by_key(|&(&node, it)| (it.last, it.applied, !it.blank, Reverse(rank(node))));
+    let best = replicas.max_by_key(|&(&node, it)| {
+        (it.last, !core.latest_members().is_dismissed(node), it.applied, !it.blank, Reverse(rank(node)))
+    });
     best.is_some_and(|(&node, _)| node == core.me)
 }
 
@@ -239,6 +235,7 @@ impl Recovery {
             last: offered_log(core),
             applied: core.applied_at(),
             admitted_at: core.admission.admitted_at().filter(|_| is_member),
+            has_been_admitted: core.admission.has_been_admitted() && is_member,
             voters: core.admitted_voters().filter(|_| is_member && !local.durability.needs_base()).collect(),
             stands_in_vain: local.election.stands_in_vain(core),
             blank: local.durability.is_blank() || !is_member,
@@ -320,6 +317,13 @@ impl Recovery {
     /// The accounts show that the disks which are left may lack something that was acknowledged.
     pub fn is_lost(&self) -> bool {
         self.is_lost
+    }
+
+    /// The members whose votes it would need, by the accounts so far.
+    pub fn electors<M: StateMachine>(&self, local: &Local<M>, cx: &Host<M::Shared>) -> Vec<NodeId> {
+        let configurations = configurations(local.core);
+        let members = configurations.iter().flat_map(Members::all).collect();
+        needed_members(&configurations, &self.accounts(local, &members, cx)).into_iter().collect()
     }
 
     pub fn is_needed<S>(&self, core: &Core, election: &Election, cx: &Host<S>) -> bool {
@@ -518,7 +522,7 @@ impl Recovery {
         let everybody = members.iter().chain(&outsiders).copied().collect();
         let mut accounts = self.accounts(local, &members, cx);
         let gone = self.given_up(local, &everybody, cx);
-        let absentees = Absentees::new(&configurations, &gone, &may_hide_an_entry(&accounts));
+        let absentees = Absentees::new(cx.me(), &configurations, &accounts, &gone);
         if absentees.left_out.contains(&cx.me()) {
             self.campaign = None;
             return Step::Wait;

@@ -143,6 +143,8 @@ pub struct Account {
     pub applied: Position,
     /// The entry that admits its present incarnation. None if it has flushed no such entry.
     pub admitted_at: Option<Position>,
+    /// It has caught up since it started, even if it has voted since and is a new incarnation. So its log is no old one.
+    pub has_been_admitted: bool,
     /// The voters as the sender counts them, each with the entry that admits it. Empty if the sender cannot stand.
     pub voters: Vec<(NodeId, Option<Position>)>,
     /// It has stood in several ordinary elections since it last had a leader.
