@@ -133,6 +133,7 @@ So the checker excuses no denied entry any more. What is left is an end above th
 
 One later history lost old entries that a base had replaced, with the base itself damaged and never reported: the frame behind it began a term, so the report waited for a third. The old files now wait for that too.
 In another, a group that was set aside kept only the segments with its records, and its loose entries lay in a hole behind them. It now keeps those too.
+Two more, of nearly two million, lost a first base that a start had found in an earlier log's last frame. Such a frame, once damaged, may now hide a group.
 
 **A power loss on a full disk passed for damage.** That came with the eleventh reading's fix for a rescue that has no room for its copy: every group was set aside until a restart.
 The property test of crashes on small disks met it about once in 1,500 cases, so in about one run of seven, and we had been lucky. The rescue now waits for room while the node runs, and the log waits behind it.

@@ -239,6 +239,9 @@ fn find_ending(
         // No start has rescued an earlier log's last frame.
         Tail::At(from) if end != SegmentNumber::MAX => {
             let remnants = behind(from)?;
+            // A start in the new log may have vouched for a first base in it, which raised no floor of this one.
+            has_damaged_last_frame = remnants.may_hide_a_group(&catalogue);
+            may_hide_a_group |= has_damaged_last_frame;
             for (&group, base) in &catalogue.bases {
                 if remnants.may_have_held(group) > base.outline.last {
                     raise(&mut catalogue.torn, group, remnants.may_have_held(group));

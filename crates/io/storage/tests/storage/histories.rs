@@ -25,7 +25,7 @@ use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
 /// These have failed before, and are too rare for the sample.
-const REGRESSIONS: [u64; 2] = [160_998, 237_527];
+const REGRESSIONS: [u64; 4] = [160_998, 237_527, 1_008_078, 1_157_731];
 const THREADS: usize = 4;
 const STARTS: usize = 8;
 const GROUPS: [GroupId; 2] = [GroupId::Home(0), GroupId::Home(1)];
