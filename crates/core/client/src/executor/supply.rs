@@ -190,6 +190,12 @@ impl Supply {
     /// A miss on this line holds up all calls about some address, so no pointer has led to it in time. Its neighbours
     /// probably belong to the same structure: fetches its page or, if several pages there have been missed so, its run.
     pub fn widen(&mut self, line: LineNo, parts: &mut Parts) {
+        // The books have counts that everybody adds to. An add waits for a line that the executor has, and for no other.
+        let is_of_books = line >= line_at(MAX_SPACE_BYTES);
+        let was_foreseen = parts.workspace.store.get(line).is_some_and(|it| it.state != State::Fetching);
+        if is_of_books || was_foreseen {
+            return;
+        }
         let earned = std::mem::take(&mut parts.workspace.neighbours_used) * NEIGHBOURS_PER_USE;
         self.room_to_widen = (self.room_to_widen + earned + 1).min(MAX_ROOM_TO_WIDEN);
         if self.room_to_widen < LINES_PER_PAGE || self.recalled.contains_key(&line) {
@@ -200,9 +206,7 @@ impl Supply {
         }
         let pages = self.troubled_pages.entry(line / LINES_PER_RUN).or_default();
         *pages |= 1 << (line / LINES_PER_PAGE % PAGES_PER_RUN);
-        // A run of the books describes far more than any one structure.
-        let is_narrow = pages.count_ones() < TROUBLED_PAGES_FOR_RUN || line >= line_at(MAX_SPACE_BYTES);
-        let width = if is_narrow { LINES_PER_PAGE } else { LINES_PER_RUN };
+        let width = if pages.count_ones() < TROUBLED_PAGES_FOR_RUN { LINES_PER_PAGE } else { LINES_PER_RUN };
         let first = line / width * width;
         for neighbour in first..first + width {
             if !self.recalled.contains_key(&neighbour) && self.prefetch(neighbour, parts) {

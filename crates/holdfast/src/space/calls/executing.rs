@@ -33,6 +33,8 @@ const LOOK_EVERY: Duration = CLAIM_LAPSE.checked_div(60).expect("60 is not 0");
 const SLOW_RUN: Duration = Duration::from_millis(25);
 const SLOW_RUNS_IN_A_ROW: u32 = 4;
 const DECLINE_SLOW_FOR: Duration = Duration::from_secs(1);
+/// The whole cluster waits for this thread, and its machine's other threads would take a third of its time.
+const NICENESS: libc::c_int = -10;
 /// As much as the thread of a C program would have.
 const STACK_BYTES: usize = 8 << 20;
 
@@ -142,6 +144,8 @@ fn watch_one_runner(space: &Space, lane: &Arc<Lane>, overran: Vec<CallId>) -> Op
 }
 
 fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>) {
+    // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
+    unsafe { libc::nice(NICENESS) };
     let heap = Heap::for_executor(Books::of(&space.0.layout));
     let mut runner = Runner {
         section: Section::new(AsyncSection::for_executor(space.clone(), LanePort::new(lane), heap.clone())),

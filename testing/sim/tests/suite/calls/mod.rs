@@ -38,6 +38,9 @@ const WALK: ProcedureId = ProcedureId(4);
 const DITHER: ProcedureId = ProcedureId(5);
 /// Takes the first node off a chain of pointers.
 const POP: ProcedureId = ProcedureId(6);
+/// Touches the heap's books as an allocation does.
+const ALLOCATE: ProcedureId = ProcedureId(7);
+const VISIT: ProcedureId = ProcedureId(8);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -93,7 +96,7 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -111,6 +114,8 @@ impl Procedures for Bumper {
             WALK => gathering::walk,
             DITHER => gathering::dither,
             POP => warming::pop,
+            ALLOCATE => warming::allocate,
+            VISIT => warming::visit,
             _ => bump,
         };
         let Ok(value) = procedure(workspace) else {

@@ -1,8 +1,8 @@
-//! A successor starts with no lines, and with all the calls that have waited for it.
+//! Getting an executor its lines, and leaving them there. A successor starts with none, and with all the calls that have waited for it.
 
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
-use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES, SPACE_BASE, pointee};
+use holdfast_wire::space::{MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES, SPACE_BASE, pointee};
 
 use super::*;
 
@@ -67,6 +67,13 @@ fn make_chain(world: &mut World, peer: Peer) {
     });
 }
 
+fn send_of(world: &mut World, peer: Peer, procedure: ProcedureId) -> Job<Answer> {
+    world.spawn(peer, async move |mut program| {
+        let shared = program.shared();
+        send_call(&mut program, &shared, procedure, X, Bytes::new(), Vec::new(), || {}).await.map(value_of)
+    })
+}
+
 #[test]
 fn a_successor_works_off_a_backlog_on_a_deep_structure_in_a_few_round_trips() {
     let (mut world, first, second) = stage_with(Setup { latency: LATENCY, ..Setup::new(5, 2, 3) });
@@ -74,20 +81,58 @@ fn a_successor_works_off_a_backlog_on_a_deep_structure_in_a_few_round_trips() {
     let has_pointers = || Bumper { has_pointers: true, ..Bumper::default() };
     start_executor_with(&mut world, first, has_pointers());
     start_executor_with(&mut world, second, has_pointers());
-    let send_pop = |world: &mut World| {
-        world.spawn(second, async |mut program| {
-            let shared = program.shared();
-            send_call(&mut program, &shared, POP, X, Bytes::new(), Vec::new(), || {}).await.map(value_of)
-        })
-    };
-    let warm = send_pop(&mut world);
+    let warm = send_of(&mut world, second, POP);
     assert_eq!(world.finish(warm), Ok(Some(0)));
 
     world.kill(first, Death::PowerLoss);
     let began = world.now();
-    let backlog = Vec::from_iter((1..NODES).map(|_| send_pop(&mut world)));
+    let backlog = Vec::from_iter((1..NODES).map(|_| send_of(&mut world, second, POP)));
     let mut popped = Vec::from_iter(backlog.into_iter().map(|job| world.finish(job).unwrap().unwrap()));
     popped.sort_unstable();
     assert_eq!(popped, Vec::from_iter(1..NODES));
     assert!(world.now() - began < P6_BOUND, "the last took {} µs", world.now() - began);
+}
+
+/// A line of the heap's books that every allocation reads. Those beside it have counts.
+const MARKS: u64 = 2 * MAX_SPACE_BYTES;
+
+pub fn allocate(workspace: &mut Workspace) -> Result<u64, Failure> {
+    word_at(workspace, MARKS)?;
+    workspace.add(MARKS + LINE, 1).map(|()| 0)
+}
+
+/// Otherwise it would hold the counts, and its calls and everybody else's allocations would take turns on them.
+#[test]
+fn a_crowd_that_misses_a_line_of_the_books_does_not_fetch_its_neighbours() {
+    let (mut world, executor, caller) = stage();
+    let backlog = Vec::from_iter((0..50).map(|_| send_of(&mut world, caller, ALLOCATE)));
+    world.run_for(100 * MILLI);
+    start_executor(&mut world, executor);
+    backlog.into_iter().for_each(|job| assert_eq!(world.finish(job), Ok(Some(0))));
+    let first_try = world.perform(caller, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        attempt.add(MARKS + 2 * LINE, 1)?;
+        attempt.commit().await
+    });
+    assert_eq!(first_try, Ok(()));
+}
+
+#[test]
+fn the_home_of_a_busy_line_sheds_no_slots_for_its_batches() {
+    let mut setup = Setup::new(5, 2, 3);
+    setup.layout.timing.swamped_ops_per_s = 100;
+    let (mut world, first, second) = stage_with(setup);
+    start_executor(&mut world, first);
+    let slots = world.view().unwrap().slots.clone();
+    for _ in 0..500 {
+        let job = send_of(&mut world, second, VISIT);
+        assert_eq!(world.finish(job), Ok(Some(0)));
+        world.run_for(10 * MILLI);
+    }
+    assert_eq!(world.view().unwrap().slots, slots);
+}
+
+/// Reads from many of home 0's slots.
+pub fn visit(workspace: &mut Workspace) -> Result<u64, Failure> {
+    (0..16).try_for_each(|nth| word_at(workspace, node(nth)).map(drop)).map(|()| 0)
 }

@@ -254,7 +254,8 @@ impl Leader {
         let settle_at = cx.clock.now + deference + timeout + SETTLE_DELAY_STEP * u32::from(settle_delay);
         self.tries.open(&yes, new_pages, from, settle_at, |access| {
             self.interests.note_lock(access, proposal, session);
-            if let Access::Lines { lines, .. } = access {
+            // An executor spends more on a line than its home does, so batches swamp no home. Each move would stall all calls.
+            if let (Access::Lines { lines, .. }, None) = (access, session) {
                 self.statistics.count_access(state.books.ownership_table.slot_of(lines.page));
             }
         });
