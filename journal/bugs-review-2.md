@@ -483,6 +483,21 @@ Zeroes and sweeps that are carried out late had no test of their own against old
 Followed by reading, without finding a fault: those chores against streams, moves and listings; zeroes that take no room in a prepare; the third reading's fixes; an executor's renewed holds; and the quicker failover,
 since no span, ceiling or lease depends on a timer.
 
+### A fifth reading of the cache
+No torn or stale read, and no lost update. The executor had both halves of the fault that earlier readings found in tries. In each case the fenced write was still ordered before
+its fence, and no caller could get a result that it contradicts, since a batch closes its homes before it commits. The tests are in `calls/aftermath.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A procedure saw the aftermath of a fence, a try in the executor's process found a word unchanged, and then the fenced write arrived,** at a home that could not hear the root. | An executor's lines come by a session, and not as answers to reads. The second reading followed the result to the caller. | A line that arrives tells the process of its time. |
+| **A procedure found a word unchanged after its process had seen the aftermath, and then the fenced write arrived.** | The executor's time went on only for a new line or a sealed batch. A hold keeps the prepare out too, so only a shared line shows it. | No call runs until the executor's time has reached the last leap. That costs a round trip for each. |
+
+The fourth reading's two exceptions narrow none of the promises. A try that reads a line again, or reads its snapshot, was open at the fence and is ordered before the fenced write, or fails.
+To close the home for it could change nothing that it sees.
+
+Followed by reading, without finding a fault: the relay's stamps, leases and pulses; claims, and the bytes and extras that answer a read in its turn; the crawler, the exploring of a busy line and the executor's index;
+and the room beside tries in doubt.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

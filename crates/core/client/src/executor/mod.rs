@@ -220,6 +220,7 @@ impl Executor {
             Event::Cancel(id) => self.cancel(id),
             Event::Superseded => self.is_superseded = true,
             Event::Lines { lines, bytes, since } => {
+                self.shared.note_seen(since);
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
             Event::Leads(_) | Event::Explored(_) if self.progress == Progress::AwaitingDecision => {}
@@ -414,6 +415,7 @@ impl Executor {
         if matches!(self.progress, Progress::AwaitingDecision | Progress::Over) {
             return false;
         }
+        self.sessions.follow_leaps();
         self.sessions.advance_time(&self.workspace.store, &self.queue);
         let (supply, mut parts) = self.supply();
         supply.admit(&mut parts);
@@ -469,7 +471,9 @@ impl Executor {
     }
 
     fn may_run(&self) -> bool {
-        !self.is_batch_full() && !self.sealed.as_ref().is_some_and(|sealed| sealed.has_lost_a_call)
+        self.sessions.is_past_leap()
+            && !self.is_batch_full()
+            && !self.sealed.as_ref().is_some_and(|sealed| sealed.has_lost_a_call)
     }
 
     fn is_batch_full(&self) -> bool {

@@ -25,6 +25,8 @@ pub struct Sessions {
     time: Time,
     /// The time that the homes are being asked to vouch for. `time` does not pass it.
     target: Time,
+    /// Nothing runs before `time` has reached this.
+    leapt_at: Time,
     /// What the homes have been told.
     reach: Reach,
     outbox: Vec<(HomeId, FromExecutor)>,
@@ -69,6 +71,7 @@ impl Sessions {
             homes: homes.collect(),
             time: Time::ZERO,
             target: shared.latest_seen(),
+            leapt_at: Time::ZERO,
             reach: Reach::Unknown,
             outbox: Vec::new(),
             epoch,
@@ -134,6 +137,20 @@ impl Sessions {
     pub fn aim_at(&mut self, time: Time) -> Time {
         self.target = self.target.max(time).max(self.shared.latest_seen());
         self.target
+    }
+
+    /// Like cached lines, the executor's have not closed their homes to the [fences](crate::leaps) since its time. It goes for one leap
+    /// at a time, or a slow executor would never catch up with frequent ones.
+    pub fn follow_leaps(&mut self) {
+        let last = self.shared.cache.leaps.last();
+        if self.is_past_leap() && last > self.time {
+            self.leapt_at = last;
+            self.aim_at(last);
+        }
+    }
+
+    pub fn is_past_leap(&self) -> bool {
+        self.time >= self.leapt_at
     }
 
     pub fn is_on_target(&self) -> bool {

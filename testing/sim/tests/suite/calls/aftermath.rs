@@ -27,6 +27,102 @@ fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
     assert_too_late(&mut world, &prepare);
 }
 
+/// Every procedure reads the word that its input names.
+#[derive(Clone, Default)]
+struct Looker {
+    seen: Rc<Cell<Option<u64>>>,
+    /// Its runs get no further than the read.
+    dithers: Rc<Cell<bool>>,
+}
+
+impl Procedures for Looker {
+    fn defined(&mut self) -> &[ProcedureId] {
+        &[BUMP]
+    }
+
+    fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
+        let mut word = [0; 8];
+        if workspace.read(u64::from_le_bytes(call.input[..].try_into().unwrap()), &mut word).is_ok() {
+            self.seen.set(Some(u64::from_le_bytes(word)));
+        }
+        if self.dithers.get() {
+            workspace.postpone();
+        }
+        Ran::Succeeded(Bytes::new())
+    }
+
+    fn is_dismissed(&self) -> bool {
+        false
+    }
+}
+
+impl Looker {
+    fn start(world: &mut World, peer: Peer) -> Looker {
+        let looker = Looker::default();
+        let mut its_looker = looker.clone();
+        world.spawn(peer, async move |program| {
+            let geometry = Box::new(NoPointers);
+            let config = ExecutorConfig { memory_bytes: 1 << 20, geometry, expect_random_access: |_| {} };
+            execute(|| program.clone(), program.shared(), config, &mut its_looker).await;
+        });
+        world.run_for(100 * MILLI);
+        looker
+    }
+
+    /// Returns as soon as a run has seen the word.
+    fn look(&self, world: &mut World, caller: Peer, at: u64) -> Option<u64> {
+        self.seen.take();
+        world.spawn(caller, async move |mut program| {
+            let (shared, input) = (program.shared(), Bytes::copy_from_slice(&at.to_le_bytes()));
+            _ = send_call(&mut program, &shared, BUMP, X, input, Vec::new(), || {}).await;
+        });
+        world.run_until(100 * MILLI, |_| self.seen.get().is_some());
+        self.seen.get()
+    }
+}
+
+/// The executor's process hears nothing from the root, so only the line can tell it how late it is.
+#[test]
+fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() {
+    let (mut world, worker, heir) = stage_word(Setup::new(9, 3, 3));
+    let executor = attach(&mut world);
+    let looker = Looker::start(&mut world, executor);
+    let prepare = hold_a_prepare(&mut world, worker);
+    part_home_2_from_the_root(&mut world);
+    world.intercept(move |it| {
+        let is_to_home_2 = matches!(it.message, Message::ToHome(2, _));
+        it.to == executor && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
+    });
+    world.detach(worker);
+    assert!(world.run_until(100 * MILLI, is_fenced));
+    write(&mut world, heir, X, 7);
+    assert_eq!(looker.look(&mut world, heir, X), Some(7));
+    assert_eq!(open_and_get(&mut world, executor, Mode::Writing, W).1, 5);
+    assert_too_late(&mut world, &prepare);
+}
+
+/// The executor has had the word since before the fence, and shares it, so no hold keeps the prepare out.
+#[test]
+fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home() {
+    let (mut world, worker, caller) = stage_word(Setup::new(9, 3, 3));
+    let executor = attach(&mut world);
+    let looker = Looker::start(&mut world, executor);
+    for _ in 0..2 {
+        assert_eq!(looker.look(&mut world, caller, W), Some(5));
+        world.run_for(50 * MILLI);
+    }
+    assert_eq!(open_and_get(&mut world, caller, Mode::Writing, W).1, 5);
+    let prepare = hold_a_prepare(&mut world, worker);
+    part_home_2_from_the_root(&mut world);
+    world.intercept(move |it| it.from == caller && matches!(it.message, Message::ToHome(2, _)));
+    world.detach(worker);
+    assert!(world.run_until(100 * MILLI, is_fenced));
+    write(&mut world, executor, X, 7);
+    looker.dithers.set(true);
+    assert_eq!(looker.look(&mut world, caller, W), Some(5));
+    assert_too_late(&mut world, &prepare);
+}
+
 /// Home 1's leader sleeps while it is replaced. `behind` has [`Y`] in its cache, and hears neither of that nor of the time.
 fn depose_unbeknown_to(world: &mut World, behind: Peer, other: Peer) -> Peer {
     let deposed = Peer::Node(2);
