@@ -102,6 +102,24 @@ Each of the following was corrected while the simulator was being written, to wh
 Seed 50019445 had a section of 2.3 s under a single fault, a dead node in a group of three. But the fault before it, a slow disk, had begun a checkpoint write that took until 2.2 s *after* that death, and
 the log had filled behind it. So only one replica could flush. The next fault now waits for such a write, and the wait counts towards the slow disk's own time bound.
 
+## A twin and an empty disk in a root of two (the test was wrong)
+Seed 1215 of `--limps` elected two leaders of the root in one term. The cluster had shrunk to nodes 1 and 3, and its log showed the other three as removed. Node 3 hung and was replaced, and the two went on.
+Two seconds later node 1 was replaced with an empty disk. Before that had caught up, node 3's twin woke, and won a recovery election with the empty node's vote.
+
+No system can both avoid that and bear one empty disk in a cluster of two. Compare two runs, which are the same until node 3 stops:
+
+- **A.** Node 3 only pauses, so nothing is committed. The removed nodes are switched off. Node 1 restarts empty, and node 3 resumes. One disk is lost, and node 3 has every write.
+  P7 has node 1 catch up, and the simulator demands that the cluster then serves. It must do so after some finite time, with word from nobody else.
+- **B.** The seed, with all packets from other processes to the twin and the empty node held up for that long, as [assumption 1](../docs/reference/guarantees.md#assumptions) allows.
+
+The twin has the same memory and disk in both, and the empty node has none. They get the same messages, so they serve in B too, without what the successor committed.
+[recovery.md](../docs/internals/recovery.md#what-no-rule-can-tell) already counted such a twin as an old disk, but a storm never did, and so had spoiled two disks of two.
+
+Now a storm leaves a twin asleep in that one case: its log has two voters of the root, the other one has the spoiled disk, is up and has no entry that the twin lacks, and the successor has one or is down.
+Twins still wake beside an empty disk in any larger root, and in a root of two at all other times. No limit, load or seed has changed.
+
+In the seed itself a removed node that knew of the successor was within reach. The real transport would probably have ended the twin on its word, but that is a race, so the simulator leaves it out.
+
 ## A newcomer deposed a healthy leader
 In seed 93001118 with `--cells --replaced`, a reader got a conflict with no fault near. The root was spreading replicas after the replacement, so a leader handed over just as a new replica was probing.
 Its peers' accounts, some from before the hand-over and some from after, showed no leader. It took that for a group that had restarted, and raised the term: 0.17 s without a leader, and the old versions gone.

@@ -58,7 +58,7 @@ It ran the simulator's rack with two sites, with most machines limping, with lim
 - **Not cured.** With one machine of three 120 ms late, another's death costs 1.4 to 3.5 s. When every round trip leaps to 600 ms, there are 16 elections before the timeouts have grown. Staggering the candidates by the round trip made that 10,
   and helped a machine that was 400 ms late, but mostly added 0.5 to 0.9 s to the first case, so it was left out. A program that is 60 ms late does not count as limping, and leaves the others a quarter of a busy line.
 - **Runs that fail, and are not cured.** Of the first 2,000 seeds of `--limps`, seven have a section of 2.0 to 3.0 s, the same with and without the two fixes. Seed 1215 elects two leaders of the root in one term: its two voters are both replaced
-  within 2.1 s, and a twin wins with the vote of an empty disk. That looks like [a case that no rule can tell](../docs/internals/recovery.md#what-no-rule-can-tell), but it has not been shown to be one.
+  within 2.1 s, and a twin wins with the vote of an empty disk. [No rule can tell that case](bugs-simulator.md#a-twin-and-an-empty-disk-in-a-root-of-two-the-test-was-wrong).
   Two runs of chaos at loads of 90 to 170 on 32 cores had sections of up to 2.30 and 2.02 s, under `narrow-leader` at worst.
 
 ## Constant durations

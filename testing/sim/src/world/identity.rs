@@ -6,7 +6,7 @@
 use holdfast_server::node::{Ending, Node};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::{History, Kinship};
-use holdfast_wire::{NodeId, Peer};
+use holdfast_wire::{GroupId, NodeId, Peer};
 
 use super::{Chore, Death, Event, Input, Machine, World};
 use crate::{Micros, Seen};
@@ -74,6 +74,19 @@ impl World {
     /// The nodes that have a second process just now.
     pub fn twinned(&self) -> Vec<NodeId> {
         self.twins.keys().copied().collect()
+    }
+
+    /// Whether the root has two voters by the log of `node`'s twin, and the other is up and has no entry that the twin lacks, though
+    /// the twin's successor may have.
+    pub fn is_successor_forgotten(&self, node: NodeId, other: NodeId) -> bool {
+        let root = |machine: &Machine| {
+            machine.node.as_ref()?.status(false).replicas.into_iter().find(|it| it.group == GroupId::Root)
+        };
+        let Some(twin) = self.twins.get(&node).and_then(root) else { return false };
+        let knows_more = |id: NodeId| root(&self.machines[id as usize]).is_some_and(|it| it.last > twin.last);
+        let is_a_pair = [[node, other], [other, node]].iter().any(|pair| twin.members.voters == pair);
+        let may_have_gone_on = knows_more(node) || self.node(node).is_none();
+        is_a_pair && self.node(other).is_some() && !knows_more(other) && may_have_gone_on
     }
 
     /// The one of the two that was running hangs, and the other runs and gets the node's packets.

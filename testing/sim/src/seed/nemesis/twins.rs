@@ -9,7 +9,7 @@ use super::{Fault, Nemesis};
 use crate::{MILLI, SECOND, World, spread};
 
 impl Nemesis {
-    /// The replacement's disk counts as the one that is spoiled. The twin itself does not, however late it wakes.
+    /// The replacement's disk counts as the one that is spoiled. The twin itself does not, but for one case in `wake_a_twin`.
     pub(super) fn twin(&mut self, world: &mut World, node: NodeId) {
         self.look_at_health(world);
         let is_registered = world.node(node).is_some_and(|node| node.registered_at().is_some());
@@ -40,6 +40,11 @@ impl Nemesis {
     /// The two take turns, the old one on one side of a partition and the new one on the other.
     fn wake_a_twin(&mut self, world: &mut World) {
         let Some(&node) = world.twinned().choose(&mut world.rng) else { return };
+        // To these two, it would be as if the twin had only paused, and they must recover from that by themselves. The proof is in
+        // `journal/bugs-simulator.md`.
+        if self.spoiled.is_some_and(|spoiled| world.is_successor_forgotten(node, spoiled)) {
+            return;
+        }
         let others: Vec<_> = world.peers().into_iter().filter(|&peer| peer != Peer::Node(node)).collect();
         let (old_side, new_side): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|_| world.rng.random_ratio(1, 3));
