@@ -41,7 +41,7 @@ The simulator's `--repairs` found one stall, in 2 of its first 600 seeds. The la
 | A node that was given up and removed made a second root with one empty node, since its disk still excused the third. | The documents said that its removal ends the fault. The model and the assumptions say that its hearing of that does. | See below. |
 
 ## What a second reader found
-The first had left three cases. Each was then staged in the simulator, and failed.
+The first had left three cases. Each was then staged in the simulator, and failed. Two more turned up on the way.
 
 | what | why it was missed | now |
 |---|---|---|
@@ -49,6 +49,7 @@ The first had left three cases. Each was then staged in the simulator, and faile
 | **A lost write** among five: two old disks, one empty or unreadable, one that was behind, and the returned member away. | The same. We had also let three disks that look whole outweigh a damaged one. | The same, and any damage that may hide an entry ends it. |
 | **A wait without end,** with everybody present. A returning member had the best log, and nobody knew its return to be committed. It could not stand, and the others deferred to it. | The model asks whether *some* candidate can win, and loses no commit index on an intact disk. | It stands, and its entry admits it. |
 | The same wait, when a dismissed member had been mended with a peer's state, and so had as good a log. | The model has no damage. | The others rank before it. |
+| **A lost write** among five, in the model. Two were dismissed and one was given up. The recall was committed by the winner and those two, and the other voter went on excusing them. One old disk and the node that was given up then undid it. | Walks from a healthy group never got that far. One that began with two dismissed took 2 million steps. | A recall admits no more than a quorum needs. |
 
 The second row has a price. Five voters with one dead and one unreadable now wait after a power loss, with three good disks, until the dead node is started, be it empty. Those disks look exactly as in the lost write,
 which a group bore before there were dismissals, so we chose to wait. The operator's word asks for undamaged disks too. The test that demanded going on now demands the wait, and then the data.
@@ -60,4 +61,5 @@ We weighed asking for a running replica even when all disks look whole. That wou
 - A damaged replica that settles for what its peers have still waits to hear from a dismissed voter.
 - The process of a node that was given up may never have stopped. If it meets only an emptied partner, the two look exactly like a survivor and its partner, and make a second root. That takes two bad disks of three.
 - The model lacks the rule on empty and damaged disks, which only ever makes a group wait. The simulator stages it.
+- With two words in one walk, the model lets an election that began before them count a vote from an old disk. The code begins such an election again, since its voters have changed. No scope has two words.
 - In the model a node that is given up stays a home's one bad disk for as long as the word stands, so no walk puts an old disk beside it.

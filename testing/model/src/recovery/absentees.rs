@@ -131,7 +131,13 @@ impl World {
                 };
             }
             if suffices(gone) && scope.obeys(Rule::WordRecallsTheDismissed) {
-                return Absentees { excused: gone, left_out: gone, is_by_word: true };
+                let others = dismissed.without(self[candidate].node).iter();
+                let spare =
+                    |out: Set, node| match suffices(out.with(node)) && scope.obeys(Rule::RecallIsLeast) {
+                        true => out.with(node),
+                        false => out,
+                    };
+                return Absentees { excused: gone, left_out: others.fold(gone, spare), is_by_word: true };
             }
         }
         Absentees { excused, left_out, is_by_word: false }

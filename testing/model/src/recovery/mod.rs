@@ -119,6 +119,8 @@ pub enum Rule {
     WordEndsWithAnAdmission,
     /// If those who count are too few without the node that was given up, the dismissed vote and are admitted.
     WordRecallsTheDismissed,
+    /// It admits no more of them than a quorum needs, so its entry is committed only once every voter that counted has it.
+    RecallIsLeast,
     /// If such a recall is cut short, the next winner finishes it. To keep both dismissals would leave no quorum.
     RecallOutlastsTheWord,
     /// A voter and its heir share a seat for a while. Without it, one entry puts the heir in the voter's place.

@@ -375,6 +375,24 @@ fn a_lone_voter_asks_its_dismissed_learner() {
     holds(scope, 2);
 }
 
+/// Nodes 3 and 4 are dismissed, and node 1 is given up. If the recall were committed without node 2, one old disk could undo it.
+#[test]
+fn a_recall_is_not_committed_behind_the_back_of_a_voter() {
+    let opening = const {
+        &[
+            FOUNDED,
+            Scene::Step(Step::Dismiss { leader: 0, node: 4 }),
+            calm(&[0, 1, 2, 3], 0),
+            Scene::Step(Step::Dismiss { leader: 0, node: 3 }),
+            calm(&[0, 1, 2], 0),
+            Scene::Step(Step::GiveUp { id: 1 }),
+            Scene::Step(Step::StandForRecovery { id: 0, term: 2 }),
+        ]
+    };
+    let budget = Budget { recoveries: 1, spoilings: 1, ..NONE };
+    needs(Scope { opening, ..root(5, budget) }, &[Rule::RecallIsLeast]);
+}
+
 /// The node comes back after all, and catches up. Then another comes back with an old disk.
 #[test]
 fn the_operators_word_does_not_outlast_the_disks_that_it_trusted() {

@@ -474,6 +474,30 @@ fn on_the_operators_word_a_dismissed_member_makes_up_the_quorum() {
     }
 }
 
+/// Otherwise node 2 would go on excusing nodes 3 and 4, and recover without them beside node 1 and one old disk.
+#[test]
+fn a_recall_is_committed_only_once_every_voter_that_counted_has_it() {
+    let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+    (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(A_FEW_SECONDS);
+    write(&mut world, a, X, 2);
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    start_all(&mut world, 3..5);
+    assert_blocked(&mut world);
+
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(2)
+            && matches!(&envelope.message, Message::Replica(it)
+                if matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty()))
+    });
+    assert!(!world.give_up(&[1], 3 * SECOND));
+    assert!(!world.stop_intercepting().is_empty());
+    assert!(world.give_up(&[1], 5 * SECOND));
+    assert_serves(&mut world, 2);
+    world.start(1);
+    await_whole(&mut world);
+}
+
 /// The word is held up on its way. Meanwhile node 2 comes back, and later it alone has the last write.
 #[test]
 pub fn a_late_word_trusts_no_disk_that_it_was_not_shown() {

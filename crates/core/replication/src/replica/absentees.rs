@@ -75,8 +75,15 @@ impl Absentees {
         } else if can_spare(&(&dismissed | gone)) {
             Absentees { excused: &excused | gone, left_out: &dismissed | gone, is_by_word: true }
         } else {
-            // The quorum that counted is gone with them, so the dismissed are recalled to make it up.
-            Absentees { excused: gone.clone(), left_out: gone.clone(), is_by_word: true }
+            // The quorum that counted is gone with them, so the dismissed are recalled to make it up. With one more than it
+            // needs, the entry could be committed behind the back of a voter that goes on excusing them.
+            let mut left_out = gone.clone();
+            for node in dismissed.into_iter().filter(|&node| node != candidate) {
+                if can_spare(&(&left_out | &BTreeSet::from([node]))) {
+                    left_out.insert(node);
+                }
+            }
+            Absentees { excused: gone.clone(), left_out, is_by_word: true }
         }
     }
 }
