@@ -34,7 +34,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
-use holdfast_wire::space::Lines;
+use holdfast_wire::space::{Lines, MAX_SPACE_BYTES};
 use holdfast_wire::time::{Now, Time};
 
 use self::batch::{Open, Sealed};
@@ -61,6 +61,8 @@ const MAX_BATCH_RESULT_BYTES: usize = 8 << 20;
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
 const MAX_STOPS: u32 = 1024;
 const MAX_LOSSES: u32 = 8;
+/// A call that has missed this many lines one by one is probably on a long walk.
+const STEPS_PER_EXPLORATION: u32 = 5;
 
 /// The procedures of a process, as its executor runs them.
 pub trait Procedures {
@@ -536,7 +538,14 @@ impl Executor {
     }
 
     fn await_lines(&mut self, ticket: Ticket, about: u64, last: LineNo) {
-        let age = self.queue.get_mut(ticket).expect("it has just run").age;
+        let queued = self.queue.get_mut(ticket).expect("it has just run");
+        let age = queued.age;
+        let is_step = self.workspace.missing.len() == 1 && last < line_at(MAX_SPACE_BYTES);
+        queued.steps += u32::from(is_step);
+        // A home sends no leads with a line that the crawler has asked for, and that keeps only a step or two ahead.
+        if is_step && queued.steps.is_multiple_of(STEPS_PER_EXPLORATION) {
+            self.sessions.order(self.workspace.home_of(last), Order::Explore(as_lines(last)));
+        }
         let missing = std::mem::take(&mut self.workspace.missing);
         // Or the oldest call would wait behind a rival that is younger than it, but older than whoever missed the line first.
         for line in missing.iter().filter_map(|&number| self.workspace.store.get(number)) {

@@ -17,7 +17,11 @@ use super::workspace::Stop;
 use crate::SlowLog;
 use crate::slow_log::{Step, Timeline};
 
+/// So many calls about one address make a crowd, for which all that the address leads to is fetched.
 const CROWD: u32 = 8;
+/// After an outage there would be hundreds of crowds, and fetching for all at once would leave no time to run any call.
+/// So a crowd must also have this part of the calls that have been taken up. The lesser ones follow as the backlog goes.
+const CROWDS_PART: u32 = 384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Awaited {
@@ -32,6 +36,8 @@ pub struct Queued {
     /// How often it has been stopped without having got farther, and how often its batch has lost.
     pub stops: u32,
     pub losses: u32,
+    /// How often it has missed a single line, as it does at each step along a list.
+    pub steps: u32,
     /// The most accesses that a run of it has made before it was stopped.
     pub farthest: u32,
     /// What stopped its last run, and when it was first stopped by that.
@@ -85,6 +91,8 @@ pub struct Queue {
     tickets: FxHashMap<CallId, Ticket>,
     /// How many admitted calls are about each address. None is zero.
     backlogs: FxHashMap<u64, u32>,
+    /// Their sum.
+    admitted: u32,
     /// By witness: how many of the calls are its.
     counts: FxHashMap<HomeId, usize>,
     /// By witness: its calls in the last batch that committed with any. It may have handed one out again before it got that
@@ -142,6 +150,7 @@ impl Queue {
                 call,
                 age,
                 stops: 0,
+                steps: 0,
                 farthest: 0,
                 last_stop: None,
                 got_on_at: self.now,
@@ -161,9 +170,10 @@ impl Queue {
             std::iter::from_fn(|| self.arrivals.pop_front()).find(|it| self.calls.contains_key(it))?;
         self.last_admitted = ticket;
         let call = &self.calls[&ticket].call;
-        let backlog = self.backlogs.entry(call.about).or_default();
-        *backlog += 1;
-        Some((ticket, call, *backlog > CROWD))
+        let is_crowded = self.is_crowded(call.about);
+        *self.backlogs.entry(call.about).or_default() += 1;
+        self.admitted += 1;
+        Some((ticket, call, is_crowded))
     }
 
     pub fn contains(&self, ticket: Ticket) -> bool {
@@ -196,6 +206,7 @@ impl Queue {
             && let Entry::Occupied(mut backlog) = self.backlogs.entry(queued.call.about)
         {
             *backlog.get_mut() -= 1;
+            self.admitted -= 1;
             if *backlog.get() == 0 {
                 backlog.remove();
             }
@@ -231,7 +242,7 @@ impl Queue {
 
     /// Whether so many calls about the address are here that a miss would hold up a good many.
     pub fn is_crowded(&self, about: u64) -> bool {
-        self.backlogs.get(&about).is_some_and(|&backlog| backlog >= CROWD)
+        self.backlogs.get(&about).is_some_and(|&backlog| backlog >= CROWD.max(self.admitted / CROWDS_PART))
     }
 
     /// The oldest call that is worth running.

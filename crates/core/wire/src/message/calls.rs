@@ -250,7 +250,7 @@ pub enum Order {
     Urge(Lines, Age),
     /// The executor's reach has changed, or the session is new.
     Reach(Reach),
-    /// Calls queue up at this line, and will need all that it leads to. Answered by [`Event::Explored`], if at all.
+    /// Calls will probably need much of what this line leads to. Answered by [`Event::Explored`], if at all.
     Explore(Lines),
 }
 
@@ -305,6 +305,6 @@ pub enum Event {
         /// Up to this time, only the session's own batches write the lines that have not been revoked.
         until: Promised,
     },
-    /// A hint: the objects of this home that a busy line leads to, by their first lines.
+    /// A hint: the objects of this home that a line leads to, by their first lines.
     Explored(Vec<Lines>),
 }
