@@ -11,7 +11,7 @@ use std::time::Duration;
 use holdfast_wire::Peer;
 
 use super::{Process, cluster, deliver, numbered, run, run_for};
-use crate::Event;
+use crate::{ClusterFile, Event};
 
 const NODE: Peer = Peer::Node(0);
 const TO_NODE: usize = 0;
@@ -32,9 +32,9 @@ fn pump(mut from: TcpStream, mut to: TcpStream, is_shut: &AtomicBool) {
     }
 }
 
-/// A node, and a compute node whose link to it leads through a relay.
-fn relayed_pair() -> (Process, Process, Valves) {
-    let mut cluster = cluster(1);
+/// A node, and a process whose link to it leads through a relay.
+fn relayed_pair(start: fn(&ClusterFile) -> Process) -> (Process, Process, Valves) {
+    let mut cluster = cluster(2);
     let mut node = Process::node(&cluster, 0);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let relay_address = listener.local_addr().unwrap().to_string();
@@ -51,34 +51,39 @@ fn relayed_pair() -> (Process, Process, Valves) {
             thread::spawn(move || pump(far_too, near_too, &from_node));
         }
     });
-    let mut compute = Process::compute(&cluster);
-    deliver(&mut compute, &mut node);
-    (node, compute, valves)
+    let mut dialler = start(&cluster);
+    deliver(&mut dialler, &mut node);
+    (node, dialler, valves)
 }
 
-/// The compute node asks again and again, as a coordinator does, until it has an answer.
-fn is_answered_with_a_mute(direction: usize) {
-    let (mut node, mut compute, valves) = relayed_pair();
+/// The dialler asks again and again, as a coordinator does, until it has an answer.
+fn is_answered_with_a_mute(direction: usize, start: fn(&ClusterFile) -> Process) {
+    let (mut node, mut dialler, valves) = relayed_pair(start);
     valves[direction].store(true, Relaxed);
-    run([&mut node, &mut compute], |[node, compute]| {
-        compute.endpoint.send(NODE, &numbered(1, 1));
+    run([&mut node, &mut dialler], |[node, dialler]| {
+        dialler.endpoint.send(NODE, &numbered(1, 1));
         for event in node.heard.drain(..) {
             if let Event::Message(from, message) = event {
                 node.endpoint.send(from, &message);
             }
         }
-        compute.heard.contains(&Event::Message(NODE, numbered(1, 1)))
+        dialler.heard.contains(&Event::Message(NODE, numbered(1, 1)))
     });
 }
 
 #[test]
 fn a_link_that_brings_no_answers_is_replaced() {
-    is_answered_with_a_mute(FROM_NODE);
+    is_answered_with_a_mute(FROM_NODE, Process::compute);
 }
 
 #[test]
 fn so_is_one_that_takes_no_questions() {
-    is_answered_with_a_mute(TO_NODE);
+    is_answered_with_a_mute(TO_NODE, Process::compute);
+}
+
+#[test]
+fn so_is_one_between_two_nodes() {
+    is_answered_with_a_mute(FROM_NODE, |cluster| Process::node(cluster, 1));
 }
 
 #[test]
