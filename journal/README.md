@@ -16,6 +16,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
 - [incarnations](incarnations.md): twins, histories and `force`: admit each start through the log
+- [narrow-programs](narrow-programs.md): who decides how long others wait for a program with a bad link, and links that stand still
 - [peer-estimator](peer-estimator.md): machines that limp, and a failover that is quick where all is punctual
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap

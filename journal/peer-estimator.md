@@ -19,8 +19,8 @@ The other machines' rate from 3 s after each fault began, and their slowest sect
 
 "Before" counts all machines, since that version did not report each. The other three faults were run before the last changes for the narrow one.
 
-**The narrow link still misses the 2 s.** In 30 s, two sections took longer. Those that were traced waited in one read, at a home that the narrow machine no longer led, until about when that home dropped the narrow program's connection.
-We infer that the program at times took itself for well, since a few of its stamps are quick. It now needs five quick ones in a row. That has not been run on real machines.
+**The narrow link still missed the 2 s.** In 30 s, two sections took longer. Those that were traced waited in one read, at a home that the narrow machine no longer led, until about when that home dropped the narrow program's connection.
+We infer that the program at times took itself for well, since a few of its stamps are quick. It now needs five quick ones in a row. That was [not the cause](narrow-programs.md).
 
 Two things had made it worse, at 66% and 4.6 s under a heavier load. Both of a node's homes had the same heir, which then had twice the work; now they differ. And a program's slow commits earned its locks
 an extra second before they were settled, which is meant for a cluster that is slow all over.
@@ -76,6 +76,6 @@ They now do, with the same values at the default. Those that only restated anoth
 ## Open
 - Chaos once had sections of up to 3.3 s with no fault, in its first ten seconds on 8 cores. Its logs were not kept.
 - `erratic-disks` four times over breaks the bound on 8 cores, with 2.45 s. It did before this work too, with 2.34 and 2.82 s.
-- In one warm-up on 16 machines, just after the data was loaded, one machine's program had sections of 5.4 s.
+- In one warm-up on 16 machines, just after the data was loaded, one machine's program had sections of 5.4 s. A program that takes itself for limping makes sections wait for 5 s, which would fit.
 - **In one run on 16 machines a sound program stood still for 10.1 s,** while another machine was late and had long since lost its homes. It began with a hiccup of 0.5 s. Its threads then stuck one by one, as if each
-  at one node, and all went on together when the first reached its timeout. No link was dropped and no leader changed. The other fifteen programs were not affected. It is not explained.
+  at one node, and all went on together when the first reached its timeout. No link was dropped and no leader changed. The other fifteen programs were not affected. It is not explained, but [its likeliest cause is cured](narrow-programs.md#the-program-that-stood-still-for-10-s).
