@@ -88,10 +88,12 @@ So one executor is not enough there. We weighed several on paper, and built none
 | A full executor gives up its least busy witnesses, and a call that meets a busier executor's line moves there. | The most promising. It also needs executors to give up a shipment that a call has moved to another's queue, or that queue stalls on it later. |
 | A standby that watches the busiest lines without holding them | It would cure the cold start, and not the rate. |
 
+[successors](successors.md) has what was done next, and a verified faulty run.
+
 ## Runs
 They are in [bench/results/linked.csv](../bench/results/linked.csv). Each is a single run.
 
 ## Left to do
 - One executor serves all busy lines of a procedure. Many queues need many executors.
 - A C++ call that throws runs again in its caller, and takes the line from the executor meanwhile ([lambdas](lambdas.md)).
-- A successor starts cold.
+- An executor is chosen by its age, and may be on a slow machine ([successors](successors.md#our-wrong-guess-and-what-to-try-next)).
