@@ -259,14 +259,21 @@ fn calls_take_effect_once_while_nodes_die_and_executors_detach() {
     assert_eq!(current(&space, at(STRIPE)), current(&space, at(COUNTER)));
 }
 
+fn niceness() -> libc::c_int {
+    // SAFETY: `getpriority` has no conditions.
+    unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) }
+}
+
 #[test]
 fn a_procedure_that_hangs_in_an_executor_is_left_behind_and_runs_in_its_caller() {
     let (_cluster, spaces) = start_three();
     let is_released = Arc::new(AtomicBool::new(false));
+    let (usual, goes_first) = (niceness(), Arc::new(AtomicBool::new(false)));
     let procedures = spaces.each_ref().map(|space| {
-        let is_released = is_released.clone();
+        let (is_released, goes_first) = (is_released.clone(), goes_first.clone());
         define_next(space, move |_, hangs| {
             while hangs == 1 && is_executor() && !is_released.load(Ordering::Relaxed) {
+                goes_first.fetch_or(niceness() < usual, Ordering::Relaxed);
                 thread::sleep(Duration::from_millis(10));
             }
             Ok(())
@@ -286,6 +293,11 @@ fn a_procedure_that_hangs_in_an_executor_is_left_behind_and_runs_in_its_caller()
         let is_enough = || numbers.executed() > enough.load(Ordering::Relaxed);
         crowd(&procedures, is_enough, |next| numbers.note(next.call(at(COUNTER), &0).unwrap()));
     });
+    let began = Instant::now();
+    while goes_first.swap(false, Ordering::Relaxed) {
+        assert!(began.elapsed() < Duration::from_secs(30), "a hung thread still goes before all others");
+        thread::sleep(Duration::from_millis(100));
+    }
     is_released.store(true, Ordering::Relaxed);
     thread::sleep(Duration::from_millis(200));
     numbers.assert_each_came_once(&spaces[0]);

@@ -7,7 +7,7 @@
 use std::os::unix::thread::JoinHandleExt;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::Context;
 use std::thread::JoinHandle;
@@ -70,6 +70,24 @@ struct Watch {
     /// The run that is under way: its number, its call and the place of its procedure.
     running: Mutex<Option<(u64, CallId, usize)>>,
     is_dismissed: AtomicBool,
+    /// The kernel's number for the runner, from before its first run.
+    thread: AtomicU32,
+}
+
+impl Watch {
+    /// A runner that is left behind may spin for ever, and must no longer [go first](NICENESS).
+    fn leave_behind(&self) {
+        self.is_dismissed.store(true, Relaxed);
+        // While it is in a run its thread cannot end, so the number is still its own.
+        let running = lock(&self.running);
+        if running.is_some() {
+            // SAFETY: neither call has conditions. The runner began with this thread's niceness.
+            unsafe {
+                let usual = libc::getpriority(libc::PRIO_PROCESS, 0);
+                libc::setpriority(libc::PRIO_PROCESS, self.thread.load(Relaxed), usual);
+            }
+        }
+    }
 }
 
 impl Executing {
@@ -135,15 +153,17 @@ fn watch_one_runner(space: &Space, lane: &Arc<Lane>, overran: Vec<CallId>) -> Op
         let running = *lock(&watch.running);
         looks = if std::mem::replace(&mut seen, running) == running { looks + 1 } else { 0 };
         if let Some((_, call, procedure)) = running.filter(|_| looks >= LOOKS_BEFORE_OVERRUN) {
-            watch.is_dismissed.store(true, Relaxed);
+            watch.leave_behind();
             return Some((call, procedure));
         }
     }
-    watch.is_dismissed.store(true, Relaxed);
+    watch.leave_behind();
     None
 }
 
 fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>) {
+    // SAFETY: `gettid` has no conditions.
+    watch.thread.store(unsafe { libc::gettid() }.cast_unsigned(), Relaxed);
     // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
     unsafe { libc::nice(NICENESS) };
     let heap = Heap::for_executor(Books::of(&space.0.layout));
