@@ -336,10 +336,10 @@ impl Claims {
     /// The coordinator ends a try's claims at their bound, but counts from when it has all its answers. Behind a bad link that may be
     /// seconds after they were granted, so the bound is kept here too.
     pub fn renew(&mut self, Renewal { age, bound_ms, .. }: Renewal, now: Now) {
-        let granted_at = self.granted_claims(age).map(|(_, claim)| claim.since).min().unwrap_or(now);
-        let at_last = granted_at + Duration::from_millis(bound_ms.into()) + self.unrenewed_lapse;
+        let granted_at = self.granted_claims(age).map(|(_, claim)| claim.since).min();
+        let at_last = granted_at.map(|at| at + Duration::from_millis(bound_ms.into()) + self.unrenewed_lapse);
         if let Some(Holder { lapses_at: Some(at), .. }) = self.holders.get_mut(&age) {
-            *at = at_last.min(now + self.renewal_lasts);
+            *at = at_last.unwrap_or(Now::MAX).min(now + self.renewal_lasts);
         }
     }
 
@@ -436,4 +436,27 @@ impl Claims {
 /// Where a section's places are among a queue's, or would be.
 fn places_of(places: &[Place], age: Age) -> std::ops::Range<usize> {
     places.partition_point(|place| place.age < age)..places.partition_point(|place| place.age <= age)
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::time::Time;
+
+    use super::*;
+
+    /// A first try has no bound, since it claims nothing.
+    #[test]
+    fn the_bound_on_claims_does_not_shorten_the_renewal_of_a_place_in_line() {
+        let mut claims = Claims::new(&Timers::new(Duration::from_millis(200)));
+        let (age, lines) = (Age { born: Time::ZERO, tie_break: 0 }, Lines { page: 0, mask: 1 });
+        let waiter = (Peer::Compute(1), 1);
+        claims.place(lines, age, Claim::IfContended, Some(waiter), Now::ZERO);
+        claims.expect_renewal(age, waiter.0, Now::ZERO);
+        claims.renew(Renewal { age, epoch: 1, thread: 0, bound_ms: 0 }, Now::ZERO);
+        let is_in_line_after = [CLAIM_LAPSE, CLAIM_LAPSE * 2].map(|now| {
+            claims.lapse(now, |_| true);
+            claims.is_in_line(lines, age, waiter)
+        });
+        assert_eq!(is_in_line_after, [true, false]);
+    }
 }
