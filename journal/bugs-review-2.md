@@ -498,6 +498,19 @@ To close the home for it could change nothing that it sees.
 Followed by reading, without finding a fault: the relay's stamps, leases and pulses; claims, and the bytes and extras that answer a read in its turn; the crawler, the exploring of a busy line and the executor's index;
 and the room beside tries in doubt.
 
+### A sixth reading of the cache
+No torn or stale read, no lost update and no call that ran twice. All three faults were in changes of the same day.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A call came after its executor's process had seen the aftermath of a fence, found a word unchanged, and then the fenced write arrived.** The executor was still catching up with an earlier leap, and ran all that was ready once it had. As before, no result could reach a caller. | The tests had one leap. | A call also waits for the last leap that was known when it came. To wait always for the newest would starve a slow executor, so a call that was there before may still run once on older lines. |
+| A first try's place in line lapsed 250 ms after a renewal, however late the machines were. | The home's bound on claims was applied to a try with none, whose bound is 0. Punctual machines get about as long anyway. | The bound applies only once a claim has been granted. |
+| A procedure that hung kept its thread's raised priority after it had been left behind, where the process has the right to raise it. | The tests' hung procedures sleep. | The watcher lowers it again. |
+
+Found by reading, and not staged: a call could wait for good for a recalled line that an unsent batch had made, if the line's session ended just then. Such calls are now woken.
+
+Followed by reading, without finding a fault: every way by which bytes reach a try or a procedure (reads, extras, fetching ahead, own commits, pinned pages, hints, scans, sessions, results), the executor's queue, and the witness's rule.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

@@ -255,7 +255,7 @@ impl Executor {
     fn accept(&mut self, call: Call) {
         self.is_superseded = false;
         let age = self.new_caller().age;
-        self.queue.add(call, age);
+        self.queue.add(call, age, self.shared.cache.leaps.last());
     }
 
     /// A new call is taken up only when no older one can run. If calls come faster than they can be run, the lines of those
@@ -495,6 +495,10 @@ impl Executor {
         let witness = queued.call.id.id.witness;
         if !self.sessions.has_vouched(witness) {
             return self.queue.park(ticket, Awaited::Home(witness));
+        }
+        // It came while the executor was catching up with an earlier leap. The next round goes for this one.
+        if self.sessions.time() < queued.leapt_at {
+            return self.queue.park(ticket, Awaited::Moment);
         }
         self.workspace.begin_run();
         let ran = procedures.run(&queued.call, &mut self.workspace);

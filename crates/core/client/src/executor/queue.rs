@@ -8,7 +8,7 @@ use std::time::Duration;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
 use holdfast_wire::space::LINE_BYTES;
-use holdfast_wire::time::Now;
+use holdfast_wire::time::{Now, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -33,6 +33,8 @@ pub enum Awaited {
 pub struct Queued {
     pub call: Call,
     pub age: Age,
+    /// The last [leap](crate::leaps) that the process knew of when the call came.
+    pub leapt_at: Time,
     /// How often it has been stopped without having got farther, and how often its batch has lost.
     pub stops: u32,
     pub losses: u32,
@@ -132,7 +134,7 @@ impl Queue {
     }
 
     /// Returns false, and adds nothing, if the call is here already or has just committed.
-    pub fn add(&mut self, call: Call, age: Age) -> bool {
+    pub fn add(&mut self, call: Call, age: Age, leapt_at: Time) -> bool {
         let witness = call.id.id.witness;
         let is_saved = self.saved.get(&witness).is_some_and(|saved| saved.contains(&call.id));
         if is_saved || self.tickets.contains_key(&call.id) {
@@ -149,6 +151,7 @@ impl Queue {
             Queued {
                 call,
                 age,
+                leapt_at,
                 stops: 0,
                 steps: 0,
                 farthest: 0,

@@ -321,7 +321,8 @@ impl Supply {
         let wishes: Vec<Wish> = lost.filter(is_worth_having).map(|line| Wish::of(&line)).collect();
         self.lost.entry(home).or_default().extend(wishes);
         self.recalls.append(&mut self.deferred_recalls);
-        self.recalls.retain(|recall| recall.home != home);
+        // A call may wait for a leaving line that has gone with the batch that made it.
+        self.changed.extend(self.recalls.extract_if(.., |recall| recall.home == home).map(|it| it.line));
     }
 
     /// The home has a session again. Nothing else would lead the crawler back to its lines.

@@ -102,8 +102,7 @@ fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() 
 }
 
 /// The executor has had the word since before the fence, and shares it, so no hold keeps the prepare out.
-#[test]
-fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home() {
+fn stage_shared_word() -> (World, [Peer; 3], Looker, Envelope) {
     let (mut world, worker, caller) = stage_word(Setup::new(9, 3, 3));
     let executor = attach(&mut world);
     let looker = Looker::start(&mut world, executor);
@@ -114,12 +113,43 @@ fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home
     assert_eq!(open_and_get(&mut world, caller, Mode::Writing, W).1, 5);
     let prepare = hold_a_prepare(&mut world, worker);
     part_home_2_from_the_root(&mut world);
+    (world, [worker, caller, executor], looker, prepare)
+}
+
+#[test]
+fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home() {
+    let (mut world, [worker, caller, executor], looker, prepare) = stage_shared_word();
     world.intercept(move |it| it.from == caller && matches!(it.message, Message::ToHome(2, _)));
     world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
     looker.dithers.set(true);
     assert_eq!(looker.look(&mut world, caller, W), Some(5));
+    assert_too_late(&mut world, &prepare);
+}
+
+/// A process's first commit at a home counts as a leap. Home 2's answer for that one comes only after the fence and the call.
+#[test]
+fn nor_if_its_executor_was_still_catching_up_with_an_earlier_leap() {
+    let (mut world, [worker, caller, executor], looker, prepare) = stage_shared_word();
+    let is_answer = move |it: &Envelope| it.to == executor && matches!(it.message, Message::FromHome(2, _));
+    let is_from_caller =
+        move |it: &Envelope| it.from == caller && matches!(it.message, Message::ToHome(2, _));
+    world.intercept(move |it| is_answer(it) || is_from_caller(it));
+    write(&mut world, executor, Y, 6);
+    world.run_for(20 * MILLI);
+    world.detach(worker);
+    assert!(world.run_until(100 * MILLI, is_fenced));
+    write(&mut world, executor, X, 7);
+    looker.dithers.set(true);
+    assert_eq!(looker.look(&mut world, caller, W), None);
+    let held = world.stop_intercepting();
+    world.intercept(|it| matches!(it.message, Message::ToHome(2, _)));
+    held.iter().filter(|it| is_answer(it)).for_each(|answer| world.deliver(answer));
+    world.run_for(20 * MILLI);
+    assert_eq!(looker.seen.get(), None, "nothing has reached home 2 since the fence");
+    world.intercept(is_from_caller);
+    assert!(world.run_until(300 * MILLI, |_| looker.seen.get() == Some(5)));
     assert_too_late(&mut world, &prepare);
 }
 
