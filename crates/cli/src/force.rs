@@ -216,7 +216,11 @@ impl fmt::Display for Remains {
                 repair.lost_pages
             )?;
         }
-        write!(f, " Programs that are attached must attach again.")?;
+        write!(
+            f,
+            " Programs that are attached must attach again, and hf_outcome will say HF_FORGOTTEN of every earlier try, at any \
+             home, that is not known to have committed."
+        )?;
         if !absent.is_empty() {
             write!(f, " What nodes {absent:?} hold of it is discarded when they return.")?;
         }

@@ -1348,8 +1348,14 @@ fn discarded_replicas_that_are_the_home_again_deny_no_commit_to_a_program() {
     assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
 }
 
-/// Three homes commit, and these do not hear of it. Node 5 has missed home 1's vote, and is all that is left of that home.
 fn lose_one_vote_of_three(unaware: &'static [HomeId]) -> (World, TryId) {
+    let (world, id) = lose_one_vote_among(&[0, Y, W], unaware);
+    assert_eq!(id.witness, 0);
+    (world, id)
+}
+
+/// The words' homes commit, and these do not hear of it. Node 5 has missed home 1's vote, and is all that is left of that home.
+fn lose_one_vote_among(words: &'static [u64], unaware: &'static [HomeId]) -> (World, TryId) {
     let (mut world, _) = stage_three_homes();
     world.kill(Peer::Node(5), Death::Killed);
     world.intercept(move |it| {
@@ -1357,8 +1363,7 @@ fn lose_one_vote_of_three(unaware: &'static [HomeId]) -> (World, TryId) {
             || is_settling(it)
             || matches!(it.message, Message::PassOn(..))
     });
-    let id = commit_sevens(&mut world, &[0, Y, W]);
-    assert_eq!(id.witness, 0);
+    let id = commit_sevens(&mut world, words);
     [3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.start(5);
     world.run_for(2 * SECOND);
@@ -1395,5 +1400,79 @@ fn an_intact_witness_denies_no_commit_to_a_program_after_another_home_is_forced_
     world.run_for(100 * MILLI);
     world.stop_intercepting();
     assert_eq!([0, Y, W].map(|at| fresh_read(&mut world, at)), [0, 1, 7]);
+    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
+}
+
+/// Home 1 is forced on without its vote. The others have the try in doubt and cannot ask. Also returns the decisions that they missed.
+fn force_away_a_vote_in_doubt() -> (World, Vec<Envelope>) {
+    let (mut world, _) = lose_one_vote_of_three(&[0, 2]);
+    let mut late = world.stop_intercepting();
+    late.retain(|it| is_decision(it, 0) || is_decision(it, 2));
+    world.intercept(|it| is_settling(it) || matches!(it.message, Message::PassOn(..)));
+    world.force(GroupId::Home(1));
+    world.run_for(3 * SECOND);
+    (world, late)
+}
+
+fn is_within_home_2(envelope: &Envelope) -> bool {
+    is_between(envelope, &[6, 7, 8], &[6, 7, 8])
+}
+
+/// A new program reads [`W`] while home 2's leader has a decision that it cannot log. That leader then dies, and `late` arrives.
+fn assert_w_stays_as_read(mut world: World, decide: impl FnOnce(&mut World), late: &[Envelope]) {
+    let reader = world.attach();
+    world.perform(reader, async |program| holdfast_sim::load::join(&program).await);
+    let leader = Peer::Node(world.leader(GroupId::Home(2)).expect("it is intact"));
+    world.intercept(|it| is_within_home_2(it) || is_settling(it) || matches!(it.message, Message::PassOn(..)));
+    decide(&mut world);
+    let first = world.spawn(reader, async |program| {
+        run(&program, Mode::ReadOnly, async |attempt: &mut Try<Program>| get(attempt, W).await).await
+    });
+    world.run_for(20 * MILLI);
+    world.kill(leader, Death::PowerLoss);
+    late.iter().for_each(|it| world.deliver(it));
+    world.stop_intercepting();
+    let first = world.finish(first);
+    world.run_for(2 * SECOND);
+    assert_eq!(first, Ok(fresh_read(&mut world, W)), "nobody wrote in between");
+}
+
+#[test]
+fn a_commit_that_a_lost_vote_may_undo_is_not_read_before_it_is_logged() {
+    let (world, late) = force_away_a_vote_in_doubt();
+    let decide = |world: &mut World| late.iter().filter(|it| is_decision(it, 2)).for_each(|it| world.deliver(it));
+    assert_w_stays_as_read(world, decide, &[]);
+}
+
+#[test]
+fn nor_is_the_abort_for_a_lost_vote() {
+    let (mut world, mut late) = force_away_a_vote_in_doubt();
+    late.retain(|it| is_decision(it, 0));
+    world.stop_intercepting();
+    let is_testimony = |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
+    world.intercept(move |it| is_testimony(it) || matches!(it.message, Message::PassOn(..)));
+    world.run_for(SECOND);
+    let mut answers = world.intercepted().to_vec();
+    answers.retain(|it| is_testimony(it) && matches!(it.to, Peer::Node(6..)));
+    assert_w_stays_as_read(world, |world| answers.iter().for_each(|it| world.deliver(it)), &late);
+}
+
+/// The witness, home 2, hears nothing from the root. Home 0 gets the program's decision just after it has testified.
+#[test]
+fn a_witness_that_has_not_heard_of_the_force_denies_no_commit_to_a_program() {
+    let (mut world, id) = lose_one_vote_among(&[W, Y, 0], &[0, 2]);
+    assert_eq!(id.witness, 2);
+    let late = world.stop_intercepting().into_iter().find(|it| is_decision(it, 0)).expect("it was sent");
+    let is_news = |it: &Envelope| matches!((it.to, &it.message), (Peer::Node(6..), Message::FromRoot(_)));
+    world.intercept(move |it| {
+        is_news(it)
+            || is_decision(it, 0)
+            || (is_settling(it) && matches!(it.from, Peer::Node(..3)))
+            || matches!(it.message, Message::PassOn(..))
+    });
+    world.force(GroupId::Home(1));
+    world.run_for(3 * SECOND);
+    world.deliver(&late);
+    assert_eq!(fresh_read(&mut world, 0), 7);
     assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
 }

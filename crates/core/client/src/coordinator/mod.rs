@@ -569,7 +569,9 @@ impl<T> Coordinator<T> {
             && let Some(id) = self.rounds.outcome_asked_for(request)
         {
             let progress = || progress_of(id, &self.tries, &self.waiting, &self.voting);
-            (*outcome, ends_doubt) = self.outcomes.handle_answer(id, *outcome, *tag, progress, &self.clock);
+            // The witness may not have heard of a `force` that this program has.
+            let told = self.router.view().vouched_outcome(id.epoch, *outcome);
+            (*outcome, ends_doubt) = self.outcomes.handle_answer(id, told, *tag, progress, &self.clock);
             if *outcome == Outcome::Committed {
                 // The program is about to count on writes that its cache may not have heard of.
                 self.shared.cache.doubt();

@@ -168,8 +168,13 @@ impl View {
     /// What a witness may say of a try, given what its ledger says. After a `force` none can tell "no" from "lost": it may have
     /// aborted for a vote that another home lost, or be the replicas that a forgotten order discarded.
     pub fn vouched_outcome(&self, epoch: Epoch, outcome: Outcome) -> Outcome {
-        let may_be_lost = epoch < self.forcing.lost_below.max(self.forcing.first_epoch);
-        if may_be_lost && outcome == Outcome::Aborted { Outcome::Forgotten } else { outcome }
+        if self.is_from_before_force(epoch) && outcome == Outcome::Aborted { Outcome::Forgotten } else { outcome }
+    }
+
+    /// Whether any group was forced on since the epoch began. Its commits may then be lost, in whole or in part.
+    #[inline]
+    pub fn is_from_before_force(&self, epoch: Epoch) -> bool {
+        epoch < self.forcing.lost_below.max(self.forcing.first_epoch)
     }
 
     /// The order that brings back the nodes which were away when the root was forced on, with whatever homes they hold.

@@ -26,7 +26,6 @@ use holdfast_wire::message::{
     BatchPart, Call, CallId, CallOutcome, Event, FromCaller, Poll, Refusal, Return, SessionId, Standing,
     ToCaller,
 };
-use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::Lines;
 use holdfast_wire::time::{Now, Reading};
 use holdfast_wire::view::View;
@@ -241,7 +240,7 @@ impl Calls {
     fn answer_from_ledger(&mut self, peer: Peer, call: CallId, about: Option<u64>, facts: Facts) -> bool {
         let Some(known) = facts.ledger.find(call.id.epoch, call.id.serial) else { return false };
         // A home that was forced on may have closed a call whose commit it had lost.
-        let may_be_lost = facts.view.vouched_outcome(call.id.epoch, Outcome::Aborted) != Outcome::Aborted;
+        let may_be_lost = facts.view.is_from_before_force(call.id.epoch);
         let outcome = match known {
             Known::Record(&Record::Returned { tag, succeeded, ref result }) => {
                 returned(call, tag, succeeded, result, about.is_some_and(|about| is_busy(about, facts.busy)))

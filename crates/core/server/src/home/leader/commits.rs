@@ -20,7 +20,7 @@ use holdfast_wire::time::Time;
 use super::growth::Appetite;
 use super::latecomers::is_young;
 use super::second_look::is_locked_out;
-use super::settle::is_of_former_root;
+use super::settle::{is_decision_final, is_of_former_root};
 use super::{Leader, reply};
 use crate::home::calls::Facts;
 use crate::home::locks::{Access, Mode, accesses};
@@ -322,10 +322,11 @@ impl Leader {
     }
 
     pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State, cx: &Host) {
-        // A try from before the root was forced on may have its time from a home that the stamps have yet to leap past.
+        let is_final = is_decision_final(key, &self.tries, cx);
         let former_time = match decision {
-            _ if !is_of_former_root(key, cx) => None,
-            Decision::Commit(time) => Some(time),
+            // A try from before the root was forced on may have its time from a home that the stamps have yet to leap past.
+            Decision::Commit(time) => is_of_former_root(key, cx).then_some(time),
+            Decision::Abort if is_final => None,
             Decision::Abort => return self.abort_once_logged(key),
         };
         let is_ahead = former_time.is_some_and(|time| time.stamp_count() > self.clock.time().stamp_count());
@@ -340,12 +341,13 @@ impl Leader {
             if decision == Decision::Abort {
                 self.calls.note_abort(key);
             }
-            self.enact(key, decision, state);
+            if is_final {
+                self.enact(key, decision, state);
+            }
         }
     }
 
-    /// The others deny a former root's try even if they have only forgotten it. This leader may be deposed, and its successor may
-    /// have committed the try, so the locks stay until a majority has the abort.
+    /// This leader may be deposed, and its successor may commit the try, so the locks stay until a majority has the abort.
     fn abort_once_logged(&mut self, key: TryKey) {
         if self.tries.get_mut(key).is_some_and(|open| !std::mem::replace(&mut open.decided, true)) {
             self.log.push(Command::Decide(key, Decision::Abort));
