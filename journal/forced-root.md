@@ -116,3 +116,17 @@ Each was reproduced in a staged run.
 
 The rest of that loss cannot be avoided. If no home has the decision, a lost yes and a lost no leave the same logs, and committing after a no would apply a section that failed its validation.
 Two intact homes can still disagree, if the decision reaches one just after it has answered.
+
+## A third reading
+That disagreement is a loss which `force` announces. But it shows that such a try's decision is no longer one fact, and other code counted on that. Each of these was reproduced in a staged run.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **What a new program had read at an intact home changed, with no write.** Its leader enacted a late commit, or the abort for a lost vote, ahead of the log, and died. The successor decided otherwise. | Only a former root's aborts waited for the log, and no test killed a leader after a `force`. | After any `force`, both decisions of an earlier try are enacted only once logged. |
+| **`hf_outcome` still denied a commit of which a part stayed,** at a witness that could not hear the root. | The staged witness shared its nodes with the root. | The program that asks goes by its own view too. |
+| **A forced root could still delete every copy of an intact home,** if an empty survivor heard of the missed root after the operator had looked. | The tests look and force in one instant. | The survivor forgets the orders too. |
+| **A section that had failed took effect,** and `force` had not said so. The survivor was a deposed leader, whose log ended in the yes. | `--forces` looks for lost writes. | None: the same log may end in a commit that returned. `force` says so. |
+
+The contract rules `HF_FORGOTTEN` out for two minutes, and `force` is outside its assumptions. A guess would be worse, so the rule stays, and `force` now announces it.
+
+Open, and only read: a leader that has heard neither of the `force` nor of the lost vote still enacts a late decision early. If it dies before it has logged that, the first case remains.

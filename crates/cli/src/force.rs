@@ -199,7 +199,7 @@ impl fmt::Display for Remains {
             _ => write!(
                 f,
                 "{group}: goes on from node {node}, with {pages} pages, at log entry {entry}. Any later commit is LOST \
-                 at this home."
+                 at this home. A section at the end of that log may TAKE EFFECT, though its program was told that it had failed."
             )?,
         }
         if *group != GroupId::Root {

@@ -1284,9 +1284,9 @@ fn discarded_replicas_that_are_the_home_again_settle_a_try_that_the_others_have_
     assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 7]);
 }
 
-/// Node 8 sleeps through a whole forced root, which went back to the discarded replicas. Then its view is the only one left.
-#[test]
-fn a_view_that_slept_through_a_forced_root_voids_neither_side_of_an_order() {
+/// Node 8 sleeps through a whole forced root, which went back to the discarded replicas. Then the others lose power, and the
+/// root its disks, so that node 8's view is the only one left. Returns its links, which are cut.
+fn sleep_through_a_forced_root() -> (World, Vec<(Peer, Peer)>) {
     let (mut world, _) = stage_three_homes();
     force_home_1_unknown_to_the_discarded(&mut world);
     world.pause(Peer::Node(8));
@@ -1303,11 +1303,46 @@ fn a_view_that_slept_through_a_forced_root_voids_neither_side_of_an_order() {
 
     (0..8).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     (0..3).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    (world, links)
+}
+
+#[test]
+fn a_view_that_slept_through_a_forced_root_voids_neither_side_of_an_order() {
+    let (mut world, links) = sleep_through_a_forced_root();
     start_all(&mut world, 0..8);
     world.mend(&links);
     world.resume(Peer::Node(8));
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
+    force_home_0(&mut world);
+    assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// The operator saw only the sleeper and an empty node. That one hears of the later history before the order reaches it.
+#[test]
+fn nor_does_it_if_only_the_survivor_has_heard_of_that_root() {
+    let (mut world, links) = sleep_through_a_forced_root();
+    let sleeper = world.node(8).unwrap().status(true);
+    world.set_note(0, Default::default());
+    world.computes().into_iter().for_each(|program| world.kill(program, Death::Killed));
+    world.start(0);
+    world.run_for(2 * SECOND);
+    let statuses = [world.node(0).unwrap().status(true), sleeper];
+    let mut view = statuses[1].view.clone().unwrap();
+    let (node, replica) = view.best_replica(GroupId::Root, statuses.iter()).unwrap();
+    let survivor = Survivor::new(node, replica);
+    view.salvage(statuses.iter());
+    assert_eq!(view.history.generation(), 0);
+    start_all(&mut world, 1..8);
+    world.mend(&links);
+    world.resume(Peer::Node(8));
+    world.run_for(2 * SECOND);
+    world.deliver(&Envelope {
+        from: Peer::Node(8),
+        to: Peer::Node(0),
+        message: Message::ForceRoot(survivor, view),
+    });
     force_home_0(&mut world);
     assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
     assert_eq!(fresh_read(&mut world, Y), 20);
@@ -1423,7 +1458,8 @@ fn assert_w_stays_as_read(mut world: World, decide: impl FnOnce(&mut World), lat
     let reader = world.attach();
     world.perform(reader, async |program| holdfast_sim::load::join(&program).await);
     let leader = Peer::Node(world.leader(GroupId::Home(2)).expect("it is intact"));
-    world.intercept(|it| is_within_home_2(it) || is_settling(it) || matches!(it.message, Message::PassOn(..)));
+    world
+        .intercept(|it| is_within_home_2(it) || is_settling(it) || matches!(it.message, Message::PassOn(..)));
     decide(&mut world);
     let first = world.spawn(reader, async |program| {
         run(&program, Mode::ReadOnly, async |attempt: &mut Try<Program>| get(attempt, W).await).await
@@ -1440,7 +1476,8 @@ fn assert_w_stays_as_read(mut world: World, decide: impl FnOnce(&mut World), lat
 #[test]
 fn a_commit_that_a_lost_vote_may_undo_is_not_read_before_it_is_logged() {
     let (world, late) = force_away_a_vote_in_doubt();
-    let decide = |world: &mut World| late.iter().filter(|it| is_decision(it, 2)).for_each(|it| world.deliver(it));
+    let decide =
+        |world: &mut World| late.iter().filter(|it| is_decision(it, 2)).for_each(|it| world.deliver(it));
     assert_w_stays_as_read(world, decide, &[]);
 }
 
@@ -1449,7 +1486,8 @@ fn nor_is_the_abort_for_a_lost_vote() {
     let (mut world, mut late) = force_away_a_vote_in_doubt();
     late.retain(|it| is_decision(it, 0));
     world.stop_intercepting();
-    let is_testimony = |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
+    let is_testimony =
+        |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
     world.intercept(move |it| is_testimony(it) || matches!(it.message, Message::PassOn(..)));
     world.run_for(SECOND);
     let mut answers = world.intercepted().to_vec();
@@ -1475,4 +1513,28 @@ fn a_witness_that_has_not_heard_of_the_force_denies_no_commit_to_a_program() {
     world.deliver(&late);
     assert_eq!(fresh_read(&mut world, 0), 7);
     assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
+}
+
+/// The survivor is a deposed leader, whose log ends in a yes that its successor has denied. Nothing left shows that. `force` says so.
+#[test]
+fn a_try_that_failed_takes_effect_if_only_a_deposed_leader_is_left() {
+    let (mut world, a) = stage_three_homes();
+    let deposed = world.leader(GroupId::Home(1)).expect("it serves");
+    let others = Vec::from_iter((3..6).filter(|&node| node != deposed));
+    let links = others.iter().flat_map(|&other| [(deposed, other), (other, deposed)]);
+    world.cut(&Vec::from_iter(links.map(|(from, to)| (Peer::Node(from), Peer::Node(to)))));
+    let commit = world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, Y, 7);
+        attempt.commit_and_settle().await
+    });
+    world.run_for(5 * MILLI);
+    let links = world.isolate(&[Peer::Node(deposed)]);
+    assert_eq!(world.finish(commit), Err(Failure::Conflict(None)));
+    others.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.mend(&links);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Home(1));
+    world.run_for(2 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 7);
 }

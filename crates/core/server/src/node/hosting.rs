@@ -85,7 +85,7 @@ impl Node {
         }
     }
 
-    pub(super) fn force_root(&mut self, survivor: &Survivor, salvaged: Box<View>) {
+    pub(super) fn force_root(&mut self, survivor: &Survivor, mut salvaged: Box<View>) {
         let is_as_shown =
             self.replicas.get(&GroupId::Root).is_some_and(|it| it.is_as_shown(survivor, &self.cx));
         if !is_as_shown || salvaged.homes.len() != self.cx.view.homes.len() {
@@ -95,6 +95,8 @@ impl Node {
         self.handle_history(&salvaged.history);
         let cx = &mut self.cx;
         let mut history = cx.identity.note.history.clone();
+        // It may have heard of a later one since the operator looked.
+        salvaged.forget_orders_before(&history);
         while history.generation() <= cx.identity.note.history.generation() {
             history = history.branch(cx.random());
         }

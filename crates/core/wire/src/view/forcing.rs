@@ -168,7 +168,11 @@ impl View {
     /// What a witness may say of a try, given what its ledger says. After a `force` none can tell "no" from "lost": it may have
     /// aborted for a vote that another home lost, or be the replicas that a forgotten order discarded.
     pub fn vouched_outcome(&self, epoch: Epoch, outcome: Outcome) -> Outcome {
-        if self.is_from_before_force(epoch) && outcome == Outcome::Aborted { Outcome::Forgotten } else { outcome }
+        if self.is_from_before_force(epoch) && outcome == Outcome::Aborted {
+            Outcome::Forgotten
+        } else {
+            outcome
+        }
     }
 
     /// Whether any group was forced on since the epoch began. Its commits may then be lost, in whole or in part.
@@ -187,7 +191,7 @@ impl View {
 
     /// For a view that a root will be forced on from. The root of a later `history` may have gone back to the other side of any
     /// order, and dropped the side that this view knows to be the home. So the census must find out afresh which is left.
-    pub(crate) fn forget_orders_before(&mut self, history: &History) {
+    pub fn forget_orders_before(&mut self, history: &History) {
         if self.history.kinship(history) != Kinship::Later {
             return;
         }
