@@ -181,10 +181,13 @@ fn a_former_roots_try_is_enacted_only_behind_the_stamps_and_hides_from_no_reader
     let (mut bench, key) = inherit_a_former_roots_try();
     let ahead = Time::of_stamp(1 << 34);
     bench.leader.decide(key, Decision::Commit(ahead), &mut bench.state, &bench.cx);
+    bench.round();
     assert_eq!((bench.leader.tries.count(), bench.leader.clock.time()), (1, START));
 
     bench.leader.clock.raise(ahead);
     bench.leader.decide(key, Decision::Commit(ahead), &mut bench.state, &bench.cx);
+    assert_eq!(bench.leader.tries.count(), 1, "it is enacted before it is logged");
+    bench.round();
     assert_eq!(bench.leader.tries.count(), 0);
     let versions = &bench.leader.retention.versions;
     assert!(!versions.read_past(Extent::whole(0), START, &bench.state.pages, &mut Vec::new()));
