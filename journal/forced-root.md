@@ -127,6 +127,9 @@ That disagreement is a loss which `force` announces. But it shows that such a tr
 | **A forced root could still delete every copy of an intact home,** if an empty survivor heard of the missed root after the operator had looked. | The tests look and force in one instant. | The survivor forgets the orders too. |
 | **A section that had failed took effect,** and `force` had not said so. The survivor was a deposed leader, whose log ended in the yes. | `--forces` looks for lost writes. | None: the same log may end in a commit that returned. `force` says so. |
 
+A test of the command had failed once under load, and its message was lost. We stopped its nodes at random for up to 3.5 s, and it failed in three ways, all because a survey gave a node one second:
+no node answered, the root seemed to have no leader, or `force` passed over the only copy and said that all data was lost. It now waits five seconds for a silent node.
+
 The contract rules `HF_FORGOTTEN` out for two minutes, and `force` is outside its assumptions. A guess would be worse, so the rule stays, and `force` now announces it.
 
 Open, and only read: a leader that has heard neither of the `force` nor of the lost vote still enacts a late decision early. If it dies before it has logged that, the first case remains.

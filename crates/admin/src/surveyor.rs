@@ -50,6 +50,8 @@ pub struct Surveyor {
     complete: Vec<History>,
     /// Asks every node for its view, and not only a few.
     pub asks_all_for_views: bool,
+    /// How much longer than usual a silent node is waited for.
+    pub patience: Duration,
 }
 
 impl Surveyor {
@@ -64,6 +66,7 @@ impl Surveyor {
             history: History::default(),
             complete: Vec::new(),
             asks_all_for_views: false,
+            patience: Duration::ZERO,
         })
     }
 
@@ -125,8 +128,8 @@ impl Surveyor {
         let mut has_view = false;
         let mut answers = Vec::new();
         let mut ask_at = Instant::now();
-        let mut deadline =
-            ask_at + TIMEOUT + TIMEOUT_PER_NODE * self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
+        let many_nodes = self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
+        let mut deadline = ask_at + TIMEOUT + self.patience + TIMEOUT_PER_NODE * many_nodes;
         loop {
             answers.resize(self.view.nodes.len().max(self.first_view.nodes.len()), Answer::Silent);
             let silent = (0..).zip(&answers).filter(|(_, answer)| matches!(answer, Answer::Silent));

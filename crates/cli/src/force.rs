@@ -16,6 +16,8 @@ use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId, View};
 use crate::options::ClusterOption;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// What a silent node holds is given up, so it must be more than slow.
+const PATIENCE: Duration = Duration::from_secs(4);
 const EXAMPLES: &str = "\
 First try to start the missing nodes: a node that comes back with its disk loses nothing, and this command may.
 Make sure that they are dead and not just cut off from here, and stop the programs that use the space.
@@ -54,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let layout = &cluster.layout;
     let mut surveyor = Surveyor::new(&cluster)?;
     surveyor.asks_all_for_views = true;
+    surveyor.patience = PATIENCE;
     if let Some(home) = args.homes.iter().find(|&&home| home >= layout.homes) {
         bail!("there is no home {home}: the cluster has {}, numbered from 0", layout.homes);
     }
@@ -92,6 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !steps.is_empty() {
         Operator::new(&cluster)?.order(|_, _| Ok(steps.clone()))?;
     }
+    surveyor.patience = Duration::ZERO;
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !stuck.is_empty() && Instant::now() < deadline {
         // Repeating is safe: the message names the replica as we saw it, and forcing changes that.

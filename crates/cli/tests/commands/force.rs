@@ -1,4 +1,6 @@
-use holdfast_testbed::Cluster;
+use std::time::Duration;
+
+use holdfast_testbed::{Cluster, NodeState};
 
 use crate::{assert_contains, attach, count, exits, fails, succeeds};
 
@@ -31,4 +33,22 @@ fn the_last_node_goes_on_alone_only_when_the_loss_is_accepted() {
     cluster.wait_for("three copies", |it| it.groups().all(|(_, group)| group.caught_up.len() == 3));
     cluster.kill(2);
     assert_eq!(count(&attach(folder), 1), 43);
+}
+
+/// Going on from an empty replica would discard all that the slow one holds.
+#[test]
+fn the_only_copy_is_not_passed_over_because_its_node_is_slow() {
+    let mut cluster = Cluster::start(3, 1);
+    let folder = &cluster.folder().to_owned();
+    cluster.kill_all();
+    (0..2).for_each(|node| cluster.wipe(node));
+    cluster.start_all();
+    cluster.wait_for("every node", |status| status.nodes.iter().all(|node| node.state == NodeState::Up));
+    cluster.pause(2);
+    std::thread::scope(|scope| {
+        let plan = scope.spawn(|| exits(1, folder, FORCE).0);
+        std::thread::sleep(Duration::from_secs(6));
+        cluster.resume(2);
+        assert_contains(&plan.join().unwrap(), "the root: goes on from node 2");
+    });
 }
