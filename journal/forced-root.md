@@ -127,8 +127,9 @@ That disagreement is a loss which `force` announces. But it shows that such a tr
 | **A forced root could still delete every copy of an intact home,** if an empty survivor heard of the missed root after the operator had looked. | The tests look and force in one instant. | The survivor forgets the orders too. |
 | **A section that had failed took effect,** and `force` had not said so. The survivor was a deposed leader, whose log ended in the yes. | `--forces` looks for lost writes. | None: the same log may end in a commit that returned. `force` says so. |
 
-A test of the command had failed once under load, and its message was lost. We stopped its nodes at random for up to 3.5 s, and it failed in three ways, all because a survey gave a node one second:
-no node answered, the root seemed to have no leader, or `force` passed over the only copy and said that all data was lost. It now waits five seconds for a silent node.
+A test of the command had failed once under load, and its message was lost. We stopped its nodes at random for up to 3.5 s, and 11 runs of 37 failed. In 4 no node answered `force` within a survey's one second.
+In 1 the test read zeroes, as it would if `force` had passed over the only copy. A staged run shows that it did so, and it now waits five seconds for a silent node. In the other 6 it refused a home because the root had no leader just then.
+That changes nothing and is right, and it is all that still fails, in 5 runs of 52.
 
 The contract rules `HF_FORGOTTEN` out for two minutes, and `force` is outside its assumptions. A guess would be worse, so the rule stays, and `force` now announces it.
 
