@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Seen, Setup, World};
+use holdfast_storage::MemoryDisk;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{GroupId, Peer};
 
@@ -39,6 +40,23 @@ fn founders_that_have_all_left_do_not_start_a_second_root() {
     let late = world.attach();
     world.perform(late, async |program| holdfast_sim::load::join(&program).await);
     assert_eq!(read(&mut world, late, [X, Y]), Ok([7, 8]));
+}
+
+/// It knows only the other founders, and so does the program.
+#[test]
+fn a_program_finds_the_cluster_through_a_removed_node_that_has_lost_its_disk() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    write(&mut world, a, X, 7);
+    resize(&mut world, 3, &[0, 1, 2]);
+    await_removal(&mut world, &[0, 1, 2]);
+    (0..3).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(5 * SECOND);
+    world.drive(1).disk = MemoryDisk::new(1);
+    world.lose_note(1);
+    world.start(1);
+
+    let late = world.attach();
+    assert_eq!(read(&mut world, late, [X]), Ok([7]));
 }
 
 fn assert_one_away_at_most(world: &World) {

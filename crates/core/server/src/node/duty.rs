@@ -32,6 +32,7 @@ impl Node {
     }
 
     /// A silent node may know only of nodes that have left since. If it holds no replica, nobody else would call it.
+    /// A removed one that has lost its disk may be all that a program knows. Most of those are gone for good, so they take turns.
     pub(super) fn call_the_silent(&mut self) {
         let cx = &mut self.cx;
         if cx.clock.now < self.call_at || cx.view.nodes.len() == cx.shared.config.layout.nodes.len() {
@@ -40,7 +41,11 @@ impl Node {
         self.call_at = cx.clock.now + CHORE_INTERVAL;
         let Some(replica) = self.replicas.get_mut(&GroupId::Root) else { return };
         let (Some(term), Some(root)) = (replica.serving(), replica.machine.as_root()) else { return };
-        for node in cx.view.node_ids().filter(|&node| root.misses(node, cx)).collect::<Vec<_>>() {
+        let removed = cx.view.duties.iter().filter(|(_, duty)| **duty == Duty::Removed);
+        let in_turn = removed.map(|(&node, _)| node).cycle().nth(self.calls % cx.view.duties.len().max(1));
+        self.calls += 1;
+        let silent = cx.view.node_ids().chain(in_turn).filter(|&node| root.misses(node, cx));
+        for node in Vec::from_iter(silent) {
             cx.outbox.send(Peer::Node(node), Message::Leads(GroupId::Root, term, cx.clock.reading));
         }
     }

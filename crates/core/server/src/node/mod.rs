@@ -63,6 +63,8 @@ pub struct Node {
     root: RootLink,
     /// When the root's leader next calls the nodes that it does not hear.
     call_at: Now,
+    /// How often it has called the silent.
+    calls: usize,
     health: HealthMonitor,
     upkeep: Upkeep,
     /// Until the driver takes it.
@@ -87,6 +89,7 @@ impl Node {
             void_forces: BTreeMap::new(),
             root: RootLink::default(),
             call_at: Now::ZERO,
+            calls: 0,
             health: HealthMonitor::default(),
             upkeep: Upkeep::default(),
             demand: None,
