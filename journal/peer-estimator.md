@@ -33,6 +33,33 @@ after 230 ms of silence with no fault of their own, and got their homes back at 
 
 Nodes that are slow by nature also limp now and then, under a load near their limit, and most while data is being loaded. In the three runs, one or two did so in each, and got their homes back 7 s later.
 
+## Dominoes under overload
+On 64 unequal machines that were offered a little more than they could carry, the version without any of this made 226,000 sections a second, with a slowest of 1.3 s. With it, five runs made 78,000 to 208,000, and three had sections of 4 to 6 s.
+A slow machine handed its homes over, its heirs turned late and handed on more: 30 to 60 elections in ten seconds, most of them during the scan that verifies a run. The tests had missed it because their sound machines had no limit.
+
+The seconds need no further cause. With 40,000 threads, all of them end up waiting at the one machine that cannot keep up, and it serves some 9,400 a second. In one run a single move did that, because both homes went to the same heir:
+the followers find out up to a beat apart, and the second in line waited only 40 ms. It now waits 200 ms. The elections after 500 ms of silence were not shown to be needless: one of those leaders had rounds of 0.6 and 0.9 s.
+
+We reproduced it with nine simulated machines on narrow links, one narrower than the rest. Each cell has the sections a second and the elections in 18 s, from one seed.
+
+| threads on each; the slow one's width | before | heirs excused | and queues allowed for (chosen) | nothing moves |
+|---|---|---|---|---|
+| 30; 80% | 338; 62 | 389; 6 | 423; 8 | 420; 0 |
+| 40; 80% | 312; 90 | 404; 7 | 422; 6 | 238; 0 |
+| 70; 80% | 196; 45 | 304; 8 | 385; 2 | 194; 0 |
+| 70; 95% | 345; 56 | 328; 8 | 448; 3 | 483; 0 |
+| 50; 60% | 173; 24 | 394; 5 | 291; 3 | 122; 0 |
+| 40; 30% | 359; 42 | 416; 2 | 416; 2 | 80; 0 |
+
+- **Moving nothing is no cure.** A swamped narrow link carries ever less of use, we suppose because of what is sent again. Allowing 24 times the queueing instead of 8 moved too late for the same reason.
+- **A quota of late machines, kept by the root,** was not built. It needs the root, which may be the late one, and the excuse gives the same bound where it matters, among neighbours.
+- **Waiting longer for heartbeats behind a backlog** changed no figure, and was dropped.
+- **Both homes can still go to one heir,** since the longer log wins an election. That is the row with 60%, and it later took the rate in the new test to a third. Letting the heir pass one on when it is swamped was too late: it helped twice and
+  once brought a run to a halt. Now it does so at once, which the table does not include. In 24 seeds of that test there were 2 to 6 elections, and at least 90% of the rate was kept. Before, one seed had 53 and kept half.
+- The followers' own rule, not to accuse a second leader of the same home, is gone. It never protected the heir's own homes.
+
+The first move can still cost something, as in the row with 95%, and sections in an overload still take seconds. None of this has been run on real machines, so the factor of 8 rests on the simulator alone.
+
 ## Wrong guesses
 - **That a limping node can hand over by itself.** Through a link cut to a tenth it took 1.5 s to know, and 0.5 s more to get the word out. Its followers know sooner, and need none of its links. With five slow trips as their test,
   chaos had sections of 2.03 to 2.10 s; with three, 1.36 to 1.82 s. Its load has sections of 1.0 to 1.6 s with no fault at all.
@@ -70,7 +97,7 @@ They now do, with the same values at the default. Those that only restated anoth
   But late machines and programs had no code at all. Stragglers, receipts and the coordinator's lag keep averages of their own: they work below a millisecond or were tuned on FLEET, and we had no FLEET to check a replacement on.
 - **QUIC was not measured.** `outgoing-loss` and `lossy-compute` had 1.2 to 1.5 s, no more than the same load has without a fault, so nothing showed that TCP sets the tail. The hedged connections, and their need for a recent kernel, remain.
 - **The section of 2.57 s in seed 2301** is not explained. On a quiet machine that seed now passes, with 1.26 s under that fault. The first run had a load average of up to 92.
-- **FLEET** was not run, so its section of 0.6 s every third second is not explained either.
+- **FLEET's section of 0.6 s every third second** is not explained.
 - A program whose beats queue behind its own large section for over 3 s is fenced. Large messages would have to go in pieces.
 
 ## Open

@@ -9,6 +9,8 @@ const SAMPLES: usize = 12;
 const LATEST_SAMPLES: usize = 5;
 /// Sound machines differ by a factor of two or three.
 const TIMES_USUAL: u32 = 4;
+/// Near its limit, a machine that is a tenth slower than another has queues that are many times as long.
+const TIMES_QUEUEING: u32 = 8;
 
 /// The last round trips to one peer, one for each beat at most.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,9 +32,15 @@ impl Delay {
         self.quarter(2)
     }
 
-    /// What others are compared with. It rises at once and falls late, so that when all become slow or well together, none stands out.
+    /// It rises at once and falls late, so that when all become slow or well together, none stands out.
     pub fn generous(&self) -> Duration {
         self.0.into_iter().take(LATEST_SAMPLES).fold(self.typical(), Duration::max)
+    }
+
+    /// What others are compared with. Trips that vary have waited in queues, and a machine with queues has no room for another's work.
+    /// A machine that really holds the others back leaves them idle, and then theirs are gone.
+    pub fn yardstick(&self) -> Duration {
+        self.generous().max((self.typical() - self.quarter(0)) * TIMES_QUEUEING)
     }
 
     /// Whether the last `count` trips have all been far longer than is `usual` for others, and long enough to be asked again.
@@ -42,8 +50,13 @@ impl Delay {
 
     /// Whether three quarters of the trips have been far longer than is `usual` for others, and half long enough to matter.
     pub fn stands_out(&self, usual: Duration, timers: &Timers) -> bool {
-        self.quarter(1) > usual * TIMES_USUAL && self.typical() > timers.failover / 20
+        self.quarter(1) > usual * TIMES_USUAL && matters(self.typical(), timers)
     }
+}
+
+/// Whether a round trip is long enough to be felt in a section.
+pub fn matters(round_trip: Duration, timers: &Timers) -> bool {
+    round_trip > timers.failover / 20
 }
 
 /// What at least half of the values do not exceed.

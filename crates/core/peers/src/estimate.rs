@@ -98,6 +98,10 @@ impl Estimate {
         self.word.filter(|&(_, at)| now < at + age).map(|(probe, _)| probe)
     }
 
+    pub fn is_excused(&self) -> bool {
+        self.word.is_some_and(|(probe, _)| probe.is_excused)
+    }
+
     pub fn is_probed(&self) -> bool {
         self.is_watched || self.bad != 0
     }

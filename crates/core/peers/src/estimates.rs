@@ -10,7 +10,7 @@ use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
-use crate::delay::lower_median;
+use crate::delay::{lower_median, matters};
 use crate::estimate::{BAD_ONE_IN, Estimate, Peak};
 use crate::record::Record;
 
@@ -65,6 +65,15 @@ impl Estimates {
     pub fn watch(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.peers.values_mut().for_each(|peer| peer.is_watched = false);
         nodes.into_iter().for_each(|node| self.peers.entry(node).or_default().is_watched = true);
+    }
+
+    /// This node leads so many homes in place of their preferred leaders.
+    pub fn note_inherited(&mut self, homes: usize, now: Now) {
+        let is_prompt = !matters(self.common_delay, &self.timers);
+        if self.record.note_inherited(homes, is_prompt, now) {
+            // The word must be ahead of the backlog.
+            self.probe_at = now;
+        }
     }
 
     /// So long has passed since this node last looked at its clock, which it means to do at every tick.
@@ -138,8 +147,9 @@ impl Estimates {
         Probe {
             sent_at: self.reading,
             is_answer: false,
-            usual: lower_median(others.map(|(_, it)| it.delay.generous())),
+            usual: lower_median(others.map(|(_, it)| it.delay.yardstick())),
             lags: peer.lags,
+            is_excused: self.record.is_excused(now),
             bad_samples: peer.own_bad_samples() as u8,
         }
     }
@@ -151,7 +161,7 @@ impl Estimates {
     fn compare_peers(&mut self, now: Now) {
         self.common_delay =
             lower_median(self.heard(now).map(|(_, it)| it.delay.typical())).unwrap_or_default();
-        let usual = lower_median(self.heard(now).map(|(_, it)| it.delay.generous()));
+        let usual = lower_median(self.heard(now).map(|(_, it)| it.delay.yardstick()));
         for peer in self.peers.values_mut() {
             peer.lags = usual.is_some_and(|usual| peer.delay.is_grave(LAGGING_TRIPS, usual, &self.timers));
         }
@@ -163,7 +173,12 @@ impl Estimates {
         let links =
             Vec::from_iter(self.probed().filter_map(|(_, peer)| peer.is_late(limps, &self.timers, now)));
         let late = links.iter().filter(|&&is_late| is_late).count();
-        if late >= 2 && late * 2 > links.len() {
+        if late < 2 || late * 2 <= links.len() {
+            return;
+        }
+        if self.record.is_excused(now) {
+            self.record.suspect(now);
+        } else {
             self.record.convict(Limp::Late, now);
         }
     }
@@ -210,6 +225,11 @@ impl Estimates {
     /// Whether the link to the node has just been gravely slower than this node's others. Either end may be to blame.
     pub fn lags(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.lags)
+    }
+
+    /// Whether it lags, and work that it has inherited does not explain that.
+    pub fn lags_without_excuse(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.lags && !peer.is_excused())
     }
 
     /// When anything last came straight from the node, if it is one that this node keeps track of.

@@ -4,6 +4,9 @@
 //! each has therefore heard that the others are no better before it wants to leave.
 //!
 //! Giving work up may be what cures a node, and taking it back what makes it limp again. So relapses make it rest for longer.
+//!
+//! The work may also be too much for the node that takes it on. If that one gave it up in turn, with its own, each heir would get more
+//! than the last. So an heir is excused for being late until it has shown that it can carry the load.
 
 use std::time::Duration;
 
@@ -22,11 +25,43 @@ pub struct Record {
     /// A conviction counts too.
     suspected_at: Option<Now>,
     relapses: usize,
+    inherited: usize,
+    excused_until: Now,
 }
 
 impl Record {
     pub(crate) fn new(timers: Timers) -> Record {
-        Record { timers, convicted: None, suspected_at: None, relapses: 0 }
+        Record {
+            timers,
+            convicted: None,
+            suspected_at: None,
+            relapses: 0,
+            inherited: 0,
+            excused_until: Now::ZERO,
+        }
+    }
+
+    /// Returns whether it has a new excuse.
+    pub(crate) fn note_inherited(&mut self, homes: usize, is_prompt: bool, now: Now) -> bool {
+        let is_more = homes > std::mem::replace(&mut self.inherited, homes);
+        // New work does not explain a limp that came before it.
+        let is_more = is_more && self.limped_within(self.timers.give_up, now).is_none();
+        if is_more || (homes > 0 && !is_prompt && self.is_excused(now)) {
+            self.excused_until = now + self.timers.give_up;
+        } else if homes == 0 && is_prompt {
+            // Not sooner, since a backlog outlasts the homes that brought it.
+            self.excused_until = Now::ZERO;
+        }
+        is_more
+    }
+
+    /// How many homes it leads in another's place.
+    pub fn inherited(&self) -> usize {
+        self.inherited
+    }
+
+    pub(crate) fn is_excused(&self, now: Now) -> bool {
+        now < self.excused_until
     }
 
     pub(crate) fn suspect(&mut self, now: Now) {

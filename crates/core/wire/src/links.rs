@@ -34,6 +34,8 @@ pub struct Probe {
     pub usual: Option<Duration>,
     /// This link has just been gravely slower than those.
     pub lags: bool,
+    /// If the sender is late, homes that it leads in another's place may explain that.
+    pub is_excused: bool,
     /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.
     pub bad_samples: u8,
 }

@@ -18,7 +18,7 @@ const RECORD_BYTES: usize = 256;
 const P6_BOUND: Micros = 2 * SECOND;
 /// By then a limping machine must have ceased to matter.
 const TIME_TO_NOTICE: Micros = 3 * SECOND;
-const LATE: Limp = Limp::Late(120 * MILLI);
+pub const LATE: Limp = Limp::Late(120 * MILLI);
 
 /// Machines with a node and a program each, and the sections that have ended.
 struct Rack {
@@ -28,7 +28,7 @@ struct Rack {
 }
 
 /// Rewrites a record on each of three homes, seldom the same as another section's.
-async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) {
+pub async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) {
     let place = |_| {
         let run = rng.random_range(0..homes * 16);
         (run * RUN_BYTES + rng.random_range(0..16) * PAGE_BYTES as u64, RECORD_BYTES)
@@ -117,11 +117,11 @@ impl Rack {
     }
 }
 
-fn elections(world: &World) -> u64 {
+pub fn elections(world: &World) -> u64 {
     world.replicas().values().filter_map(|group| group.iter().map(|(_, it)| it.term).max()).sum()
 }
 
-fn led_by(world: &World, node: NodeId) -> u64 {
+pub fn led_by(world: &World, node: NodeId) -> u64 {
     world.replicas().into_keys().filter(|&group| world.leader(group) == Some(node)).count() as u64
 }
 

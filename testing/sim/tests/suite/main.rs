@@ -22,6 +22,7 @@ mod lines;
 mod members;
 mod moves;
 mod orders;
+mod overload;
 #[cfg(debug_assertions)]
 mod planted;
 mod puppets;

@@ -53,7 +53,7 @@ impl Lateness {
             self.delay.note(round_trip);
             self.sampled_at = Some(now);
         }
-        self.sampled_at.filter(|&at| now < at + self.timers.outage).map(|_| self.delay.generous())
+        self.sampled_at.filter(|&at| now < at + self.timers.outage).map(|_| self.delay.yardstick())
     }
 
     pub fn is_stale(&self, now: Now) -> bool {

@@ -127,6 +127,20 @@ fn only_a_node_that_is_late_on_most_links_is_blamed() {
 }
 
 #[test]
+fn a_node_is_not_blamed_by_peers_that_have_queues_of_their_own() {
+    let limpers = |slow_ms| {
+        let mut mesh = Mesh::new();
+        for beat in 0..40 {
+            let usual_ms = [1, 7, 8][beat % 3];
+            mesh.run(100, |from, _| if from == 2 && beat >= 15 { slow_ms } else { usual_ms });
+        }
+        mesh.limpers()
+    };
+    assert_eq!(limpers(200), [0; 0]);
+    assert_eq!(limpers(600), [2]);
+}
+
+#[test]
 fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
     assert_eq!(estimates().timeout(1), 500 * MS);
     let mut mesh = Mesh::new();

@@ -132,29 +132,29 @@ impl Election {
         self.leader = Some(leader);
         self.leader_heard = Some(cx.clock.now);
         self.attempts = 0;
-        if cx.estimates.lags(leader) {
+        if cx.estimates.lags_without_excuse(leader) {
             self.accuse(core, leader, cx);
         } else {
             self.stand_at = cx.clock.now;
         }
     }
 
-    /// A leader that lags may be too late even to hand over, so its followers replace it if most of them find so. But if its
-    /// successor lags as well the work is to blame, and moving that again would be no cure.
+    /// A leader that lags may be too late even to hand over, so its followers replace it if most of them find so.
     fn accuse<S>(&mut self, core: &Core, leader: NodeId, cx: &Host<S>) {
-        match self.accused.filter(|&(_, at)| cx.clock.now < at + cx.timers.give_up) {
-            Some((accused, _)) if accused != leader => return,
-            Some(_) => {}
-            None => {
-                tracing::info!(group = %core.group, leader, "standing against a leader that lags");
-                self.stand_at = cx.clock.now + self.deference(core, cx);
-            }
+        if !self.has_accused(leader, cx) {
+            tracing::info!(group = %core.group, leader, "standing against a leader that lags");
+            // The followers find out up to a beat apart. If the quicker always won, it would inherit all the leader's homes.
+            self.stand_at = cx.clock.now + self.deference(core, cx) * 5;
         }
         self.accused = Some((leader, cx.clock.now));
         // It would do no better itself, and only lends its vote.
         if cx.health.shunned {
             self.stand_at = cx.clock.now + timeout_of(leader, cx);
         }
+    }
+
+    fn has_accused<S>(&self, node: NodeId, cx: &Host<S>) -> bool {
+        self.accused.is_some_and(|(accused, at)| accused == node && cx.clock.now < at + cx.timers.give_up)
     }
 
     /// When the leader will have been silent for so many quarters of its timeout. A whole node that falls silent has probably
@@ -351,7 +351,7 @@ impl Election {
         };
         let impairment =
             cx.health.impairment.filter(|&it| it != Impairment::StuckDisk || are_others_quicker());
-        // Only the first choice is worth a hand-over from a leader that is sound and wanted.
+        // Only a better choice is worth a hand-over from a leader that is sound and wanted.
         let stays = impairment.is_none() && wanted.contains(&cx.me());
         if stays && self.hand_over.is_some_and(|it| it.has_backfired(core, cx)) {
             return None;
@@ -368,8 +368,11 @@ impl Election {
         };
         // The root replaces a group's leavers one by one, and each hand-over among them would only hold up the move.
         let is_lasting = |node: &NodeId| cx.view.duty(*node).stays();
+        // A machine's homes have different heirs, but the follower with the longer log may have won them all.
+        let choices = if cx.estimates.record().inherited() > 1 { wanted.len() } else { 1 };
+        let betters = || wanted.iter().take(choices).take_while(|&&node| node != cx.me());
         let is_worth_it = |node: &NodeId| match stays {
-            true => wanted.first() == Some(node) && is_lasting(node),
+            true => betters().any(|it| it == node) && is_lasting(node),
             false => impairment.is_some() || is_lasting(node) || !wanted.iter().any(is_lasting),
         };
         let candidates = || self.able_followers(core, cx).filter(|(node, _)| is_worth_it(node));
@@ -396,8 +399,7 @@ impl Election {
             *node != cx.me() && core.members().voters.contains(node) && self.is_in_step(core, *node, cx)
         };
         // A leader that was deposed for lagging may not know yet that it limps.
-        let accused = self.accused.filter(|&(_, at)| cx.clock.now < at + cx.timers.give_up);
-        let has_lagged = move |node| cx.estimates.lags(node) || accused.is_some_and(|(it, _)| it == node);
+        let has_lagged = move |node| cx.estimates.lags(node) || self.has_accused(node, cx);
         let able = cx.wanted(core.group).iter().copied().filter(is_able).filter(move |&it| !has_lagged(it));
         able.filter_map(|node| Some((node, core.peers.get(node)?)))
     }

@@ -92,6 +92,12 @@ impl HealthMonitor {
     }
 }
 
+/// How many of the groups that this node leads are homes that prefer another.
+pub(super) fn count_inherited(led: impl Iterator<Item = GroupId>, cx: &Host) -> usize {
+    let homes = led.filter(|&group| group != GroupId::Root).filter_map(|home| cx.view.group(home));
+    homes.filter(|home| home.wanted.first() != Some(&cx.me())).count()
+}
+
 /// The nodes to probe: those that share a group with this one. A link within a machine says nothing about that machine.
 pub(super) fn nodes_to_watch(groups: impl Iterator<Item = GroupId>, cx: &Host) -> BTreeSet<NodeId> {
     let view = &cx.view;

@@ -32,7 +32,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::view::forcing::milestone_before;
 use holdfast_wire::view::{View, ViewUpdate};
 
-use self::health::{HealthMonitor, nodes_to_watch};
+use self::health::{HealthMonitor, count_inherited, nodes_to_watch};
 use self::hosting::takes_part_in;
 use self::inquirers::Inquirers;
 use self::post::Post;
@@ -409,6 +409,8 @@ impl Node {
             let nodes = nodes_to_watch(self.replicas.keys().copied(), cx);
             cx.estimates.watch(nodes);
         }
+        let led = self.replicas.iter().filter(|(_, replica)| replica.leading().is_some());
+        cx.estimates.note_inherited(count_inherited(led.map(|(&group, _)| group), cx), cx.clock.now);
         cx.estimates
             .tick(cx.clock.now, |node, probe| cx.outbox.send(Peer::Node(node), Message::Probe(probe)));
     }

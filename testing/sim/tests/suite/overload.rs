@@ -1,0 +1,80 @@
+//! Machines that are offered more than they can carry. The slowest looks as if it limped, but nobody has room for its work.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use holdfast_sim::world::Limp;
+use holdfast_sim::{MILLI, SECOND, Setup, World, load};
+use holdfast_wire::{GroupId, Peer};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::limping::{LATE, elections, led_by, rewrite};
+use crate::stage::*;
+
+/// Each leads two homes, and has a link of so many kilobytes a second.
+const WIDTHS: [u64; 9] = [300, 318, 336, 309, 240, 300, 318, 336, 309];
+const HOMES: u32 = 2 * WIDTHS.len() as u32;
+const THREADS_PER_MACHINE: usize = 35;
+
+#[test]
+fn the_slowest_of_machines_at_their_limit_does_not_topple_the_others() {
+    let mut setup = Setup { ceiling_step: 1 << 20, ..Setup::new(WIDTHS.len() as u32, HOMES, 3) };
+    setup.storage.log_limit_bytes = Some(64 << 20);
+    let mut world = World::new(setup, 1);
+    world.oracle = None;
+    await_whole(&mut world);
+    let sections = Rc::new(Cell::new(0));
+    for (machine, width) in world.nodes().zip(WIDTHS) {
+        world.limp(&[Peer::Node(machine)], Limp::Narrow(width * 1000));
+        let peer = world.attach();
+        for _ in 0..THREADS_PER_MACHINE {
+            let (sections, mut rng) = (sections.clone(), SmallRng::from_rng(&mut world.rng));
+            world.spawn(peer, async move |program| {
+                load::join(&program).await;
+                loop {
+                    program.sleep(rng.random_range(0..SECOND)).await;
+                    rewrite(&program, HOMES.into(), &mut rng).await;
+                    sections.set(sections.get() + 1);
+                }
+            });
+        }
+    }
+    let before = elections(&world);
+    let [first, .., last] = [(); 4].map(|()| {
+        world.run_for(3 * SECOND);
+        sections.take()
+    });
+    let elections = elections(&world) - before;
+    println!("{elections} elections; {first} sections at first and {last} at last");
+    assert!(elections <= 16 && last * 4 >= first * 3, "{elections} elections; {last} sections after {first}");
+}
+
+/// Node 0 is late, and has just lost its home to node 1.
+fn stage_heir() -> World {
+    let (mut world, ..) = stage_with(Setup::new(6, 6, 3));
+    world.limp(&[Peer::Node(0)], LATE);
+    assert!(world.run_until(3 * SECOND, |world| world.leader(GroupId::Home(0)) == Some(1)));
+    world.cure(Peer::Node(0));
+    world.run_for(500 * MILLI);
+    world
+}
+
+#[test]
+fn an_heir_that_turns_late_keeps_its_homes_until_it_has_given_back_the_others() {
+    let mut world = stage_heir();
+    world.limp(&[Peer::Node(1)], LATE);
+    let has_kept = |world: &World| [0, 1].iter().all(|&home| world.leader(GroupId::Home(home)) == Some(1));
+    assert!(!world.run_until(5 * SECOND, |world| !has_kept(world)));
+    assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Home(0)) == Some(0)));
+    assert!(world.run_until(8 * SECOND, |world| led_by(world, 1) == 0));
+}
+
+#[test]
+fn an_heir_that_has_carried_the_load_has_no_excuse() {
+    let mut world = stage_heir();
+    world.limp(&[Peer::Node(0)], LATE);
+    world.run_for(5 * SECOND);
+    world.limp(&[Peer::Node(1)], LATE);
+    assert!(world.run_until(3 * SECOND, |world| world.leader(GroupId::Home(1)) == Some(2)));
+}
