@@ -24,6 +24,10 @@ const LOG_COUNTERS_EVERY: Duration = Duration::from_secs(60);
 /// A peer that refuses us is dialled again and again, and need not fill the log.
 const LOG_DENIALS_EVERY: Duration = Duration::from_secs(10);
 const EVENTS_PER_CLOCK_READING: usize = 32;
+/// A busy node that sleeps between two rounds must be woken, often on another core with cold caches. So on a machine with
+/// cores to spare it first polls for as long as its last round took, up to this.
+const LONGEST_LINGER: Duration = Duration::from_micros(100);
+const CORES_FOR_LINGERING: usize = 16;
 
 /// A node that has replayed its directory and is ready for [`Server::serve`].
 pub struct Server {
@@ -42,6 +46,8 @@ pub struct Server {
     addressed: Option<u64>,
     denials_muted_until: Now,
     links_sampled_at: Now,
+    has_spare_cores: bool,
+    last_round: Duration,
 }
 
 impl Server {
@@ -101,6 +107,8 @@ impl Server {
             addressed: None,
             denials_muted_until: Now::ZERO,
             links_sampled_at: Now::ZERO,
+            has_spare_cores: crate::cores() >= CORES_FOR_LINGERING,
+            last_round: Duration::ZERO,
         })
     }
 
@@ -173,6 +181,7 @@ impl Server {
         self.node.drain_tasks().for_each(|(rank, task)| self.helpers.assign(rank, task));
 
         let took = self.origin.elapsed() - woke;
+        self.last_round = took;
         self.node.note_round(took);
         self.metrics.note_round(took, self.disk.unflushed_bytes(), endpoint.counters());
         Ok(())
@@ -191,7 +200,10 @@ impl Server {
         let mut now = Now::ZERO;
         let mut count = 0;
         let mut later_history = None;
-        self.endpoint.poll(wait, |event| {
+        // With many peers the rounds are paced, and a next one that comes sooner would only send thinner packets.
+        let lingers = self.has_spare_cores && !self.endpoint.has_many_peers();
+        let linger = if lingers { self.last_round.min(LONGEST_LINGER) } else { Duration::ZERO };
+        self.endpoint.poll_lingering(Some(wait), linger, |event| {
             if count % EVENTS_PER_CLOCK_READING == 0 {
                 now = self.origin.elapsed();
                 woke.get_or_insert(now);

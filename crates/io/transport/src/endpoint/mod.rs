@@ -339,16 +339,23 @@ impl Endpoint {
 
     /// Flushes, waits up to `timeout` for something to happen, and passes what did to `deliver`.
     /// May return early with nothing.
-    pub fn poll(&mut self, timeout: impl Into<Option<Duration>>, mut deliver: impl FnMut(Event)) {
+    pub fn poll(&mut self, timeout: impl Into<Option<Duration>>, deliver: impl FnMut(Event)) {
+        self.poll_lingering(timeout.into(), Duration::ZERO, deliver);
+    }
+
+    /// Like [`Endpoint::poll`], but the thread keeps its core for the first `linger` of the wait.
+    pub fn poll_lingering(
+        &mut self,
+        timeout: Option<Duration>,
+        linger: Duration,
+        mut deliver: impl FnMut(Event),
+    ) {
         self.heard.clear();
         self.flush();
-        let timeout = [timeout.into(), self.longest_wait()].into_iter().flatten().min();
-        match self.poll.poll(&mut self.events, timeout) {
-            // A signal came, or the process was paused. Sockets must be heard before any timer is believed.
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {
-                let _ = self.poll.poll(&mut self.events, Some(Duration::ZERO));
-            }
-            polled => polled.expect("waiting on our own epoll cannot fail"),
+        let timeout = [timeout, self.longest_wait()].into_iter().flatten().min();
+        let linger = timeout.map_or(linger, |timeout| timeout.min(linger));
+        if linger.is_zero() || !self.spin(linger) {
+            self.wait(timeout.map(|timeout| timeout - linger));
         }
         self.note_readiness();
         self.accept();
@@ -360,6 +367,27 @@ impl Endpoint {
     /// The nodes from which the last poll has read anything, if only part of a message. Some may be listed twice.
     pub fn heard(&self) -> &[NodeId] {
         &self.heard
+    }
+
+    /// Returns whether something has happened.
+    fn spin(&mut self, timeout: Duration) -> bool {
+        let until = Instant::now() + timeout;
+        loop {
+            self.wait(Some(Duration::ZERO));
+            if !self.events.is_empty() || Instant::now() >= until {
+                return !self.events.is_empty();
+            }
+        }
+    }
+
+    fn wait(&mut self, timeout: Option<Duration>) {
+        match self.poll.poll(&mut self.events, timeout) {
+            // A signal came, or the process was paused. Sockets must be heard before any timer is believed.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                let _ = self.poll.poll(&mut self.events, Some(Duration::ZERO));
+            }
+            polled => polled.expect("waiting on our own epoll cannot fail"),
+        }
     }
 
     fn longest_wait(&self) -> Option<Duration> {
