@@ -32,6 +32,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [log](log.md): one log for a node, and its checkpoint files
 - [repair](repair.md): mending damaged disks by page and by entry, scrubbing, and comparing replicas
 - [speed](speed.md): where the main job's time goes, and what did and did not help
+- [winning-back-box](winning-back-box.md): where the main job lost 13%, what won some of it back, and why 1.4 times is far
 - [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss

@@ -1,6 +1,6 @@
 # Winning back BOX
 
-`rewrite` on BOX had become 13% slower than at `ade43b5`: a median of 63,500 sections a second at `f1644a0` against 73,100, in six rounds. The aim was to win that back, and then to reach 1.4 times.
+`rewrite` on BOX had become 13% slower than at `ade43b5`: a median of 63,500 sections a second at `f1644a0` against 73,100, in six rounds. The aim was to win that back, and then to reach 1.4 times. **Both were missed.**
 
 Rates are from quiet virtual machines of 32 cores (AMD EPYC), a fresh one for each sitting, in runs of 5 to 8 s, in turn and in random order. Single runs differ by 5% or more. They are in
 [box.csv](../bench/results/box.csv). Profiles are from a machine at load average 100, which had no hardware counters.
@@ -20,6 +20,20 @@ With `HOLDFAST_CACHE_MIB=0` a later commit ran 4% quicker (67,200 against 64,600
 
 A node's profile is flat. The kernel has 27%, `memmove` 8% from over twenty callers (the largest, the encoder, has 1.3%), and the allocator 5%. Fetching pages ahead has 4%, and of the rest only the feed's
 table of subscriptions had over 2%. No check that safety rests on had more than 1%, and none was given up.
+
+## Four lanes, and nodes that linger: kept
+BOX's three lanes were 90% busy, so a lane now takes 160 sections before the next starts, and BOX has four. And on a machine of 16 cores or more, a node with few peers polls for up to 100 us before it sleeps.
+We believe that this keeps it on its core. The two were measured together, and neither is proved alone. They cost a third more packets, and no more CPU for each section.
+
+| sitting | before | after | ahead in | `ade43b5` |
+|---|---|---|---|---|
+| `network-thread`: a prototype, in which lanes poll too | 64,600 | 71,800 | 3 of 3 rounds | 71,400 |
+| `feed-and-compiler`: a prototype | 62,700 | 69,200 | 5 of 6 | 73,100 |
+| `lanes-and-lingering`: the code itself, on a host that was short of cores | 50,500 | 51,600 | 5 of 6 | 61,500 |
+
+## Fat LTO with one codegen unit: it pays, and is not yet on
+It gave 67,300 against 62,700, and in the last sitting 59,000 against 51,600; it was ahead in ten rounds of twelve. One unit with thin LTO gave 46,400 there. With six builds at once, the command took 324 s to build
+instead of 131. The C library has not been tested when built so.
 
 ## Tried, and not taken
 | | sections/s | beside | |
@@ -55,6 +69,6 @@ What is left is to run each home's leader on a thread of its own, with its own s
 
 ## Beside fighters, and beside Redis
 At `f1644a0`, `rewrite` beside 100 threads that fight over one line made 59,100, 66,800 and 64,500 sections a second, against 62,100, 64,600 and 61,200 alone in the same rounds. So it kept 95% or more, with a p99 of 21 to 28 ms.
-The fighters' threads start one more lane, which flatters that.
+The fighters' threads start one more lane, which flatters that. With four lanes on both sides it kept 90%, 109% and 90%, on the host that was short of cores, with a p99 of 25 to 30 ms.
 
 `queues --one --calls --parts 4` made 28,100, 29,500 and 28,900 a second, and Redis 19,200, 18,100 and 21,100: 1.46, 1.63 and 1.37 times, and 1.51 between the medians. That is at the target of 1.5, with no margin.
