@@ -48,6 +48,7 @@ pub struct Server {
     links_sampled_at: Now,
     has_spare_cores: bool,
     last_round: Duration,
+    trial: (Now, u64, holdfast_transport::Counters, u64, u64),
 }
 
 impl Server {
@@ -56,6 +57,7 @@ impl Server {
         let Options { cluster_file, id, dir, memory_limit_bytes, memory_budget_bytes, log_limit_bytes } =
             options;
         let origin = Instant::now();
+        holdfast_wire::knobs::start();
         let mut cluster = ClusterFile::load(cluster_file)?;
         let (note_file, note) = NoteFile::recall(&dir);
         // They are only where to look: the view has the last word.
@@ -87,6 +89,7 @@ impl Server {
         let mut endpoint = Endpoint::listen(&cluster, id)?;
         endpoint.set_history(&node.note().history);
         endpoint.set_process(node.process());
+        endpoint.set_punctual(cluster.layout.cells > 0);
         let meter = storage.meter.clone();
         let metrics = Metrics::new(meter.clone());
         let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
@@ -95,7 +98,7 @@ impl Server {
         Ok(Server {
             node,
             endpoint,
-            pacer: Pacer::new(&cluster.layout),
+            pacer: { let mut it = Pacer::new(&cluster.layout); it.knob = holdfast_wire::knobs::NODE_US; it },
             disk,
             helpers: Helpers::start()?,
             dir,
@@ -109,6 +112,7 @@ impl Server {
             links_sampled_at: Now::ZERO,
             has_spare_cores: crate::cores() >= CORES_FOR_LINGERING,
             last_round: Duration::ZERO,
+            trial: Default::default(),
         })
     }
 
@@ -177,12 +181,23 @@ impl Server {
             endpoint.follow_view(view);
         }
         self.node.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
+        let before = (self.trial.1 % 8 == 0).then(|| (holdfast_transport::thread_cpu_ns(), endpoint.counters().packets_sent));
         endpoint.flush();
+        if let Some((ns, packets)) = before && endpoint.counters().packets_sent > packets {
+            self.trial.3 += holdfast_transport::thread_cpu_ns() - ns;
+            self.trial.4 += endpoint.counters().packets_sent - packets;
+        }
         self.node.drain_tasks().for_each(|(rank, task)| self.helpers.assign(rank, task));
 
         let took = self.origin.elapsed() - woke;
         self.last_round = took;
         self.node.note_round(took);
+        if woke >= self.trial.0 + Duration::from_secs(2) {
+            let c = endpoint.counters();
+            tracing::info!(rounds = self.trial.1, packets = c.packets_sent - self.trial.2.packets_sent, bytes = c.bytes_sent - self.trial.2.bytes_sent, send_us = self.trial.3 / 1000, send_packets = self.trial.4, "trial");
+            self.trial = (woke, 0, c, 0, 0);
+        }
+        self.trial.1 += 1;
         self.metrics.note_round(took, self.disk.unflushed_bytes(), endpoint.counters());
         Ok(())
     }
@@ -204,7 +219,7 @@ impl Server {
         let lingers = self.has_spare_cores && !self.endpoint.has_many_peers();
         let linger = if lingers { self.last_round.min(LONGEST_LINGER) } else { Duration::ZERO };
         self.endpoint.poll_lingering(Some(wait), linger, |event| {
-            if count % EVENTS_PER_CLOCK_READING == 0 {
+            if count % EVENTS_PER_CLOCK_READING == 0 || matches!(event, Event::Message(_, holdfast_wire::Message::MessageBatch(_))) {
                 now = self.origin.elapsed();
                 woke.get_or_insert(now);
             }

@@ -24,10 +24,12 @@ mod relay;
 mod router;
 mod stamps;
 mod stragglers;
+mod timetable;
 mod uplink;
 
 pub use self::relay::Relay;
 pub use self::router::Router;
 pub use self::stamps::Tally;
 pub use self::stragglers::Lag;
+pub use self::timetable::Departures;
 pub use self::uplink::Uplink;

@@ -13,6 +13,7 @@ use holdfast_wire::timers::Timers;
 use rustc_hash::FxHashMap;
 
 use crate::receipts::{ECHO_DELAY, Receipts};
+use crate::timetable::Timetable;
 
 /// A message batch is closed once it holds this much. All leave with the round, so nothing piles up here.
 const MESSAGE_BATCH_BYTES: usize = 128 << 10;
@@ -34,6 +35,10 @@ struct Link {
     echo_us: u64,
     /// Kept only for links that envelopes could go round.
     receipts: Option<Receipts>,
+    /// Its step of the timetable, if it is a link of the grid.
+    stage: Option<u32>,
+    /// A busy gateway's envelopes wait for this.
+    departs_at: Now,
 }
 
 impl Link {
@@ -50,11 +55,14 @@ pub struct Links {
     links: FxHashMap<Peer, Link>,
     timers: Timers,
     silence: Duration,
+    pub timetable: Timetable,
+    /// When the first of the envelopes that wait are to leave.
+    next_departure: Option<Now>,
 }
 
 impl Links {
     pub fn new(timers: &Timers) -> Links {
-        Links { links: FxHashMap::default(), timers: *timers, silence: timers.link_silence() }
+        Links { links: FxHashMap::default(), timers: *timers, silence: timers.link_silence(), timetable: Timetable::default(), next_departure: None }
     }
 
     /// A link that is newly watched is given the benefit of the doubt.
@@ -64,6 +72,18 @@ impl Links {
             link.up_until = now + self.silence;
             link.offer.gateway = true;
         }
+    }
+
+    pub fn schedule(&mut self, node: NodeId, stage: Option<u32>) {
+        self.links.entry(Peer::Node(node)).and_modify(|link| link.stage = stage);
+    }
+
+    pub fn next_departure(&self) -> Option<Now> {
+        self.next_departure
+    }
+
+    fn echo_delay(&self) -> Duration {
+        ECHO_DELAY.max(self.timetable.period() * 3 / 2)
     }
 
     pub fn unwatch(&mut self, peer: Peer) {
@@ -87,6 +107,10 @@ impl Links {
     }
 
     pub fn hear(&mut self, from: Peer, message_batch: &MessageBatch, now: Now) {
+        let echo_delay = self.echo_delay();
+        if matches!(from, Peer::Node(_)) {
+            self.timetable.hear(message_batch.clock_us, now);
+        }
         let link = self.links.entry(from).or_default();
         if link.heard_at.replace(now).is_none_or(|at| now > at + self.silence) {
             link.heartbeat_at = now;
@@ -100,7 +124,7 @@ impl Links {
         link.offer = message_batch.offer;
         link.echo_us = message_batch.sent_at_us;
         if message_batch.wants_echo {
-            link.heartbeat_at = link.heartbeat_at.min(now + ECHO_DELAY);
+            link.heartbeat_at = link.heartbeat_at.min(now + echo_delay);
         }
         link.receipts.iter_mut().for_each(|it| it.note_echo(Now::from_micros(message_batch.echo_us), now));
     }
@@ -142,10 +166,11 @@ impl Links {
         let heard = nodes.iter().filter_map(|&node| self.links.get(&Peer::Node(node))?.heard_at);
         let listened_at = heard.max().unwrap_or_default();
         let mut overdue = Vec::new();
+        let echo_delay = self.echo_delay();
         for &node in nodes {
             if let Some(link) = self.links.get_mut(&Peer::Node(node))
                 && let Some(sent) =
-                    link.receipts.get_or_insert_default().take_overdue(listened_at, &self.timers)
+                    link.receipts.get_or_insert_default().take_overdue(listened_at, echo_delay, &self.timers)
             {
                 link.close_message_batch();
                 overdue.extend(sent.into_iter().chain(link.closed.drain(..)));
@@ -156,10 +181,20 @@ impl Links {
 
     /// Makes message batches of all that waits, and of the heartbeats that are due.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
+        let echo_delay = self.echo_delay();
+        let is_quiet = self.timetable.is_quiet(now);
+        self.next_departure = None;
         self.links.retain(|&to, link| {
             let is_watched = link.watched || now < link.watched_until;
-            link.close_message_batch();
-            if link.closed.is_empty() && is_watched && now >= link.heartbeat_at {
+            if !link.envelopes.is_empty() && !is_quiet && now < link.departs_at {
+                self.next_departure = Some(self.next_departure.map_or(link.departs_at, |at| at.min(link.departs_at)));
+            } else if !link.envelopes.is_empty() {
+                link.close_message_batch();
+                if let Some(departures) = link.stage.and_then(|stage| self.timetable.departures(stage)) {
+                    link.departs_at = departures.after(now);
+                    self.timetable.note_packet(now);
+                }
+            } else if link.closed.is_empty() && is_watched && now >= link.heartbeat_at {
                 link.closed.push(Bytes::new());
             }
             for envelopes in link.closed.drain(..) {
@@ -173,13 +208,14 @@ impl Links {
                     // Rounded up, so that its echo covers this message batch.
                     sent_at_us: now.as_nanos().div_ceil(1000) as u64,
                     echo_us: link.echo_us,
-                    wants_echo: receipts.is_some_and(|it| it.note_sent(&envelopes, now)),
+                    wants_echo: receipts.is_some_and(|it| it.note_sent(&envelopes, echo_delay, now)),
+                    clock_us: self.timetable.clock_us(now),
                     offer,
                     envelopes,
                 };
                 out.push((to, Message::MessageBatch(message_batch)));
             }
-            is_watched || link.heard_at.is_some_and(|at| now < at + self.silence)
+            is_watched || !link.envelopes.is_empty() || link.heard_at.is_some_and(|at| now < at + self.silence)
         });
     }
 }

@@ -53,10 +53,10 @@ impl Default for Receipts {
 
 impl Receipts {
     /// Returns whether to ask for a prompt echo.
-    pub fn note_sent(&mut self, envelopes: &Bytes, now: Now) -> bool {
+    pub fn note_sent(&mut self, envelopes: &Bytes, echo_delay: Duration, now: Now) -> bool {
         let gap = now.saturating_sub(std::mem::replace(&mut self.sent_at, now));
-        self.mean_gap = (self.mean_gap * 7 + gap.min(ECHO_DELAY * 4)) / 8;
-        let is_busy = self.mean_gap < ECHO_DELAY;
+        self.mean_gap = (self.mean_gap * 7 + gap.min(echo_delay * 4)) / 8;
+        let is_busy = self.mean_gap < echo_delay;
         if !is_busy {
             self.unhurried_at = now;
         }
@@ -95,10 +95,10 @@ impl Receipts {
 
     /// If the link has just stalled, all the envelopes that may not have arrived. `listened_at` is when another link was
     /// last heard: this node may be the one that is late.
-    pub fn take_overdue(&mut self, listened_at: Now, timers: &Timers) -> Option<Vec<Bytes>> {
+    pub fn take_overdue(&mut self, listened_at: Now, echo_delay: Duration, timers: &Timers) -> Option<Vec<Bytes>> {
         let sent_at = self.kept.front()?.0;
         let timeout =
-            (self.mean_wait * TIMEOUT_IN_WAITS).clamp(ECHO_DELAY * TIMEOUT_IN_WAITS, timers.link_silence());
+            (self.mean_wait * TIMEOUT_IN_WAITS).max(echo_delay * TIMEOUT_IN_WAITS).min(timers.link_silence());
         let least = if sent_at <= self.unhurried_at { timers.heartbeat * 3 } else { Duration::ZERO };
         if self.is_stalled() || self.echoed < self.unkept_at || listened_at < sent_at + timeout.max(least) {
             return None;

@@ -17,6 +17,7 @@ use holdfast_wire::timers::Timers;
 use holdfast_wire::view::{RecentChanges, View, ViewUpdate};
 
 use crate::stamps::Tally;
+use crate::timetable::Departures;
 
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 64;
@@ -51,6 +52,8 @@ pub struct Relay {
     /// Oldest first.
     asks: VecDeque<Ask>,
     asked_at: Now,
+    /// A busy relay asks once in each period.
+    next_ask_at: Now,
     gathered: Gathered,
     /// Who waits for a pulse, with their views' versions.
     listeners: BTreeMap<Peer, (Address, u64)>,
@@ -73,6 +76,7 @@ impl Relay {
             latest: Time::ZERO,
             asks: VecDeque::new(),
             asked_at: Now::ZERO,
+            next_ask_at: Now::ZERO,
             gathered: Gathered::default(),
             listeners: BTreeMap::new(),
             sent_at: None,
@@ -113,18 +117,20 @@ impl Relay {
     }
 
     /// One ask for all who wait, to be sent to each of the root's replicas. Its number is drawn from `random`.
-    pub fn ask(&mut self, random: impl FnOnce() -> u64, now: Now) -> Option<RootRequest> {
-        if self.askers.is_empty() {
+    pub fn ask(&mut self, random: impl FnOnce() -> u64, departures: Option<Departures>, now: Now) -> Option<RootRequest> {
+        if self.askers.is_empty() || now < self.next_ask_at {
             return None;
         }
         if self.asks.len() >= MAX_OPEN_ASKS {
             // Each ask has to be remembered until its answer comes, however late the root is.
             if now < self.asked_at + self.timers.tick {
+                self.next_ask_at = self.asked_at + self.timers.tick;
                 return None;
             }
             self.asks.pop_front();
         }
         self.asked_at = now;
+        self.next_ask_at = departures.map_or(now, |it| it.after(now));
         let number = random();
         let askers = std::mem::take(&mut self.askers);
         self.asks.push_back(Ask { number, askers, tally: Tally::default(), granted: None });
@@ -160,6 +166,11 @@ impl Relay {
             let grant = Grant { voters: vec![(leader, Some(mandate.admitted_at))], fenced, ..grant.clone() };
             self.replies.push((leader, address, RootReply::Stamp { ask, mandate, grant: Some(grant) }));
         }
+    }
+
+    /// When [`Relay::ask`] will have something.
+    pub fn asks_at(&self) -> Option<Now> {
+        (!self.askers.is_empty()).then_some(self.next_ask_at)
     }
 
     /// When [`Relay::take_gathered`] will have something.

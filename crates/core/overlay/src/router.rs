@@ -25,6 +25,7 @@ use rustc_hash::FxHashMap;
 
 use crate::links::Links;
 use crate::stragglers::Stragglers;
+use crate::timetable::Departures;
 
 /// Chooses each envelope's next link, from what this node alone knows of its links.
 #[derive(Debug)]
@@ -129,6 +130,15 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
+        let dimensions = holdfast_wire::knobs::get(holdfast_wire::knobs::DIMS) as u32;
+        if let Some(place) = self.place && dimensions > 0 && dimensions != self.grid.dimensions() {
+            self.grid.reshape(dimensions);
+            for &node in &self.neighbours {
+                self.links.unwatch(Peer::Node(node));
+                self.links.schedule(node, None);
+            }
+            self.neighbours = self.grid.neighbours(place).map(|it| self.grid.gateway(it)).collect();
+        }
         self.review_ways(now);
         let own = self.own_gateway;
         own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
@@ -138,6 +148,8 @@ impl Router {
                 Some(_) => self.links.unwatch(Peer::Node(neighbour)),
                 None => self.links.watch(Peer::Node(neighbour), now),
             }
+            let places = self.place.zip(self.grid.place_of(neighbour));
+            self.links.schedule(neighbour, places.and_then(|(here, there)| self.grid.dimension_between(here, there)));
         }
         let up = self.neighbours.iter().filter(|&&node| self.is_up(node, now)).count();
         self.reaches_most = self.gateway.is_some() || 2 * up >= self.neighbours.len();
@@ -177,9 +189,32 @@ impl Router {
             (self.links.offer(Peer::Node(node), now).is_some_and(|it| it.shunned), Trouble::Limps),
             (self.links.is_stalled(node), Trouble::Stalled),
             (self.links.has_stalled_lately(node, now), Trouble::StalledLately),
-            (self.stragglers.contains(node), Trouble::Lags),
+            (self.stragglers.contains(node) && holdfast_wire::knobs::get(holdfast_wire::knobs::NO_STRAGGLERS) == 0, Trouble::Lags),
         ];
         troubles.into_iter().find_map(|(has, trouble)| has.then_some(trouble)).unwrap_or(Trouble::None)
+    }
+
+    /// Whether this machine keeps to the timetable.
+    pub fn is_busy(&self, now: Now) -> bool {
+        match self.gateway {
+            Some(gateway) => self.links.offer(Peer::Node(gateway), now).is_some_and(|it| it.is_busy),
+            None => !self.links.timetable.is_quiet(now),
+        }
+    }
+
+    /// When log entries leave, which is after the envelopes' last hop. None while the machine is quiet.
+    pub fn entry_departures(&self, now: Now) -> Option<Departures> {
+        self.links.timetable.departures(self.grid.dimensions()).filter(|_| self.is_busy(now) && holdfast_wire::knobs::get(holdfast_wire::knobs::NO_BEAT) == 0)
+    }
+
+    /// When a relay asks for stamps, which is after the last hop within the cell. None while the machine is quiet.
+    pub fn ask_departures(&self, now: Now) -> Option<Departures> {
+        self.links.timetable.departures(self.grid.dimensions().max(2) - 1).filter(|_| self.is_busy(now))
+    }
+
+    /// When envelopes that wait are to leave.
+    pub fn next_departure(&self) -> Option<Now> {
+        self.links.next_departure()
     }
 
     /// Whether most of this node's links in the grid work.
@@ -198,7 +233,7 @@ impl Router {
     pub fn towards_relay(&self, now: Now) -> Option<NodeId> {
         let place = self.place?;
         let is_own = self.grid.gateway(place) == self.me;
-        let before = self.grid.cell(self.grid.cell_of(place)).filter(|&other| other != place);
+        let before = self.grid.cell(self.grid.cell_of(place)).filter(|&other| other != place && self.grid.are_in_line(place, other));
         let mut before = before.take_while(|&other| !is_own || other < place).map(|it| self.grid.gateway(it));
         self.gateway.or_else(|| {
             before.find(|&node| self.links.offer(Peer::Node(node), now).is_some_and(|it| it.relay))

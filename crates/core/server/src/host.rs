@@ -20,6 +20,8 @@ pub(crate) struct Shared {
     /// Each leader's share of the memory budget for old versions.
     pub version_budget_bytes: usize,
     pub graveyard: Graveyard,
+    /// When log entries leave, while this machine keeps to the timetable.
+    pub entry_departures: Option<holdfast_overlay::Departures>,
 }
 
 pub(crate) fn new_host(config: Config) -> Host {
@@ -40,6 +42,7 @@ pub(crate) fn new_host(config: Config) -> Host {
         config,
         lease: HeldLease::default(),
         graveyard: Graveyard::default(),
+        entry_departures: None,
         version_budget_bytes: budget_bytes / 4,
     };
     Host::new(settings, timers, budget_bytes / 16, note, view, shared)

@@ -26,6 +26,7 @@ pub mod copies;
 pub mod disk;
 pub mod identity;
 pub mod ids;
+pub mod knobs;
 pub mod layout;
 pub mod lease;
 pub mod links;

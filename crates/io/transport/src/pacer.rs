@@ -30,6 +30,8 @@ const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 pub struct Pacer {
     per_packet: Duration,
     has_cells: bool,
+    /// Trial.
+    pub knob: usize,
     counted: Counters,
     /// When the packets sent so far are paid for.
     paid_at: Instant,
@@ -44,6 +46,7 @@ impl Pacer {
         Pacer {
             per_packet: Duration::from_secs(1).checked_div(allowance).unwrap_or_default(),
             has_cells: layout.cells > 0,
+            knob: { holdfast_wire::knobs::start(); holdfast_wire::knobs::LANE_US },
             counted: Counters::default(),
             paid_at: Instant::now(),
         }
@@ -55,6 +58,9 @@ impl Pacer {
         // In a small cluster rounds fill their packets unaided, and a pause only adds latency.
         if !self.has_cells && !endpoint.has_many_peers() {
             return;
+        }
+        if self.has_cells {
+            self.per_packet = Duration::from_micros(holdfast_wire::knobs::get(self.knob));
         }
         let packets = self.counted.packets_sent - before.packets_sent;
         let cost = self.cost(packets as u32, (self.counted.bytes_sent - before.bytes_sent) as u32);

@@ -495,7 +495,7 @@ impl Node {
         let replicas = self.replicas.iter().filter(|(group, _)| takes_part_in(**group, &self.cx));
         let replicas = replicas.filter_map(|(_, replica)| replica.next_wake(&self.cx));
         let hurried = self.cx.awaiting_view.then(|| self.root.report_at(&self.cx));
-        let post = self.post.as_ref().and_then(|post| post.relay.gathers_until());
+        let post = self.post.iter().flat_map(|post| [post.relay.gathers_until(), post.relay.asks_at(), post.router.next_departure()]).flatten();
         self.cx.clock.driver_time_of(replicas.chain(hurried).chain(post).fold(self.tick_at, Now::min))
     }
 

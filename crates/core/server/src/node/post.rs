@@ -69,9 +69,9 @@ impl Node {
 
     /// Speaks to the root for the cell, if anybody has asked this node to.
     pub(super) fn advance_relay(&mut self) {
-        let Some(Post { relay, .. }) = &mut self.post else { return };
+        let Some(Post { router, relay, .. }) = &mut self.post else { return };
         let now = self.cx.clock.now;
-        if let Some(ask) = relay.ask(|| self.cx.random(), now) {
+        if let Some(ask) = relay.ask(|| self.cx.random(), router.ask_departures(now), now) {
             self.cx.send_to_hosts(GroupId::Root, &Message::ToRoot(ask));
         }
         if let Some(gathered) = relay.take_gathered(&self.cx.view, self.cx.clock.now) {
@@ -100,10 +100,12 @@ impl Node {
         };
         let offer = Offer {
             gateway: cx.clock.now < self.root.heard_at() + timeout,
-            relay: relay.is_answered(cx.clock.now) && !cx.health.shunned,
+            relay: (relay.is_answered(cx.clock.now) || router.towards_relay(cx.clock.now).is_some()) && !cx.health.shunned,
             shunned: cx.health.shunned || router.is_poorly_linked(cx.clock.now),
             lag_us: lag.as_micros(),
+            is_busy: router.is_busy(cx.clock.now),
         };
+        cx.shared.entry_departures = router.entry_departures(cx.clock.now);
         router.send(offer, cx.clock.now, &mut cx.outbox.messages);
     }
 }

@@ -19,6 +19,8 @@ pub type Place = usize;
 #[derive(Debug)]
 pub struct Grid {
     cells: usize,
+    /// A place is a number whose digits are its coordinates. These are the digits' units, in the order in which an envelope travels.
+    units: Vec<usize>,
     /// Each machine's nodes, its gateway first.
     machines: Vec<Vec<NodeId>>,
     /// Indexed by [`NodeId`].
@@ -43,7 +45,19 @@ impl Grid {
             places[node as usize] = place;
         }
         let cells = machines.len().min(layout.cells as usize);
-        Some(Grid { cells, machines, places })
+        let mut grid = Grid { cells, units: Vec::new(), machines, places };
+        grid.reshape(crate::knobs::get(crate::knobs::DIMS) as u32);
+        Some(grid)
+    }
+
+    /// Trial.
+    pub fn reshape(&mut self, dimensions: u32) {
+        let cells = self.cells;
+        self.units = match dimensions {
+            1 => vec![1],
+            3 => vec![cells * self.machines.len().div_ceil(cells).isqrt(), cells, 1],
+            _ => vec![cells, 1],
+        };
     }
 
     /// How many cells suit the cluster: none if it is small, and otherwise enough for a square.
@@ -77,8 +91,25 @@ impl Grid {
         place % self.cells
     }
 
-    fn column_of(&self, place: Place) -> usize {
-        place / self.cells
+    /// The most hops between two machines.
+    pub fn dimensions(&self) -> u32 {
+        self.units.len() as u32
+    }
+
+    /// For each dimension in which two places differ, the place that is in line with `from` and has `to`'s coordinate there.
+    /// It may be beyond the last machine.
+    fn steps(&self, from: Place, to: Place) -> impl Iterator<Item = (u32, Place)> {
+        let mut above = usize::MAX;
+        (0..).zip(&self.units).filter_map(move |(dimension, &unit)| {
+            let [here, there] = [from, to].map(|place| place % above / unit);
+            above = unit;
+            (here != there).then(|| (dimension, from - here * unit + there * unit))
+        })
+    }
+
+    /// The first dimension in which two places differ.
+    pub fn dimension_between(&self, a: Place, b: Place) -> Option<u32> {
+        self.steps(a, b).next().map(|(dimension, _)| dimension)
     }
 
     /// A cell's machines, in the order in which they are its relay.
@@ -88,7 +119,7 @@ impl Grid {
 
     /// Whether two machines share a cell or a column, and so have a link of their own.
     pub fn are_in_line(&self, a: Place, b: Place) -> bool {
-        self.cell_of(a) == self.cell_of(b) || self.column_of(a) == self.column_of(b)
+        self.steps(a, b).count() <= 1
     }
 
     /// The other machines that are [in line](Grid::are_in_line) with this one.
@@ -98,8 +129,7 @@ impl Grid {
 
     /// The one or two machines that are in line with both, the one in `from`'s cell first.
     pub fn corners(&self, from: Place, to: Place) -> impl Iterator<Item = Place> {
-        let corner = |cell, column| self.column_of(column) * self.cells + self.cell_of(cell);
-        [corner(from, to), corner(to, from)].into_iter().filter(|&place| place < self.machines.len())
+        self.steps(from, to).map(|(_, place)| place).filter(|&place| place < self.machines.len())
     }
 }
 

@@ -28,6 +28,8 @@ pub struct MessageBatch {
     pub echo_us: u64,
     /// The sender keeps these envelopes until they are echoed, so the echo should not wait for a heartbeat.
     pub wants_echo: bool,
+    /// The sender's reading of the clock that timetables go by, in microseconds.
+    pub clock_us: u64,
     /// What the sender can do for the receiver just now.
     pub offer: Offer,
     /// Each envelope's length, [`Label`] and body. A gateway reads a million labels a second, so they are laid out by hand.
@@ -45,6 +47,8 @@ pub struct Offer {
     pub shunned: bool,
     /// About how long an envelope waits there for the round under way, in microseconds.
     pub lag_us: u32,
+    /// It has no packets to spare, and keeps to the timetable.
+    pub is_busy: bool,
 }
 
 /// A node, or a compute node by way of the node that it is attached to.

@@ -174,6 +174,7 @@ pub struct Endpoint {
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
     counters: Counters,
+    is_punctual: bool,
 }
 
 impl Endpoint {
@@ -216,6 +217,7 @@ impl Endpoint {
             waker,
             resolver,
             door: None,
+            is_punctual: false,
             connections: Slab::new(),
             routes: FxHashMap::default(),
             dials: FxHashMap::default(),
@@ -380,7 +382,18 @@ impl Endpoint {
         }
     }
 
-    fn wait(&mut self, timeout: Option<Duration>) {
+    /// A poll's timeout is rounded up to milliseconds, unless this is set. That costs one more system call for each wait.
+    pub fn set_punctual(&mut self, is_punctual: bool) {
+        self.is_punctual = is_punctual;
+    }
+
+    fn wait(&mut self, mut timeout: Option<Duration>) {
+        if let Some(exactly) = timeout.filter(|it| self.is_punctual && !it.is_zero()) {
+            use std::os::fd::AsFd;
+            let epoll = self.poll.registry().as_fd();
+            let _ = rustix::event::poll(&mut [rustix::event::PollFd::new(&epoll, rustix::event::PollFlags::IN)], exactly.try_into().ok().as_ref());
+            timeout = Some(Duration::ZERO);
+        }
         match self.poll.poll(&mut self.events, timeout) {
             // A signal came, or the process was paused. Sockets must be heard before any timer is believed.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {

@@ -18,6 +18,7 @@ const BEAT_US: u64 = 1000;
 pub(super) struct Gathering {
     /// No command is left to gather past this.
     next_beat: Now,
+    is_timed: bool,
 }
 
 impl Gathering {
@@ -29,6 +30,17 @@ impl Gathering {
         leadership: &Leadership,
         cx: &Host,
     ) -> Vec<Bytes> {
+        self.is_timed = cx.shared.entry_departures.is_some();
+        if let Some(departures) = cx.shared.entry_departures {
+            if log.may_wait() && cx.clock.now < self.next_beat {
+                return Vec::new();
+            }
+            let entries = log.take(leadership);
+            if !entries.is_empty() {
+                self.next_beat = departures.after(cx.clock.now);
+            }
+            return entries;
+        }
         if log.may_gather() && open_tries >= cx.shared.config.busy_tries && cx.clock.now < self.next_beat {
             return Vec::new();
         }
@@ -37,6 +49,6 @@ impl Gathering {
     }
 
     pub fn next_wake(&self, log: &Unapplied, leadership: &Leadership) -> Option<Now> {
-        (log.may_gather() && !leadership.holds_entries()).then_some(self.next_beat)
+        ((log.may_gather() || self.is_timed && log.may_wait()) && !leadership.holds_entries()).then_some(self.next_beat)
     }
 }

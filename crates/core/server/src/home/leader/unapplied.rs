@@ -44,9 +44,13 @@ impl Unapplied {
     ///
     /// A full entry never waits. Nor does a report, which names the voters of this round.
     pub fn may_gather(&self) -> bool {
-        let is_behind_another = !self.entries.is_empty();
+        !self.entries.is_empty() && self.may_wait()
+    }
+
+    /// Likewise, with or without an entry on its way.
+    pub fn may_wait(&self) -> bool {
         let has_full_entry = self.counts.len() > self.entries.len();
-        self.open_count > 0 && is_behind_another && !has_full_entry && !self.has_reports
+        self.open_count > 0 && !has_full_entry && !self.has_reports
     }
 
     /// The entries to append.
