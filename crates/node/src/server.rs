@@ -8,7 +8,7 @@ use holdfast_server::node::{self, Config, Node, Restore};
 use holdfast_storage::{Identity, Meter, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 use holdfast_wire::links::LinkSample;
-use holdfast_wire::{NodeId, Now};
+use holdfast_wire::{Message, NodeId, Now};
 
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
@@ -33,7 +33,8 @@ const CORES_FOR_LINGERING: usize = 16;
 pub struct Server {
     node: Node,
     endpoint: Endpoint,
-    pacer: Pacer,
+    /// None with cells, where the node keeps to a timetable instead.
+    pacer: Option<Pacer>,
     disk: DiskThreads,
     helpers: Helpers,
     dir: PathBuf,
@@ -48,7 +49,6 @@ pub struct Server {
     links_sampled_at: Now,
     has_spare_cores: bool,
     last_round: Duration,
-    trial: (Now, u64, holdfast_transport::Counters, u64, u64),
 }
 
 impl Server {
@@ -57,7 +57,6 @@ impl Server {
         let Options { cluster_file, id, dir, memory_limit_bytes, memory_budget_bytes, log_limit_bytes } =
             options;
         let origin = Instant::now();
-        holdfast_wire::knobs::start();
         let mut cluster = ClusterFile::load(cluster_file)?;
         let (note_file, note) = NoteFile::recall(&dir);
         // They are only where to look: the view has the last word.
@@ -89,7 +88,8 @@ impl Server {
         let mut endpoint = Endpoint::listen(&cluster, id)?;
         endpoint.set_history(&node.note().history);
         endpoint.set_process(node.process());
-        endpoint.set_punctual(cluster.layout.cells > 0);
+        let has_cells = cluster.layout.cells > 0;
+        endpoint.set_punctual(has_cells);
         let meter = storage.meter.clone();
         let metrics = Metrics::new(meter.clone());
         let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
@@ -98,7 +98,7 @@ impl Server {
         Ok(Server {
             node,
             endpoint,
-            pacer: { let mut it = Pacer::new(&cluster.layout); it.knob = holdfast_wire::knobs::NODE_US; it },
+            pacer: (!has_cells).then(|| Pacer::new(&cluster.layout)),
             disk,
             helpers: Helpers::start()?,
             dir,
@@ -112,7 +112,6 @@ impl Server {
             links_sampled_at: Now::ZERO,
             has_spare_cores: crate::cores() >= CORES_FOR_LINGERING,
             last_round: Duration::ZERO,
-            trial: Default::default(),
         })
     }
 
@@ -128,7 +127,7 @@ impl Server {
         let mut counters_logged = Instant::now();
         while !stop.load(Ordering::Relaxed) && !self.may_restart() && self.node.ending().is_none() {
             self.round().map_err(failed)?;
-            self.pacer.pause(&self.endpoint);
+            self.pacer.iter_mut().for_each(|pacer| pacer.pause(&self.endpoint));
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
                 counters_logged = Instant::now();
                 self.metrics.log();
@@ -164,6 +163,7 @@ impl Server {
         if woke >= self.links_sampled_at + LinkSample::INTERVAL {
             self.links_sampled_at = woke;
             self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
+            self.endpoint.packet_interval().into_iter().for_each(|it| self.node.note_packet_interval(it));
         }
         self.node.advance(self.origin.elapsed());
 
@@ -181,23 +181,12 @@ impl Server {
             endpoint.follow_view(view);
         }
         self.node.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
-        let before = (self.trial.1 % 8 == 0).then(|| (holdfast_transport::thread_cpu_ns(), endpoint.counters().packets_sent));
         endpoint.flush();
-        if let Some((ns, packets)) = before && endpoint.counters().packets_sent > packets {
-            self.trial.3 += holdfast_transport::thread_cpu_ns() - ns;
-            self.trial.4 += endpoint.counters().packets_sent - packets;
-        }
         self.node.drain_tasks().for_each(|(rank, task)| self.helpers.assign(rank, task));
 
         let took = self.origin.elapsed() - woke;
         self.last_round = took;
         self.node.note_round(took);
-        if woke >= self.trial.0 + Duration::from_secs(2) {
-            let c = endpoint.counters();
-            tracing::info!(rounds = self.trial.1, packets = c.packets_sent - self.trial.2.packets_sent, bytes = c.bytes_sent - self.trial.2.bytes_sent, send_us = self.trial.3 / 1000, send_packets = self.trial.4, "trial");
-            self.trial = (woke, 0, c, 0, 0);
-        }
-        self.trial.1 += 1;
         self.metrics.note_round(took, self.disk.unflushed_bytes(), endpoint.counters());
         Ok(())
     }
@@ -219,7 +208,10 @@ impl Server {
         let lingers = self.has_spare_cores && !self.endpoint.has_many_peers();
         let linger = if lingers { self.last_round.min(LONGEST_LINGER) } else { Duration::ZERO };
         self.endpoint.poll_lingering(Some(wait), linger, |event| {
-            if count % EVENTS_PER_CLOCK_READING == 0 || matches!(event, Event::Message(_, holdfast_wire::Message::MessageBatch(_))) {
+            // A message batch sets the timetable's clock, which a stale reading would put forward.
+            if count % EVENTS_PER_CLOCK_READING == 0
+                || matches!(event, Event::Message(_, Message::MessageBatch(_)))
+            {
                 now = self.origin.elapsed();
                 woke.get_or_insert(now);
             }

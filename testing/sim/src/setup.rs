@@ -72,6 +72,8 @@ pub struct Setup {
     pub shares_machines: bool,
     /// How long a process rests after a round, for each packet that it sent, as the real ones do under load.
     pub pause_per_packet: Micros,
+    /// What the nodes are told of how often they can afford a packet. With cells they go by this, and do not pause.
+    pub packet_interval: Option<Micros>,
 }
 
 impl Setup {
@@ -101,6 +103,7 @@ impl Setup {
             shares_cache: false,
             shares_machines: false,
             pause_per_packet: 0,
+            packet_interval: None,
         }
     }
 
@@ -175,6 +178,8 @@ impl Setup {
             let count = rng.random_range(1..=self.layout.machine_count().isqrt() as u32 + 1);
             (self.layout.cells, self.pause_per_packet) = (count, spread(&mut rng, 1, 300));
             self.shares_machines = rng.random();
+            // From shortcuts under any load, to a timetable that is never left.
+            self.packet_interval = rng.random_ratio(3, 4).then(|| spread(&mut rng, 10, 5_000));
         }
     }
 

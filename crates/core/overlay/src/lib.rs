@@ -1,11 +1,12 @@
 //! Cells: how a large cluster keeps its packets full and its root quiet.
 //!
 //! With a thousand peers, each pair has too little to say to fill a packet. So the machines stand in a [`Grid`](holdfast_wire::layout::Grid), whose
-//! rows are the **cells**, and one node of each machine is its **gateway**. A gateway is linked only to its row and its
-//! column. Each round it sends each of them one message batch, with the envelopes of all its machine's processes and
-//! those that are passing through; two such hops reach any machine. The driver paces the rounds by the packets that they
-//! send, so message batches leave at once under a light load, and fill under a heavy one. Raft's own messages keep their direct links.
+//! rows or planes are the **cells**, and one node of each machine is its **gateway**. A gateway is linked only to those in line with
+//! it. It sends them message batches, with the envelopes of all its machine's processes and those that are passing through; one such hop
+//! for each dimension reaches any machine. Raft's own messages keep their direct links.
 //!
+//! - `timetable`: when the message batches leave. That is at once under a light load, and under a heavy one when they have filled
+//! - `shortcuts`: whether the load is so light that envelopes had better go straight to their machines
 //! - `links`: the message batches' heartbeats, which say within a third of a second that a way is blocked
 //! - `receipts`: the message batches' echoes, which say within 20 ms that a busy link has stalled, and soon that a quiet one has
 //! - `router`: a node's part. It takes the other corner of the grid, a detour, or in the end a direct link
@@ -22,6 +23,7 @@ mod links;
 mod receipts;
 mod relay;
 mod router;
+mod shortcuts;
 mod stamps;
 mod stragglers;
 mod timetable;
@@ -31,5 +33,5 @@ pub use self::relay::Relay;
 pub use self::router::Router;
 pub use self::stamps::Tally;
 pub use self::stragglers::Lag;
-pub use self::timetable::Departures;
+pub use self::timetable::{Departures, Timetable};
 pub use self::uplink::Uplink;

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use crate::receipts::{ECHO_DELAY, Receipts};
 use crate::timetable::Timetable;
 
-/// A message batch is closed once it holds this much. All leave with the round, so nothing piles up here.
+/// A message batch is closed once it holds this much. It then leaves with the round, so nothing piles up here.
 const MESSAGE_BATCH_BYTES: usize = 128 << 10;
 
 #[derive(Debug, Default)]
@@ -36,7 +36,7 @@ struct Link {
     /// Kept only for links that envelopes could go round.
     receipts: Option<Receipts>,
     /// Its step of the timetable, if it is a link of the grid.
-    stage: Option<u32>,
+    step: Option<u32>,
     /// A busy gateway's envelopes wait for this.
     departs_at: Now,
 }
@@ -61,8 +61,14 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(timers: &Timers) -> Links {
-        Links { links: FxHashMap::default(), timers: *timers, silence: timers.link_silence(), timetable: Timetable::default(), next_departure: None }
+    pub fn new(timers: &Timers, timetable: Timetable) -> Links {
+        Links {
+            links: FxHashMap::default(),
+            timers: *timers,
+            silence: timers.link_silence(),
+            timetable,
+            next_departure: None,
+        }
     }
 
     /// A link that is newly watched is given the benefit of the doubt.
@@ -74,14 +80,21 @@ impl Links {
         }
     }
 
-    pub fn schedule(&mut self, node: NodeId, stage: Option<u32>) {
-        self.links.entry(Peer::Node(node)).and_modify(|link| link.stage = stage);
+    /// Watches a link that counts as down until it has answered.
+    pub fn sound_out(&mut self, node: NodeId) {
+        self.links.entry(Peer::Node(node)).or_default().watched = true;
+    }
+
+    /// Gives a watched link its step of the timetable.
+    pub fn schedule(&mut self, node: NodeId, step: Option<u32>) {
+        self.links.entry(Peer::Node(node)).and_modify(|link| link.step = step);
     }
 
     pub fn next_departure(&self) -> Option<Now> {
         self.next_departure
     }
 
+    /// On the timetable, an echo travels with the next period's envelopes.
     fn echo_delay(&self) -> Duration {
         ECHO_DELAY.max(self.timetable.period() * 3 / 2)
     }
@@ -179,7 +192,7 @@ impl Links {
         overdue
     }
 
-    /// Makes message batches of all that waits, and of the heartbeats that are due.
+    /// Makes message batches of all that may leave, and of the heartbeats that are due.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
         let echo_delay = self.echo_delay();
         let is_quiet = self.timetable.is_quiet(now);
@@ -187,10 +200,11 @@ impl Links {
         self.links.retain(|&to, link| {
             let is_watched = link.watched || now < link.watched_until;
             if !link.envelopes.is_empty() && !is_quiet && now < link.departs_at {
-                self.next_departure = Some(self.next_departure.map_or(link.departs_at, |at| at.min(link.departs_at)));
+                self.next_departure =
+                    Some(self.next_departure.map_or(link.departs_at, |at| at.min(link.departs_at)));
             } else if !link.envelopes.is_empty() {
                 link.close_message_batch();
-                if let Some(departures) = link.stage.and_then(|stage| self.timetable.departures(stage)) {
+                if let Some(departures) = link.step.and_then(|step| self.timetable.departures(step)) {
                     link.departs_at = departures.after(now);
                     self.timetable.note_packet(now);
                 }
@@ -215,7 +229,9 @@ impl Links {
                 };
                 out.push((to, Message::MessageBatch(message_batch)));
             }
-            is_watched || !link.envelopes.is_empty() || link.heard_at.is_some_and(|at| now < at + self.silence)
+            is_watched
+                || !link.envelopes.is_empty()
+                || link.heard_at.is_some_and(|at| now < at + self.silence)
         });
     }
 }

@@ -95,7 +95,12 @@ impl Receipts {
 
     /// If the link has just stalled, all the envelopes that may not have arrived. `listened_at` is when another link was
     /// last heard: this node may be the one that is late.
-    pub fn take_overdue(&mut self, listened_at: Now, echo_delay: Duration, timers: &Timers) -> Option<Vec<Bytes>> {
+    pub fn take_overdue(
+        &mut self,
+        listened_at: Now,
+        echo_delay: Duration,
+        timers: &Timers,
+    ) -> Option<Vec<Bytes>> {
         let sent_at = self.kept.front()?.0;
         let timeout =
             (self.mean_wait * TIMEOUT_IN_WAITS).max(echo_delay * TIMEOUT_IN_WAITS).min(timers.link_silence());
@@ -124,7 +129,7 @@ mod tests {
         let mut receipts = Receipts::default();
         let at = Now::from_millis;
         for ms in 1..=100 {
-            receipts.note_sent(&vec![0; bytes].into(), at(ms));
+            receipts.note_sent(&vec![0; bytes].into(), ECHO_DELAY, at(ms));
             receipts.note_echo(at(ms.saturating_sub(2).min(70)), at(ms));
         }
         receipts
@@ -134,9 +139,12 @@ mod tests {
     fn overdue_envelopes_come_back_once_and_their_echo_ends_the_stall() {
         let mut receipts = behind(100);
         let at = Now::from_millis;
-        assert_eq!(receipts.take_overdue(at(80), &timers()), None);
-        assert_eq!(receipts.take_overdue(at(100), &timers()).map(|envelopes| envelopes.len()), Some(30));
-        assert_eq!(receipts.take_overdue(at(200), &timers()), None);
+        assert_eq!(receipts.take_overdue(at(80), ECHO_DELAY, &timers()), None);
+        assert_eq!(
+            receipts.take_overdue(at(100), ECHO_DELAY, &timers()).map(|envelopes| envelopes.len()),
+            Some(30)
+        );
+        assert_eq!(receipts.take_overdue(at(200), ECHO_DELAY, &timers()), None);
         receipts.note_echo(at(99), at(300));
         assert!(receipts.is_stalled());
         receipts.note_echo(at(100), at(300));
@@ -145,6 +153,6 @@ mod tests {
 
     #[test]
     fn a_link_with_much_on_its_way_is_not_stalled() {
-        assert_eq!(behind(100_000).take_overdue(Now::from_secs(1), &timers()), None);
+        assert_eq!(behind(100_000).take_overdue(Now::from_secs(1), ECHO_DELAY, &timers()), None);
     }
 }

@@ -117,7 +117,12 @@ impl Relay {
     }
 
     /// One ask for all who wait, to be sent to each of the root's replicas. Its number is drawn from `random`.
-    pub fn ask(&mut self, random: impl FnOnce() -> u64, departures: Option<Departures>, now: Now) -> Option<RootRequest> {
+    pub fn ask(
+        &mut self,
+        random: impl FnOnce() -> u64,
+        departures: Option<Departures>,
+        now: Now,
+    ) -> Option<RootRequest> {
         if self.askers.is_empty() || now < self.next_ask_at {
             return None;
         }

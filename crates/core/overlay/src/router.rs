@@ -1,16 +1,18 @@
 //! A node's part in carrying envelopes: its own, its compute nodes', and as a gateway everybody's.
 //!
-//! The usual way is the sender's gateway, the corner in its cell, the receiver's gateway, and the receiver. Each node on
-//! it looks only at its own links. If the first corner is down, or lags, it takes the other. If the next node is
+//! The usual way is the sender's gateway, a corner for each dimension but one, the receiver's gateway, and the receiver. Each node on
+//! it looks only at its own links. If the first corner is down, or lags, it takes another. If the next node is
 //! down, or the only corner limps, it hands the envelope to any neighbour, which sends it straight to its address;
 //! with no neighbour left, to any node that it hears, and with none it sends the envelope there itself. A node whose
 //! gateway is down acts as its own. An envelope whose next link has only stalled sidesteps it, by way of a third machine in
 //! that line.
 //!
-//! Nodes that were added stand outside the grid, and those that were removed leave gaps in it. Some envelopes then always go
-//! straight to their address, so those links are watched too, and gone round if they are down.
+//! Nodes that were removed leave gaps in the grid. Some envelopes then always go straight to their address, so those links are
+//! watched too, and gone round if they are down. So are shortcuts.
 //!
 //! Envelopes keep their order for as long as no link changes.
+
+use std::time::Duration;
 
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::{Grid, Layout, Place};
@@ -24,8 +26,9 @@ use holdfast_wire::view::orders::Duty;
 use rustc_hash::FxHashMap;
 
 use crate::links::Links;
+use crate::shortcuts::Shortcuts;
 use crate::stragglers::Stragglers;
-use crate::timetable::Departures;
+use crate::timetable::{Departures, Timetable};
 
 /// Chooses each envelope's next link, from what this node alone knows of its links.
 #[derive(Debug)]
@@ -36,18 +39,17 @@ pub struct Router {
     place: Option<Place>,
     /// This machine's gateway, if that is another node.
     own_gateway: Option<NodeId>,
-    /// The gateways of this machine's cell and column.
+    /// The gateways that are in line with this machine.
     neighbours: Vec<NodeId>,
     links: Links,
+    shortcuts: Shortcuts,
     stragglers: Stragglers,
     /// Each neighbour whose link has stalled, and the one to go by instead.
     sidesteps: Vec<(NodeId, NodeId)>,
     /// The next node towards each address, and whether that is a detour. Worked out afresh after each tick.
     ways: FxHashMap<NodeId, (NodeId, bool)>,
-    /// Nodes have been added or removed.
-    has_gaps: bool,
     removed: Vec<NodeId>,
-    /// The links outside the grid that are watched because of that, and when each was last wanted.
+    /// The links outside the grid that are watched, and when each was last wanted.
     straight: FxHashMap<NodeId, Now>,
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
     gateway: Option<NodeId>,
@@ -88,15 +90,15 @@ impl Router {
         let mut router = Router {
             me,
             timers: layout.timing.timers(),
-            place: grid.place_of(me),
+            place: None,
             own_gateway: None,
             neighbours: Vec::new(),
+            links: Links::new(&layout.timing.timers(), Timetable::new(grid.dimensions())),
             grid,
-            links: Links::new(&layout.timing.timers()),
+            shortcuts: Shortcuts::default(),
             stragglers: Stragglers::default(),
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
-            has_gaps: false,
             removed: Vec::new(),
             straight: FxHashMap::default(),
             gateway: None,
@@ -110,10 +112,13 @@ impl Router {
         Some(router)
     }
 
-    /// Stops calling the gateways that the operator has removed. Envelopes find their way round them as if they were down.
+    /// Takes added machines into the grid, and stops calling the gateways that the operator has removed. Envelopes find their way round
+    /// those as if they were down.
     pub fn follow_view(&mut self, view: &View, now: Now) {
+        let known_places = self.grid.machines().len();
+        self.grid.extend(&view.nodes);
+        self.place = self.grid.place_of(self.me);
         let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
-        self.has_gaps = view.node_ids().any(|node| is_member(&node) != self.grid.place_of(node).is_some());
         self.removed = view.node_ids().filter(|node| !is_member(node)).collect();
         let Some(place) = self.place else { return };
         let removed = self.neighbours.iter().chain(&self.own_gateway).filter(|node| !is_member(node));
@@ -121,6 +126,9 @@ impl Router {
         self.own_gateway = Some(self.grid.gateway(place)).filter(|&own| own != self.me).filter(is_member);
         self.neighbours =
             self.grid.neighbours(place).map(|it| self.grid.gateway(it)).filter(is_member).collect();
+        // A machine is added before it is started, so it gets no benefit of the doubt.
+        let is_new = |node: &&NodeId| self.grid.place_of(**node).is_some_and(|it| it >= known_places);
+        self.neighbours.iter().filter(is_new).for_each(|&node| self.links.sound_out(node));
         self.tick(now);
     }
 
@@ -130,15 +138,7 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
-        let dimensions = holdfast_wire::knobs::get(holdfast_wire::knobs::DIMS) as u32;
-        if let Some(place) = self.place && dimensions > 0 && dimensions != self.grid.dimensions() {
-            self.grid.reshape(dimensions);
-            for &node in &self.neighbours {
-                self.links.unwatch(Peer::Node(node));
-                self.links.schedule(node, None);
-            }
-            self.neighbours = self.grid.neighbours(place).map(|it| self.grid.gateway(it)).collect();
-        }
+        self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
         self.review_ways(now);
         let own = self.own_gateway;
         own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
@@ -149,7 +149,10 @@ impl Router {
                 None => self.links.watch(Peer::Node(neighbour), now),
             }
             let places = self.place.zip(self.grid.place_of(neighbour));
-            self.links.schedule(neighbour, places.and_then(|(here, there)| self.grid.dimension_between(here, there)));
+            self.links.schedule(
+                neighbour,
+                places.and_then(|(here, there)| self.grid.dimension_between(here, there)),
+            );
         }
         let up = self.neighbours.iter().filter(|&&node| self.is_up(node, now)).count();
         self.reaches_most = self.gateway.is_some() || 2 * up >= self.neighbours.len();
@@ -189,9 +192,22 @@ impl Router {
             (self.links.offer(Peer::Node(node), now).is_some_and(|it| it.shunned), Trouble::Limps),
             (self.links.is_stalled(node), Trouble::Stalled),
             (self.links.has_stalled_lately(node, now), Trouble::StalledLately),
-            (self.stragglers.contains(node) && holdfast_wire::knobs::get(holdfast_wire::knobs::NO_STRAGGLERS) == 0, Trouble::Lags),
+            (self.stragglers.contains(node), Trouble::Lags),
         ];
         troubles.into_iter().find_map(|(has, trouble)| has.then_some(trouble)).unwrap_or(Trouble::None)
+    }
+
+    /// For telling it what this machine can afford, and the cluster's period.
+    pub fn timetable(&mut self) -> &mut Timetable {
+        &mut self.links.timetable
+    }
+
+    /// The period that would suit this node, if it is a gateway whose usual `round_trip` to other nodes is this.
+    pub fn wished_period(&self, round_trip: Duration) -> Option<Duration> {
+        self.links
+            .timetable
+            .wish(self.neighbours.len(), round_trip, &self.timers)
+            .filter(|_| self.gateway.is_none())
     }
 
     /// Whether this machine keeps to the timetable.
@@ -204,12 +220,12 @@ impl Router {
 
     /// When log entries leave, which is after the envelopes' last hop. None while the machine is quiet.
     pub fn entry_departures(&self, now: Now) -> Option<Departures> {
-        self.links.timetable.departures(self.grid.dimensions()).filter(|_| self.is_busy(now) && holdfast_wire::knobs::get(holdfast_wire::knobs::NO_BEAT) == 0)
+        self.links.timetable.departures(self.grid.dimensions()).filter(|_| self.is_busy(now))
     }
 
     /// When a relay asks for stamps, which is after the last hop within the cell. None while the machine is quiet.
     pub fn ask_departures(&self, now: Now) -> Option<Departures> {
-        self.links.timetable.departures(self.grid.dimensions().max(2) - 1).filter(|_| self.is_busy(now))
+        self.links.timetable.departures(self.grid.dimensions() - 1).filter(|_| self.is_busy(now))
     }
 
     /// When envelopes that wait are to leave.
@@ -229,11 +245,14 @@ impl Router {
     }
 
     /// The next node on the way to the cell's relay, or none if this node is it. That is the cell's first gateway which
-    /// the root answers; each looks only at those before itself, so the cell agrees and nothing goes in circles.
+    /// the root answers, or which has a way to one; each looks only at those before itself, so the cell agrees and nothing goes in circles.
     pub fn towards_relay(&self, now: Now) -> Option<NodeId> {
         let place = self.place?;
         let is_own = self.grid.gateway(place) == self.me;
-        let before = self.grid.cell(self.grid.cell_of(place)).filter(|&other| other != place && self.grid.are_in_line(place, other));
+        let before = self
+            .grid
+            .cell(self.grid.cell_of(place))
+            .filter(|&other| other != place && self.grid.are_in_line(place, other));
         let mut before = before.take_while(|&other| !is_own || other < place).map(|it| self.grid.gateway(it));
         self.gateway.or_else(|| {
             before.find(|&node| self.links.offer(Peer::Node(node), now).is_some_and(|it| it.relay))
@@ -294,6 +313,7 @@ impl Router {
         if let Some(gateway) = self.gateway {
             return gateway;
         }
+        self.shortcuts.note_envelope();
         let next;
         (next, label.detoured) = self.ways.get(&to).copied().unwrap_or_else(|| {
             let way = self.find_way(to, now);
@@ -306,7 +326,7 @@ impl Router {
     /// Whether to send straight to `to`. In a whole grid only a fault leads to that, so the link is trusted.
     fn try_straight(&mut self, to: NodeId, now: Now) -> bool {
         // The benefit of the doubt would make a removed gateway look usable again.
-        if !self.has_gaps || self.removed.contains(&to) {
+        if self.removed.is_empty() || self.removed.contains(&to) {
             return true;
         }
         if !self.neighbours.contains(&to) && self.own_gateway != Some(to) {
@@ -316,10 +336,24 @@ impl Router {
         self.is_up(to, now)
     }
 
+    /// The grid is used until the link has answered, so a shortcut that does not work loses nothing.
+    fn try_shortcut(&mut self, to: Place, now: Now) -> bool {
+        let gateway = self.grid.gateway(to);
+        if self.removed.contains(&gateway) {
+            return false;
+        }
+        self.straight.insert(gateway, now);
+        self.links.sound_out(gateway);
+        self.is_up(gateway, now)
+    }
+
     fn find_way(&mut self, to: NodeId, now: Now) -> (NodeId, bool) {
         let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else {
             return if self.try_straight(to, now) { (to, false) } else { (self.way_round(to, now), true) };
         };
+        if self.shortcuts.are_open() && !self.grid.are_in_line(here, there) && self.try_shortcut(there, now) {
+            return (self.grid.gateway(there), false);
+        }
         let is_up = |node: &NodeId| self.is_up(*node, now);
         let usual = if here == there {
             Some(to).filter(is_up)
@@ -420,6 +454,7 @@ mod tests {
                 sent_at_us: 0,
                 echo_us: 0,
                 wants_echo: false,
+                clock_us: 0,
                 offer: offer(node),
                 envelopes: Default::default(),
             };

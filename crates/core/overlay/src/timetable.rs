@@ -1,22 +1,34 @@
 //! When busy links send.
 //!
-//! A gateway can afford only so many packets a second, so a busy link sends once in each *period*. If all gateways did that at
-//! moments of their own, an envelope would wait for up to a period at every hop. So they share a timetable. The links of the grid's
-//! first dimension leave at the start of the period, those of the next a little later, and so on, and log entries leave after the last.
+//! A gateway can afford only so many packets a second, so a busy link sends once in each *period*. If each gateway did that at
+//! moments of its own, an envelope would wait for up to a period at every hop. So they share a timetable. The links of the grid's
+//! first dimension leave at the start of the period, those of the next one step later, and so on, and log entries leave after the last.
 //! An envelope then crosses the whole grid and is replicated within one period.
 //!
-//! A gateway with packets to spare is *quiet*, and sends everything at once.
+//! ```text
+//!   step   0               1                2             3           0
+//!          | along the row | along the column | log entries | flushes   | votes, along the row ...
+//! ```
 //!
-//! The timetable goes by a clock that the cluster shares: each message batch shows its sender's, and whoever is behind catches up. Only
-//! speed depends on it.
+//! A gateway with packets to spare is *quiet*, and sends everything at once. So does a link that had nothing to send at its last departure.
+//!
+//! The timetable goes by a clock that the cluster shares: each message batch shows its sender's, and whoever is behind catches up. So two
+//! neighbours differ by no more than the quickest packet between them takes. Only speed depends on that clock.
 
 use std::time::Duration;
 
-use holdfast_wire::knobs;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 
+/// What replication takes of each period: in packets, and in steps.
+const REPLICATION_PACKETS: u32 = 4;
+const REPLICATION_STEPS: u32 = 2;
+/// A gateway is quiet while it sends under one in so many of the packets that it can afford.
+const QUIET_SHARE: u32 = 2;
 /// How many periods' unused packets a gateway saves up, or may owe.
 const SAVED_PERIODS: u32 = 4;
+/// A slow network makes the period at most so many times what its packets need.
+const MOST_STRETCH: u32 = 4;
 
 /// One step of the timetable, which comes round once in each period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,41 +46,109 @@ impl Departures {
     }
 }
 
+/// A node's copy of the timetable. Until it has a period and a packet interval, nothing waits.
 #[derive(Debug, Default)]
 pub struct Timetable {
     /// How far the shared clock is ahead of this node's.
     ahead_us: u64,
-    /// When the packets sent so far are paid for.
+    /// The same for the whole cluster.
+    period: Duration,
+    dimensions: u32,
+    /// This machine can afford one packet in this time.
+    packet_interval: Option<Duration>,
+    /// When the packets sent so far are paid for, at the rate of a quiet gateway.
     paid_at: Now,
 }
 
 impl Timetable {
-    pub fn clock_us(&self, now: Now) -> u64 {
-        now.as_micros() as u64 + self.ahead_us
+    pub(crate) fn new(dimensions: u32) -> Timetable {
+        Timetable { dimensions, ..Timetable::default() }
     }
 
-    pub fn hear(&mut self, clock_us: u64, now: Now) {
+    /// Takes the driver's measure of how often this machine can afford a packet.
+    pub fn set_packet_interval(&mut self, interval: Duration) {
+        self.packet_interval = Some(interval);
+    }
+
+    /// Takes the period that the root has chosen from the gateways' wishes.
+    pub fn set_period(&mut self, period: Duration) {
+        self.period = period;
+    }
+
+    pub(crate) fn period(&self) -> Duration {
+        self.period
+    }
+
+    /// The period that would suit this gateway: long enough to afford a packet on each link, and for the steps' hops to be made. A
+    /// network that is swamped thereby gets fewer and fuller packets.
+    pub(crate) fn wish(&self, links: usize, round_trip: Duration, timers: &Timers) -> Option<Duration> {
+        let for_packets = self.packet_interval? * (links as u32 + REPLICATION_PACKETS);
+        Some((for_packets + round_trip).min(for_packets * MOST_STRETCH).min(timers.tick))
+    }
+
+    pub(crate) fn clock_us(&self, now: Now) -> u64 {
+        (now.as_micros() as u64).saturating_add(self.ahead_us)
+    }
+
+    pub(crate) fn hear(&mut self, clock_us: u64, now: Now) {
         self.ahead_us = self.ahead_us.max(clock_us.saturating_sub(now.as_micros() as u64));
     }
 
-    pub fn period(&self) -> Duration {
-        Duration::from_micros(knobs::get(knobs::PERIOD_US))
+    pub(crate) fn departures(&self, step: u32) -> Option<Departures> {
+        let period_us = self.period.as_micros() as u64;
+        let into_us = period_us * u64::from(step) / u64::from(self.dimensions + REPLICATION_STEPS);
+        Some(Departures { period_us, shift_us: self.ahead_us.checked_rem(period_us)? + period_us - into_us })
     }
 
-    pub fn departures(&self, stage: u32) -> Option<Departures> {
-        let period_us = knobs::get(knobs::PERIOD_US);
-        let ahead_us = if knobs::get(knobs::OWN_PHASE) > 0 { 0 } else { self.ahead_us };
-        let into_us = (u64::from(stage) * knobs::get(knobs::GAP_US)).checked_rem(period_us)?;
-        Some(Departures { period_us, shift_us: ahead_us % period_us + period_us - into_us })
-    }
-
-    pub fn is_quiet(&self, now: Now) -> bool {
+    pub(crate) fn is_quiet(&self, now: Now) -> bool {
         self.paid_at <= now
     }
 
-    pub fn note_packet(&mut self, now: Now) {
-        let saved = self.period() * SAVED_PERIODS;
-        let cost = Duration::from_micros(knobs::get(knobs::QUIET_US));
+    /// Whether a gateway that sent so many packets in this time would stay quiet.
+    pub(crate) fn can_spare(&self, packets: u32, within: Duration) -> bool {
+        self.packet_interval.is_some_and(|interval| interval * QUIET_SHARE * packets < within)
+    }
+
+    pub(crate) fn note_packet(&mut self, now: Now) {
+        let saved = self.period * SAVED_PERIODS;
+        let cost = self.packet_interval.unwrap_or_default() * QUIET_SHARE;
         self.paid_at = (self.paid_at.max(now.saturating_sub(saved)) + cost).min(now + saved);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn timetable() -> Timetable {
+        let mut timetable = Timetable::new(2);
+        timetable.set_packet_interval(Duration::from_micros(100));
+        timetable.set_period(Duration::from_millis(4));
+        timetable
+    }
+
+    #[test]
+    fn nodes_that_started_at_different_times_leave_together() {
+        let (old, mut young) = (timetable(), timetable());
+        let age = Duration::from_micros(7_654_321);
+        let now = Now::from_millis(50);
+        young.hear(old.clock_us(now + age), now);
+        for step in 0..3 {
+            let next = |it: &Timetable, at| it.departures(step).unwrap().after(at);
+            assert_eq!(next(&young, now) + age, next(&old, now + age));
+            assert_eq!(next(&old, now + age).as_micros() % 4000, u128::from(step) * 1000);
+        }
+    }
+
+    #[test]
+    fn a_gateway_is_busy_only_while_it_sends_over_half_of_what_it_can_afford() {
+        let is_quiet_after = |gap_us: u64| {
+            let mut timetable = timetable();
+            let end = Now::from_micros(gap_us * 10_000);
+            (1..=10_000).for_each(|packet| timetable.note_packet(Now::from_micros(gap_us * packet)));
+            [timetable.is_quiet(end), timetable.is_quiet(end + Duration::from_millis(16))]
+        };
+        assert_eq!(is_quiet_after(210), [true, true]);
+        assert_eq!(is_quiet_after(190), [false, true]);
     }
 }

@@ -5,7 +5,7 @@
 //! still answers is left only for one that has answered too, since envelopes to a dead one would be lost.
 
 use holdfast_wire::ids::{NodeId, Peer};
-use holdfast_wire::layout::{Grid, Layout, Place};
+use holdfast_wire::layout::{Grid, Layout};
 use holdfast_wire::message::{Address, Body, Label, Message, MessageBatch, Offer};
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
@@ -13,6 +13,7 @@ use holdfast_wire::view::View;
 use holdfast_wire::view::orders::Duty;
 
 use crate::links::Links;
+use crate::timetable::Timetable;
 
 /// The first two may share a machine. If the next two limp as well, they probably all do.
 const CHOICES_WHEN_LIMPING: usize = 4;
@@ -31,8 +32,8 @@ enum Worth {
 pub struct Uplink {
     timers: Timers,
     grid: Grid,
-    /// This machine, if a node runs on it.
-    local: Option<Place>,
+    /// A node on this machine, if there is one.
+    local: Option<NodeId>,
     links: Links,
     /// Where the choices start, if no node runs on this machine.
     lot: u64,
@@ -50,10 +51,10 @@ impl Uplink {
     pub fn new(layout: &Layout, view: &View, local: Option<NodeId>, lot: u64, now: Now) -> Option<Uplink> {
         let grid = Grid::of(layout)?;
         let mut uplink = Uplink {
-            local: local.and_then(|node| grid.place_of(node)),
+            local,
             timers: layout.timing.timers(),
             grid,
-            links: Links::new(&layout.timing.timers()),
+            links: Links::new(&layout.timing.timers(), Timetable::default()),
             lot,
             choices: Vec::new(),
             node: 0,
@@ -75,14 +76,18 @@ impl Uplink {
 
     /// Ranks the nodes anew. The present one is kept until a better has passed its probation.
     pub fn follow_view(&mut self, view: &View, now: Now) {
+        self.grid.extend(&view.nodes);
         let machines = self.grid.machines();
-        let start = self.local.unwrap_or(self.lot as usize % machines.len());
+        let local = self.local.and_then(|node| self.grid.place_of(node));
+        let start = local.unwrap_or(self.lot as usize % machines.len());
         // The next machines are in other cells. One standby is enough, since each costs a silence if they fail together.
-        let own = machines[start].iter().copied().take(if self.local.is_some() { 2 } else { 1 });
+        let own = machines[start].iter().copied().take(if local.is_some() { 2 } else { 1 });
         let others = (start + 1..machines.len()).chain(0..start).map(|place| self.grid.gateway(place));
-        let added = view.node_ids().filter(|&node| self.grid.place_of(node).is_none());
-        let mut choices: Vec<_> =
-            own.chain(others).filter(|&node| view.duty(node) != Duty::Removed).chain(added).collect();
+        // A machine whose gateway was removed may have other nodes, each its own gateway.
+        let orphans = machines.iter().filter(|nodes| view.duty(nodes[0]) == Duty::Removed).flatten();
+        let mut choices = Vec::from_iter(own.chain(others));
+        choices.extend(Vec::from_iter(orphans.filter(|node| !choices.contains(node))));
+        choices.retain(|&node| view.duty(node) != Duty::Removed);
         if choices.is_empty() {
             choices.extend(view.node_ids());
         }

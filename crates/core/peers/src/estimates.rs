@@ -158,6 +158,11 @@ impl Estimates {
         self.probed().filter(move |(_, peer)| peer.overdue(&self.timers, now).is_some())
     }
 
+    /// The usual round trip to the nodes that are probed.
+    pub fn round_trip(&self) -> Duration {
+        self.common_delay
+    }
+
     fn compare_peers(&mut self, now: Now) {
         self.common_delay =
             lower_median(self.heard(now).map(|(_, it)| it.delay.typical())).unwrap_or_default();

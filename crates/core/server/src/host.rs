@@ -1,5 +1,6 @@
 //! What a node's homes and root share, beyond what any replica needs.
 
+use holdfast_overlay::Departures;
 use holdfast_replication::host::{Clock, Settings};
 use holdfast_wire::View;
 use holdfast_wire::lease::Lease;
@@ -21,7 +22,7 @@ pub(crate) struct Shared {
     pub version_budget_bytes: usize,
     pub graveyard: Graveyard,
     /// When log entries leave, while this machine keeps to the timetable.
-    pub entry_departures: Option<holdfast_overlay::Departures>,
+    pub entry_departures: Option<Departures>,
 }
 
 pub(crate) fn new_host(config: Config) -> Host {

@@ -26,7 +26,6 @@ pub mod copies;
 pub mod disk;
 pub mod identity;
 pub mod ids;
-pub mod knobs;
 pub mod layout;
 pub mod lease;
 pub mod links;

@@ -340,7 +340,7 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
         std::process::id()
     );
     let defaults = Config::new(cluster.layout.clone(), name);
-    let local_node = (cluster.layout.cells > 0).then(|| local_node(&cluster.layout.nodes)).flatten();
+    let local_node = (cluster.layout.cells > 0).then(|| local_node(&cluster.nodes())).flatten();
     Config {
         added: cluster.added.clone(),
         purpose: options.purpose,

@@ -25,6 +25,7 @@ pub mod greeting;
 mod losses;
 mod outbox;
 mod pacer;
+mod packet_cost;
 mod receipts;
 mod records;
 mod resolver;
@@ -46,9 +47,3 @@ pub use pacer::Pacer;
 pub use resolver::local_node;
 pub use threads::{spawn_with_stack, spawn_without_signals};
 pub use waker::Waker;
-
-/// Trial.
-pub fn thread_cpu_ns() -> u64 {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
-}

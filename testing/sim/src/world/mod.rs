@@ -373,6 +373,10 @@ impl World {
         let node = node.as_mut().expect("it is up");
         let meter = &drive.storage.as_ref().expect("it is up").meter;
         node.handle_room(meter.room());
+        self.setup
+            .packet_interval
+            .into_iter()
+            .for_each(|it| node.note_packet_interval(std::time::Duration::from_micros(it)));
         let mut later_history = None;
         for input in inbox {
             match input {
@@ -447,7 +451,9 @@ impl World {
             });
             message::encode(&envelope.message, &mut packets[index].1);
         }
-        let pause = LONGEST_PAUSE.min(self.setup.pause_per_packet * packets.len() as Micros);
+        let is_paced = self.setup.layout.cells == 0 || matches!(from, Peer::Compute(_));
+        let pause =
+            LONGEST_PAUSE.min(self.setup.pause_per_packet * packets.len() as Micros) * Micros::from(is_paced);
         self.process(from).rests_until =
             self.now + pause + self.network.limps.wait_for_core(from, &mut self.rng);
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));

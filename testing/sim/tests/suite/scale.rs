@@ -23,6 +23,7 @@ fn large(machines: u32, nodes_each: u32, homes: u32) -> Setup {
     let mut setup = Setup::new(machines * nodes_each, homes, 3).on_machines(machines as usize);
     setup.layout.cells = Grid::cells_for(&setup.layout);
     setup.pause_per_packet = SECOND / 12_000;
+    setup.packet_interval = Some(setup.pause_per_packet);
     setup.storage.log_limit_bytes = Some(16 << 20);
     Setup {
         latency: 500,

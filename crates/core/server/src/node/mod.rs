@@ -266,6 +266,9 @@ impl Node {
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
         self.root.note_pulse(from, self.cx.clock.now);
         self.update_view(&pulse.view);
+        if let (Some(post), Some(period)) = (&mut self.post, pulse.period) {
+            post.router.timetable().set_period(period);
+        }
         self.cx.shared.lease.renew(pulse.lease, pulse.view_version, &self.cx.view, &self.cx.clock);
         self.cx.identity.note.milestone =
             self.cx.identity.note.milestone.max(milestone_before(pulse.latest.time()));
@@ -469,7 +472,9 @@ impl Node {
             Some(led)
         });
         let led = led.collect();
+        let round_trip = self.cx.estimates.round_trip();
         let report = Report {
+            wished_period: self.post.as_ref().and_then(|post| post.router.wished_period(round_trip)),
             view_version: self.cx.view.version,
             noted_version: self.noted_version,
             unregistered: self.process_to_register(),
@@ -495,7 +500,7 @@ impl Node {
         let replicas = self.replicas.iter().filter(|(group, _)| takes_part_in(**group, &self.cx));
         let replicas = replicas.filter_map(|(_, replica)| replica.next_wake(&self.cx));
         let hurried = self.cx.awaiting_view.then(|| self.root.report_at(&self.cx));
-        let post = self.post.iter().flat_map(|post| [post.relay.gathers_until(), post.relay.asks_at(), post.router.next_departure()]).flatten();
+        let post = self.post.as_ref().and_then(Post::next_wake);
         self.cx.clock.driver_time_of(replicas.chain(hurried).chain(post).fold(self.tick_at, Now::min))
     }
 

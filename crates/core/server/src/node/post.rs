@@ -27,6 +27,13 @@ impl Post {
         })
     }
 
+    pub fn next_wake(&self) -> Option<Now> {
+        [self.relay.gathers_until(), self.relay.asks_at(), self.router.next_departure()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
     pub fn report(&mut self, report: Report, cx: &Host) {
         let me = Address::of(cx.me());
         let request = RootRequest::Report(report);
@@ -43,6 +50,11 @@ impl Node {
         if let Some(Post { lag, .. }) = &mut self.post {
             lag.note_round(took, &self.cx.timers, self.cx.clock.now);
         }
+    }
+
+    /// How often this machine can afford a packet, by the driver's measure. Without one, a gateway keeps to no timetable.
+    pub fn note_packet_interval(&mut self, interval: Duration) {
+        self.post.iter_mut().for_each(|post| post.router.timetable().set_packet_interval(interval));
     }
 
     pub(super) fn handle_message_batch(&mut self, sender: Peer, message_batch: &MessageBatch) {
@@ -100,7 +112,8 @@ impl Node {
         };
         let offer = Offer {
             gateway: cx.clock.now < self.root.heard_at() + timeout,
-            relay: (relay.is_answered(cx.clock.now) || router.towards_relay(cx.clock.now).is_some()) && !cx.health.shunned,
+            relay: (relay.is_answered(cx.clock.now) || router.towards_relay(cx.clock.now).is_some())
+                && !cx.health.shunned,
             shunned: cx.health.shunned || router.is_poorly_linked(cx.clock.now),
             lag_us: lag.as_micros(),
             is_busy: router.is_busy(cx.clock.now),

@@ -17,6 +17,7 @@ use super::census::Census;
 use super::issuer::Issuer;
 use super::marks::Marks;
 use super::members::Members;
+use super::period::Period;
 use super::proposals::Proposals;
 use super::supervisor::Supervisor;
 use super::{Command, State};
@@ -29,6 +30,7 @@ pub(super) struct Leader {
     pub members: Members,
     marks: Marks,
     pub supervisor: Supervisor,
+    period: Period,
     balancer: Balancer,
     census: Census,
     /// What the compute nodes have done during this term, for the operator.
@@ -43,6 +45,7 @@ impl Leader {
             members: Members::new(state, cx),
             marks: Marks::new(cx.clock.now),
             supervisor: Supervisor::new(cx),
+            period: Period::default(),
             balancer: Balancer::default(),
             census: Census::new(cx.clock.now),
             activity: Activity::default(),
@@ -158,6 +161,7 @@ impl Leader {
             return;
         }
         self.supervisor.hear_node(node, &report, cx);
+        self.period.hear(node, report.wished_period);
         let after = state.view.registered_at(node);
         if let Some(process) = report.unregistered
             && after.is_none_or(|version| version <= report.view_version)
@@ -241,6 +245,7 @@ impl Leader {
             readers: self.members.readers().clone(),
             settled: self.marks.settled().clone(),
             usual_delay: self.members.usual_delay,
+            period: self.period.chosen,
         }
     }
 
@@ -253,6 +258,7 @@ impl Leader {
             self.members.fence_the_silent(&mut self.issuer, &mut self.log, state, cx);
             self.members.sum_up_readers(self.issuer.latest());
             self.members.sum_up_delays();
+            self.period.review();
             self.marks.sum_up_settled(state, cx);
             if self.log.is_idle()
                 && let Some(change) = self.supervisor.next_change(&state.view, cx)

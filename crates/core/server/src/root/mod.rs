@@ -11,6 +11,7 @@ mod leases;
 mod leavers;
 mod marks;
 mod members;
+mod period;
 mod proposals;
 mod silences;
 mod supervisor;

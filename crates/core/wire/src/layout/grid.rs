@@ -2,20 +2,24 @@
 //!
 //! The machines are dealt out to the cells in turn, in the order in which replicas are placed. So a home's replicas are
 //! in different cells, and the root's are in the first column, next to every cell's relay. The last column may be short.
+//!
+//! A cell is a row, if it has about as many machines as there are cells. If it has far more, it is a plane of a grid with three dimensions.
 
 use std::collections::BTreeMap;
 
-use super::Layout;
+use super::{Layout, NodeInfo};
 use crate::ids::NodeId;
 
 /// Below these sizes, direct links are quicker and cost no more.
 const LEAST_NODES: usize = 48;
 const LEAST_MACHINES: usize = 16;
+/// A larger square has too many links for a short period, and a cube is quicker in spite of its third hop.
+const MOST_MACHINES_IN_A_SQUARE: usize = 128;
 
 /// A machine's place in the dealing.
 pub type Place = usize;
 
-/// Made from the cluster file alone, so every process has the same. Nodes that were added later stand outside it.
+/// Made from the cluster file, with added machines after the others. So two processes' grids differ at most in how far they go.
 #[derive(Debug)]
 pub struct Grid {
     cells: usize,
@@ -25,6 +29,7 @@ pub struct Grid {
     machines: Vec<Vec<NodeId>>,
     /// Indexed by [`NodeId`].
     places: Vec<Place>,
+    by_name: BTreeMap<String, Place>,
 }
 
 impl Grid {
@@ -33,41 +38,47 @@ impl Grid {
         if layout.cells == 0 {
             return None;
         }
-        let mut known = BTreeMap::new();
-        let mut machines = Vec::new();
-        let mut places = vec![0; layout.nodes.len()];
-        for node in layout.ring() {
-            let place = *known.entry(layout.nodes[node as usize].machine()).or_insert_with(|| {
-                machines.push(Vec::new());
-                machines.len() - 1
-            });
-            machines[place].push(node);
-            places[node as usize] = place;
+        let cells = layout.machine_count().min(layout.cells as usize);
+        let cell_size = layout.machine_count().div_ceil(cells);
+        let mut units = vec![cells, 1];
+        // Nearer to the square of the other side than to that side itself.
+        if cells > 1 && cell_size.pow(2) > cells.pow(3) {
+            units.insert(0, cells * ((cell_size - 1).isqrt() + 1));
         }
-        let cells = machines.len().min(layout.cells as usize);
-        let mut grid = Grid { cells, units: Vec::new(), machines, places };
-        grid.reshape(crate::knobs::get(crate::knobs::DIMS) as u32);
+        let places = vec![0; layout.nodes.len()];
+        let mut grid = Grid { cells, units, machines: Vec::new(), places, by_name: BTreeMap::new() };
+        for node in layout.ring() {
+            grid.places[node as usize] = grid.seat(node, &layout.nodes[node as usize]);
+        }
         Some(grid)
     }
 
-    /// Trial.
-    pub fn reshape(&mut self, dimensions: u32) {
-        let cells = self.cells;
-        self.units = match dimensions {
-            1 => vec![1],
-            3 => vec![cells * self.machines.len().div_ceil(cells).isqrt(), cells, 1],
-            _ => vec![cells, 1],
-        };
+    /// Gives places to those of the cluster's `nodes` that have been added since the last time.
+    pub fn extend(&mut self, nodes: &[NodeInfo]) {
+        for (node, info) in (0..).zip(nodes).skip(self.places.len()) {
+            let place = self.seat(node, info);
+            self.places.push(place);
+        }
     }
 
-    /// How many cells suit the cluster: none if it is small, and otherwise enough for a square.
+    fn seat(&mut self, node: NodeId, info: &NodeInfo) -> Place {
+        let place = *self.by_name.entry(info.machine().into()).or_insert(self.machines.len());
+        self.machines.resize(self.by_name.len(), Vec::new());
+        self.machines[place].push(node);
+        place
+    }
+
+    /// How many cells suit the cluster: none if it is small, and otherwise enough for a square or a cube.
     pub fn cells_for(layout: &Layout) -> u32 {
         let machines = layout.machine_count();
         if layout.nodes.len() < LEAST_NODES || machines < LEAST_MACHINES {
             return 0;
         }
+        let side = match machines <= MOST_MACHINES_IN_A_SQUARE {
+            true => (machines - 1).isqrt() + 1,
+            false => (machines as f64).cbrt().round() as usize,
+        };
         // Where the ring closes, its last two machines must not be in the cell of its first.
-        let side = (machines - 1).isqrt() + 1;
         (side..machines).find(|cells| !matches!(machines % cells, 1 | 2)).unwrap_or(side) as u32
     }
 
@@ -76,7 +87,7 @@ impl Grid {
         &self.machines
     }
 
-    /// Where the node's machine stands. None for a node that was added after `init`.
+    /// Where the node's machine stands. None for a node that this process has yet to hear of.
     pub fn place_of(&self, node: NodeId) -> Option<Place> {
         self.places.get(node as usize).copied()
     }
@@ -117,7 +128,7 @@ impl Grid {
         (cell..self.machines.len()).step_by(self.cells)
     }
 
-    /// Whether two machines share a cell or a column, and so have a link of their own.
+    /// Whether two machines differ in one coordinate at most, and so have a link of their own.
     pub fn are_in_line(&self, a: Place, b: Place) -> bool {
         self.steps(a, b).count() <= 1
     }
@@ -127,7 +138,7 @@ impl Grid {
         (0..self.machines.len()).filter(move |&other| other != place && self.are_in_line(place, other))
     }
 
-    /// The one or two machines that are in line with both, the one in `from`'s cell first.
+    /// The machines that are in line with `from` and one hop nearer to `to`, in the order of the timetable. There is one at least.
     pub fn corners(&self, from: Place, to: Place) -> impl Iterator<Item = Place> {
         self.steps(from, to).map(|(_, place)| place).filter(|&place| place < self.machines.len())
     }
@@ -136,7 +147,6 @@ impl Grid {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::layout::NodeInfo;
 
     fn layout(machines: u32, nodes_each: u32, homes: u32) -> Layout {
         let node = |id| NodeInfo { address: format!("m{}:{id}", id / nodes_each), domain: String::new() };
@@ -146,12 +156,31 @@ mod tests {
 
     #[test]
     fn two_hops_reach_every_machine_from_thirty_neighbours() {
-        let grid = Grid::of(&layout(250, 4, 250)).unwrap();
+        let grid = Grid::of(&Layout { cells: 16, ..layout(250, 4, 250) }).unwrap();
         for from in 0..250 {
             assert!(grid.neighbours(from).count() <= 30);
             for to in (0..250).filter(|&to| !grid.are_in_line(from, to)) {
                 let corner = grid.corners(from, to).next().expect("a corner");
                 assert!(grid.are_in_line(from, corner) && grid.are_in_line(corner, to));
+            }
+        }
+    }
+
+    #[test]
+    fn three_hops_reach_every_machine_of_a_cube_and_those_that_are_added() {
+        for (machines, most_links) in [(129, 17), (250, 18), (1000, 29)] {
+            let mut grid = Grid::of(&layout(machines, 1, 12)).unwrap();
+            grid.extend(&layout(machines + 40, 1, 12).nodes);
+            assert_eq!(grid.place_of(machines + 39), Some(machines as usize + 39));
+            let places = 0..grid.machines().len();
+            for from in places.clone().step_by(7) {
+                assert!(grid.neighbours(from).count() <= most_links);
+                for to in places.clone() {
+                    let way = std::iter::successors(Some(from), |&at| grid.corners(at, to).next());
+                    let way = Vec::from_iter(way.take(5));
+                    assert!(way.len() <= 4 && way.last() == Some(&to), "{way:?}");
+                    assert!(way.windows(2).all(|hop| grid.are_in_line(hop[0], hop[1])));
+                }
             }
         }
     }

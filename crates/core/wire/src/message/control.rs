@@ -181,6 +181,8 @@ pub struct Report {
     pub is_fit: bool,
     /// It limps, or did lately, and so leads only in need.
     pub is_distrusted: bool,
+    /// The period of the cells' timetable that would suit it, if it is a gateway.
+    pub wished_period: Option<Duration>,
     /// One for each group that the sender leads now.
     pub led: Vec<Led>,
 }
@@ -250,6 +252,8 @@ pub struct Pulse {
     pub settled: Settled,
     /// The median of the compute nodes' [`Beat::delay`], for each to compare its own with.
     pub usual_delay: Option<Duration>,
+    /// The period of the cells' timetable, once some gateway has named one.
+    pub period: Option<Duration>,
 }
 
 /// Every home's [`Led::settled_below`], in short.

@@ -22,6 +22,7 @@ use holdfast_wire::{Message, NodeId, Peer};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
+use rustix::event::{PollFd, PollFlags};
 use slab::Slab;
 
 use self::accept::Door;
@@ -30,6 +31,7 @@ use crate::connection::{Connection, Failure, Hedge, Received, Stage};
 use crate::excerpts::{Excerpt, Tail};
 use crate::greeting::{Hello, Mark};
 use crate::outbox::{BATCH_BYTES, Outbox, Pool};
+use crate::packet_cost::PacketCost;
 use crate::receipts::Receipts;
 use crate::resolver::Resolver;
 use crate::tls::Credentials;
@@ -174,6 +176,7 @@ pub struct Endpoint {
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
     counters: Counters,
+    packet_cost: PacketCost,
     is_punctual: bool,
 }
 
@@ -217,6 +220,7 @@ impl Endpoint {
             waker,
             resolver,
             door: None,
+            packet_cost: PacketCost::new(),
             is_punctual: false,
             connections: Slab::new(),
             routes: FxHashMap::default(),
@@ -251,6 +255,11 @@ impl Endpoint {
     /// The totals as of now.
     pub fn counters(&self) -> Counters {
         self.counters
+    }
+
+    /// This machine can afford one packet in this time, to judge by what its writes cost. None until it has made some hundreds.
+    pub fn packet_interval(&self) -> Option<Duration> {
+        self.packet_cost.interval()
     }
 
     /// Sets the nodes' addresses, by [`NodeId`], for later dials.
@@ -297,9 +306,16 @@ impl Endpoint {
     /// Writes what is queued, in one write for each peer unless it is large, and dials where it must.
     /// Never blocks: later polls carry on with what is left.
     pub fn flush(&mut self) {
+        if self.unflushed.is_empty() {
+            return;
+        }
+        let (began, packets_before) = (self.packet_cost.begin_flush(), self.counters.packets_sent);
         let mut peers = std::mem::take(&mut self.unflushed);
         peers.retain(|&peer| self.flush_peer(peer));
         self.unflushed = peers;
+        if let Some(began) = began {
+            self.packet_cost.end_flush(began, self.counters.packets_sent - packets_before);
+        }
     }
 
     fn flush_soon(&mut self, peer: Peer) {
@@ -389,9 +405,9 @@ impl Endpoint {
 
     fn wait(&mut self, mut timeout: Option<Duration>) {
         if let Some(exactly) = timeout.filter(|it| self.is_punctual && !it.is_zero()) {
-            use std::os::fd::AsFd;
-            let epoll = self.poll.registry().as_fd();
-            let _ = rustix::event::poll(&mut [rustix::event::PollFd::new(&epoll, rustix::event::PollFlags::IN)], exactly.try_into().ok().as_ref());
+            let mut epoll = [PollFd::new(self.poll.registry(), PollFlags::IN)];
+            // Whatever ended the wait, the events are fetched next.
+            let _ = rustix::event::poll(&mut epoll, exactly.try_into().ok().as_ref());
             timeout = Some(Duration::ZERO);
         }
         match self.poll.poll(&mut self.events, timeout) {

@@ -3,6 +3,7 @@
 //! A busy node runs several rounds in the time of one flush. An entry in each would cost every follower a packet, a step
 //! of Raft and an answer, only to wait for the same flush. So while an entry is on its way, a busy leader lets its commands
 //! gather until that one commits, or until the next beat. All of a node's leaders keep the same beat, and so share packets.
+//! On a machine that keeps to the cells' timetable, the beat is the timetable's, and no entry leaves before it.
 
 use bytes::Bytes;
 use holdfast_replication::Leadership;
@@ -18,6 +19,7 @@ const BEAT_US: u64 = 1000;
 pub(super) struct Gathering {
     /// No command is left to gather past this.
     next_beat: Now,
+    /// The last round found the machine on the timetable.
     is_timed: bool,
 }
 
@@ -49,6 +51,7 @@ impl Gathering {
     }
 
     pub fn next_wake(&self, log: &Unapplied, leadership: &Leadership) -> Option<Now> {
-        ((log.may_gather() || self.is_timed && log.may_wait()) && !leadership.holds_entries()).then_some(self.next_beat)
+        let waits = if self.is_timed { log.may_wait() } else { log.may_gather() };
+        (waits && !leadership.holds_entries()).then_some(self.next_beat)
     }
 }
