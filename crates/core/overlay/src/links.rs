@@ -204,10 +204,14 @@ impl Links {
                     Some(self.next_departure.map_or(link.departs_at, |at| at.min(link.departs_at)));
             } else if !link.envelopes.is_empty() {
                 link.close_message_batch();
-                if let Some(departures) = link.step.and_then(|step| self.timetable.departures(step)) {
-                    link.departs_at = departures.after(now);
-                    self.timetable.note_packet(now);
-                }
+                let departures = match link.step {
+                    Some(step) => {
+                        self.timetable.note_packet(now);
+                        self.timetable.departures(step)
+                    }
+                    None => self.timetable.every_step(),
+                };
+                link.departs_at = departures.map_or(now, |it| it.after(now));
             } else if link.closed.is_empty() && is_watched && now >= link.heartbeat_at {
                 link.closed.push(Bytes::new());
             }

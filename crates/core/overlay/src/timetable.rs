@@ -3,7 +3,7 @@
 //! A gateway can afford only so many packets a second, so a busy link sends once in each *period*. If each gateway did that at
 //! moments of its own, an envelope would wait for up to a period at every hop. So they share a timetable. The links of the grid's
 //! first dimension leave at the start of the period, those of the next one step later, and so on, and log entries leave after the last.
-//! An envelope then crosses the whole grid and is replicated within one period.
+//! An envelope then crosses the whole grid and is replicated within one period. Links within a machine leave at every step.
 //!
 //! ```text
 //!   step   0               1                2             3           0
@@ -95,9 +95,22 @@ impl Timetable {
     }
 
     pub(crate) fn departures(&self, step: u32) -> Option<Departures> {
-        let period_us = self.period.as_micros() as u64;
-        let into_us = period_us * u64::from(step) / u64::from(self.dimensions + REPLICATION_STEPS);
+        let period_us = self.step_us() * self.steps();
+        let into_us = self.step_us() * u64::from(step);
         Some(Departures { period_us, shift_us: self.ahead_us.checked_rem(period_us)? + period_us - into_us })
+    }
+
+    /// For the links that are not the grid's, such as those within the machine.
+    pub(crate) fn every_step(&self) -> Option<Departures> {
+        Some(Departures { period_us: self.step_us(), shift_us: self.ahead_us.checked_rem(self.step_us())? })
+    }
+
+    fn steps(&self) -> u64 {
+        (self.dimensions + REPLICATION_STEPS).into()
+    }
+
+    fn step_us(&self) -> u64 {
+        self.period.as_micros() as u64 / self.steps()
     }
 
     pub(crate) fn is_quiet(&self, now: Now) -> bool {
