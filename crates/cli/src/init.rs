@@ -40,7 +40,8 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     domains: Vec<String>,
     /// Group the machines into this many cells, which carry each other's messages in full packets; 0 links every pair
-    /// of processes directly [default: 0 below 48 nodes, else about the square root of the number of machines]
+    /// of processes directly [default: 0 below 48 nodes, else about the square root of the number of machines,
+    /// or above 128 the cube root]
     #[arg(long)]
     cells: Option<u32>,
     /// Where to write the file. An existing one is kept under another name

@@ -119,7 +119,7 @@ impl Router {
         self.grid.extend(&view.nodes);
         self.place = self.grid.place_of(self.me);
         let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
-        self.removed = view.node_ids().filter(|node| !is_member(node)).collect();
+        self.removed = view.duties.keys().copied().filter(|node| !is_member(node)).collect();
         let Some(place) = self.place else { return };
         let removed = self.neighbours.iter().chain(&self.own_gateway).filter(|node| !is_member(node));
         removed.for_each(|&node| self.links.unwatch(Peer::Node(node)));

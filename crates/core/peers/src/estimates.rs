@@ -158,11 +158,6 @@ impl Estimates {
         self.probed().filter(move |(_, peer)| peer.overdue(&self.timers, now).is_some())
     }
 
-    /// The usual round trip to the nodes that are probed.
-    pub fn round_trip(&self) -> Duration {
-        self.common_delay
-    }
-
     fn compare_peers(&mut self, now: Now) {
         self.common_delay =
             lower_median(self.heard(now).map(|(_, it)| it.delay.typical())).unwrap_or_default();
@@ -220,6 +215,11 @@ impl Estimates {
     pub fn shorten(&self, wait: Duration) -> Duration {
         let Timers { failover, stall, .. } = self.timers;
         wait.mul_f64((self.common_lateness * TIMES_LATENESS).clamp(failover, stall).div_duration_f64(stall))
+    }
+
+    /// The median over the nodes that are probed.
+    pub fn usual_round_trip(&self) -> Duration {
+        self.common_delay
     }
 
     /// What a round trip to the node may well take. Zero if it is not probed.

@@ -472,7 +472,7 @@ impl Node {
             Some(led)
         });
         let led = led.collect();
-        let round_trip = self.cx.estimates.round_trip();
+        let round_trip = self.cx.estimates.usual_round_trip();
         let report = Report {
             wished_period: self.post.as_ref().and_then(|post| post.router.wished_period(round_trip)),
             view_version: self.cx.view.version,
