@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use memmap2::{MmapMut, MmapRaw};
 
 use super::audit::STOPPED;
+use crate::runner::Shed;
 use crate::team::Run;
 use crate::team::cells::LINE;
 
@@ -60,7 +61,7 @@ impl Account<'_> {
     pub fn next(&mut self, commit: impl FnOnce(u64) -> Result<()>) -> Result<()> {
         let sequence = self.cell.load(Relaxed);
         self.in_doubt = true;
-        commit(sequence)?;
+        commit(sequence).inspect_err(|error| self.in_doubt = !error.is::<Shed>())?;
         self.in_doubt = false;
         self.cell.store(sequence + 1, Relaxed);
         Ok(())

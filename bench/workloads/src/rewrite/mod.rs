@@ -55,6 +55,9 @@ pub struct Options {
     /// on, it surely has claims
     #[arg(long, value_name = "TRY", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub hang_in_try: Option<u32>,
+    /// The library's timeout during the run. A section that it turns away or gives up on is dropped, and counted as shed
+    #[arg(long)]
+    pub timeout_ms: Option<u64>,
     /// Run nothing: load what is missing, and verify the data and every run that did not finish
     #[arg(long)]
     pub verify_only: bool,
@@ -92,6 +95,7 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
                 let mut account = ledger.account(thread);
                 let mut rewriter = Rewriter::new(data, lane_of(run), plan.mix.whole_pages);
                 move |lap: &mut Lap| {
+                    lap.may_shed = options.timeout_ms.is_some();
                     account
                         .next(|sequence| rewriter.commit(&picker.picks(seat, thread.into(), sequence), lap))
                 }
@@ -103,11 +107,14 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
         let picks = picker.picks(seat, options.pace.threads.into(), 0);
         Rewriter::new(data, None, plan.mix.whole_pages).leave_open(&picks, tries)
     };
+    let usual_timeout = space.timeout();
+    space.set_timeout(options.timeout_ms.map_or(usual_timeout, Duration::from_millis));
     let fight = thread::scope(|scope| {
         let hung = options.hang_in_try.map(|tries| scope.spawn(move || hang(tries)));
         let fight = counter::fight_during(space, options.fighters, measure)?;
         hung.map(|hung| hung.join().expect("it only hangs")).transpose().map(|_| fight)
     })?;
+    space.set_timeout(usual_timeout);
     // The space has this process's final counts now.
     file.map(std::fs::remove_file).transpose()?;
 

@@ -112,13 +112,27 @@ pub struct Lap {
     pub fenced: bool,
     /// When to stop waiting for a cluster that does not answer.
     pub give_up: Instant,
+    /// Whether to fail with [`Shed`] instead of outlasting the library's timeout.
+    pub may_shed: bool,
     homes: SmallVec<[u32; 20]>,
 }
+
+/// A section was dropped, and surely had no effect.
+#[derive(Debug, thiserror::Error)]
+#[error("the section was shed")]
+pub struct Shed;
 
 impl Lap {
     /// For a section that is about to begin.
     pub fn new(give_up: Instant) -> Lap {
-        Lap { tries: 0, commit: Duration::ZERO, fenced: false, give_up, homes: SmallVec::new() }
+        Lap {
+            tries: 0,
+            commit: Duration::ZERO,
+            fenced: false,
+            give_up,
+            may_shed: false,
+            homes: SmallVec::new(),
+        }
     }
 
     /// Notes that the section commits at `home`, for `longest_stall_ms`.
@@ -219,12 +233,14 @@ impl Runner {
             let now = Instant::now();
             let mut shard = self.shard(index);
             shard.fenced |= lap.fenced;
-            if let Err(error) = result {
-                return shard.record_failure(now - began, format!("{error:#}"));
-            }
-            if let Some(at) = now.checked_duration_since(window.measure) {
-                shard.record(at, now - began, &lap);
-                self.activity.record(at, &lap.homes);
+            match (result, now.checked_duration_since(window.measure)) {
+                (Err(error), _) if error.is::<Shed>() => shard.shed += u64::from(began >= window.measure),
+                (Err(error), _) => return shard.record_failure(now - began, format!("{error:#}")),
+                (Ok(()), Some(at)) => {
+                    shard.record(at, now - began, &lap);
+                    self.activity.record(at, &lap.homes);
+                }
+                (Ok(()), None) => {}
             }
         }
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use holdfast::{Error, Section, SectionId, Space};
 
-use super::Lap;
+use super::{Lap, Shed};
 
 /// How long the benchmark's own bookkeeping waits for the cluster.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -80,6 +80,7 @@ fn persist<T>(
                     return Ok(value);
                 }
             }
+            Err(Error::Unavailable(_)) if lap.may_shed => return Err(Shed.into()),
             Err(error) => excuse(error, lap)?,
         }
         while let Err(error) = section.retry() {

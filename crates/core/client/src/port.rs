@@ -66,7 +66,7 @@ pub enum Failure {
     Fenced,
     /// This group did not answer within the timeout.
     Unavailable(GroupId),
-    /// The timeout passed while the try waited for this compute node's other tries.
+    /// The try cannot get its turn among this compute node's other tries within the timeout.
     Overloaded,
     /// The prepares were sent, and no verdict came in time. The try may have committed, or may yet: ask for its [`outcome`].
     Unknown,

@@ -144,6 +144,11 @@ impl Space {
         if self.0.is_inherited() { Err(self.describe(FORKED)) } else { Ok(()) }
     }
 
+    /// The longest that any one call waits.
+    pub fn timeout(&self) -> Duration {
+        Duration::from_micros(self.0.timeout_us.load(Relaxed))
+    }
+
     /// Sets the longest that any one call waits: 10 s at first. [`Space::run`], and whatever walks the whole heap or a whole
     /// collection, has that long for each step.
     pub fn set_timeout(&self, timeout: Duration) {
@@ -319,8 +324,8 @@ impl Space {
                     .into(),
             ),
             Failure::Overloaded => Error::Unavailable(
-                "the timeout passed while the section queued behind this process's others; run fewer at once, or \
-                 raise the timeout"
+                "overloaded: too many of this process's sections are queued for this one to get its turn within the \
+                 timeout. It had no effect; run fewer at once, or raise the timeout"
                     .into(),
             ),
             Failure::Unknown => Error::Unknown,

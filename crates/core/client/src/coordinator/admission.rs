@@ -3,24 +3,52 @@
 //! Under optimistic concurrency control, more tries at once than the cluster can serve only abort each other more. So a
 //! section's first try waits its [turn](super::turns), first come first served, before its first read. A retry goes straight
 //! in, since it has a place in line at the homes. Read-only tries conflict with nothing, and never come here.
+//!
+//! Under a lasting overload the queue would grow until every section waited out its timeout and failed. So an arrival that would
+//! not get its turn in time is turned away at once, and those that are let in have time left to commit.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use holdfast_wire::time::Now;
 
 use super::clock::Clock;
 use super::completions::Completions;
 use super::open_tries::OpenTries;
-use crate::port::{Caller, Failure, Request, Role};
+use crate::port::{Caller, Failure, Request, Role, Task};
 
 pub struct Admission<T> {
     /// Oldest first. At most one request for each open section, with when it came.
     queue: VecDeque<(Now, Caller, T, Request)>,
+    pace: Pace,
+}
+
+/// How quickly the queue has moved since it was last empty.
+#[derive(Default)]
+struct Pace {
+    /// When each of the latest requests left it, by the time spent awake. Oldest first.
+    served: VecDeque<Now>,
+}
+
+impl Pace {
+    fn note_served(&mut self, left_waiting: usize, clock: &Clock) {
+        self.served.push_back(clock.awake());
+        self.served.drain(..self.served.len().saturating_sub(2 * left_waiting));
+    }
+
+    /// About how long it takes to serve so many. It errs low: a queue that has just formed, or whose stall is over, turns nobody away.
+    fn time_for(&self, requests: usize, clock: &Clock) -> Duration {
+        let time_of_last = |count| {
+            let first = self.served.get(self.served.len().saturating_sub(count));
+            first.map_or(Duration::ZERO, |&at| clock.awake() - at)
+        };
+        time_of_last(requests).min(time_of_last(requests.div_ceil(4)) * 4)
+    }
 }
 
 impl<T> Admission<T> {
     pub fn new() -> Admission<T> {
-        Admission { queue: VecDeque::new() }
+        Admission { queue: VecDeque::new(), pace: Pace::default() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -33,7 +61,24 @@ impl<T> Admission<T> {
         may_pass && self.begin_turn(caller, tries, clock)
     }
 
-    pub fn enqueue(&mut self, caller: Caller, ticket: T, request: Request, clock: &Clock) {
+    /// Turns the request away if its wait would leave less than a quarter of its time.
+    pub fn enqueue(
+        &mut self,
+        caller: Caller,
+        ticket: T,
+        request: Request,
+        clock: &Clock,
+        completions: &mut Completions<T>,
+    ) {
+        if self.queue.is_empty() {
+            self.pace.served.clear();
+        }
+        // A scout's short deadline is not its section's: it would only come again.
+        let is_scout = matches!(&request.task, Task::Ask(_, asked) if !asked.may_lose);
+        let time_left = request.deadline.saturating_sub(clock.now());
+        if !is_scout && self.pace.time_for(self.queue.len(), clock) > time_left - time_left / 4 {
+            return completions.push(ticket, Err(Failure::Overloaded));
+        }
         self.queue.push_back((clock.now(), caller, ticket, request));
     }
 
@@ -47,6 +92,7 @@ impl<T> Admission<T> {
     ) -> Option<(T, Request)> {
         while tries.has_room() {
             let (_, caller, ticket, request) = self.queue.pop_front()?;
+            self.pace.note_served(self.queue.len(), clock);
             if self.begin_turn(caller, tries, clock) {
                 return Some((ticket, request));
             }

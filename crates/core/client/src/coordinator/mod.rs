@@ -328,7 +328,7 @@ impl<T> Coordinator<T> {
         };
         let needs_turn = !open.is_admitted() && caller.role != Role::Reader;
         if needs_turn && !self.admission.admit_at_once(caller, &mut self.tries, &self.clock) {
-            return self.admission.enqueue(caller, ticket, request, &self.clock);
+            return self.admission.enqueue(caller, ticket, request, &self.clock, &mut self.completions);
         }
         self.start(ticket, request);
     }

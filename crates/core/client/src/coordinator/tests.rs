@@ -415,6 +415,48 @@ fn a_try_that_was_never_let_in_leaves_no_record() {
     assert_eq!(bench.0.borrow().coordinator.tries.len(), 1);
 }
 
+/// Blind writes arrive at one place, twice as fast as it serves them, but for a stall. Returns when each was answered, and how.
+fn overload(stall: std::ops::Range<u64>) -> Vec<(Duration, bool)> {
+    let bench = Bench::new();
+    let Coordinator { stamper, router, shared, .. } = &mut bench.0.borrow_mut().coordinator;
+    let (mut admission, mut tries) = (Admission::new(), OpenTries::new(Some(1)));
+    let (mut clock, mut completions) = (Clock::new(Now::ZERO), Completions::new());
+    let (mut running, mut answers) = (None, Vec::new());
+    for number in 0..1000 {
+        let now = Now::from_millis(number);
+        clock.set(now);
+        let caller = Caller::new(number, 1, shared.new_age(number, 1), Role::FirstTry);
+        tries.open(caller, stamper, &clock);
+        let task = Task::Stamp { caller, fresh: false };
+        let request = Request { deadline: now + Duration::from_millis(100), task };
+        admission.enqueue(caller, now, request, &clock, &mut completions);
+        if number % 2 == 0 && !stall.contains(&number) {
+            running.and_then(|number| tries.end(number, &clock, router));
+            let (came, request) = admission.admit_next(&mut tries, &clock, &mut completions).unwrap();
+            let Task::Stamp { caller, .. } = request.task else { unreachable!() };
+            running = Some(caller.number);
+            answers.push((now - came, true));
+        }
+        admission.sweep(&clock, &mut completions);
+        answers.extend(completions.drain().map(|(came, _)| (now - came, false)));
+    }
+    answers
+}
+
+#[test]
+fn under_overload_arrivals_are_served_in_time_or_turned_away_at_once() {
+    let answers = overload(0..0);
+    let (served, refused): (Vec<_>, Vec<_>) = answers.iter().partition(|(_, is_served)| *is_served);
+    assert_eq!(served.len(), 500);
+    assert!(served.iter().all(|(waited, _)| waited.as_millis() <= 80), "{served:?}");
+    assert!(refused.len() > 400 && refused.iter().all(|(waited, _)| waited.is_zero()), "{refused:?}");
+}
+
+#[test]
+fn a_short_stall_turns_nobody_away() {
+    assert!(overload(10..50).iter().take(15).all(|(_, is_served)| *is_served));
+}
+
 #[test]
 fn nothing_stays_of_an_ended_epoch_once_its_doubts_are_over() {
     let bench = Bench::new();
