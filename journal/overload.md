@@ -68,3 +68,15 @@ Through cells, at a median of 27 ms and a p99 of 60:
 A loser spends 12 ms reading, 10 on the no, 13 reading again and 17 committing. It does not sleep, its stamp comes while it reads, and the no is not
 logged, so there was nothing to trim. On paper, letting the yes votes stand in for the second read would save 6 ms of the 50, and making every
 first read take a turn would only trade the second row for the third. While over 1% of sections conflict, p99 is about 2.2 times the median.
+
+## Turning arrivals away
+Offered more than the cluster can serve, a process's queue for turns grew until every section waited out its timeout. Those that got in at the last moment then ran out of time in their reads, so the work was wasted too.
+Now a section is refused at once if its wait would leave it less than a quarter of its timeout.
+
+The hard part is the forecast, since a refusal is an error, and a failover should cost only time. We weighed three on paper.
+
+| forecast | trouble |
+|---|---|
+| the queue's length times a mean gap between turns | One stall of half a second raises the mean enough to refuse sections that have ten seconds. |
+| how long the first in the queue has waited | It acts too late: at twice the rate, those who are already queued behind it wait twice as long. |
+| how long the last *n* turns took, for a queue of *n*; or four times the last quarter of them, if that is less | Chosen. It never refuses before the queue has really stood for most of a timeout, and forgets a stall quickly. |

@@ -31,9 +31,9 @@ We believe that this keeps it on its core. The two were measured together, and n
 | `feed-and-compiler`: a prototype | 62,700 | 69,200 | 5 of 6 | 73,100 |
 | `lanes-and-lingering`: the code itself, on a host that was short of cores | 50,500 | 51,600 | 5 of 6 | 61,500 |
 
-## Fat LTO with one codegen unit: it pays, and is not yet on
+## Fat LTO with one codegen unit: kept
 It gave 67,300 against 62,700, and in the last sitting 59,000 against 51,600; it was ahead in ten rounds of twelve. One unit with thin LTO gave 46,400 there. With six builds at once, the command took 324 s to build
-instead of 131. The C library has not been tested when built so.
+instead of 131.
 
 ## Tried, and not taken
 | | sections/s | beside | |
