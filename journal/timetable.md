@@ -47,6 +47,9 @@ With 256 nodes and 4 GiB, on a draw where `ade43b5` left a seventh of the core i
 **Under load it was worse than the pacer.** We had expected waiting to be the limit, and on these machines it was the core. A gateway that always listens passed each arriving packet on to its own machine's processes at once, and each of those woke. Links within a machine now
 leave once in each step. Needless hand-overs also disturbed the first runs after each start.
 
+## A period lost to stamps
+The simulator had a median of 5.3 periods where the design says 4.4. A relay's ask and the root's answer each waited for their link's step, so stamps came a period after the reads. Those two messages now leave at once, and the median is 4.7 periods. All the runs above had that delay.
+
 ## A bug that it uncovered
 The router's list of removed nodes had always been empty: it was filtered from a list that leaves those out. An added node had hidden that, since it too made the grid count as having gaps. Once added nodes joined the grid, an existing test
 failed with a section of 4 s. A removal without an addition had had that weakness all along.

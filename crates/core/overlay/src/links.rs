@@ -162,6 +162,11 @@ impl Links {
         }
     }
 
+    /// What waits for this link leaves with the round, whatever the timetable says.
+    pub fn hurry(&mut self, to: Peer) {
+        self.links.entry(to).and_modify(|link| link.departs_at = Now::ZERO);
+    }
+
     fn receipts(&self, node: NodeId) -> Option<&Receipts> {
         self.links.get(&Peer::Node(node))?.receipts.as_ref()
     }

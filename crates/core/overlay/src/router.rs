@@ -17,7 +17,7 @@ use std::time::Duration;
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::{Grid, Layout, Place};
 use holdfast_wire::message::{
-    Address, Body, HomeRequest, Label, Message, MessageBatch, Offer, read_envelopes,
+    Address, Body, HomeRequest, Label, Message, MessageBatch, Offer, RootReply, RootRequest, read_envelopes,
 };
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
@@ -81,6 +81,16 @@ fn goes_by_envelope(message: &Message) -> bool {
             | Message::Probe(_)
             | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. })
     )
+}
+
+/// A relay's ask for stamps, and the root's answers. They go there and back within the period in which the reads only go there.
+fn is_urgent(label: Label, body: Body) -> bool {
+    matches!(
+        body,
+        Body::Message(
+            Message::ToRoot(RootRequest::AskStamp { .. }) | Message::FromRoot(RootReply::Stamp { .. })
+        )
+    ) && label.to.is_some_and(|to| to.compute.is_none())
 }
 
 impl Router {
@@ -299,6 +309,9 @@ impl Router {
             next = Peer::Node(instead);
         }
         self.links.post(next, label, body);
+        if label.from == Address::of(self.me) && is_urgent(label, body) {
+            self.links.hurry(next);
+        }
         true
     }
 

@@ -124,6 +124,39 @@ fn the_roots_traffic_grows_with_the_cells_not_with_the_processes() {
     assert!(four_times < 400 * 50, "fewer than one for each section");
 }
 
+/// On a cube of 27 machines: the median latency, and the packets a second that each sends to other machines.
+fn on_a_cube(packet_interval: Option<Micros>, per_s: u64) -> (Micros, u64) {
+    let mut setup = Setup { packet_interval, ..large(27, 1, 27) };
+    setup.layout.cells = 3;
+    let (mut world, latencies) = start(setup, 27, 8, per_s);
+    world.run_for(3 * SECOND / 2);
+    latencies.take();
+    world.traffic = Some(Traffic::default());
+    world.run_for(SECOND / 2);
+    let (traffic, mut latencies) = (world.traffic.take().unwrap(), latencies.take());
+    latencies.sort_unstable();
+    let among_nodes = traffic.total(|from, to| matches!((from, to), (Peer::Node(_), Peer::Node(_))));
+    (latencies[latencies.len() / 2], among_nodes.packets * 2 / 27)
+}
+
+#[test]
+fn busy_gateways_keep_to_their_packets_and_cross_the_grid_in_one_period() {
+    // Six links and replication, and a round trip.
+    let period = (6 + 4 + 2) * MILLI;
+    let (_, unpaced) = on_a_cube(None, 2_500);
+    let (median, packets) = on_a_cube(Some(MILLI), 2_500);
+    println!("{median} us, with {packets} packets a second instead of {unpaced}");
+    assert!(packets < 1_300 && unpaced > 3_000, "{packets} and {unpaced}");
+    // Four crossings. At random phases their hops would take twice as long.
+    assert!(median < 5 * period, "{median}");
+}
+
+#[test]
+fn a_light_load_takes_shortcuts() {
+    let [(through_the_grid, _), (straight, _)] = [None, Some(50)].map(|interval| on_a_cube(interval, 500));
+    assert!(straight * 5 < through_the_grid * 4, "{straight} us against {through_the_grid}");
+}
+
 #[test]
 fn hundreds_of_machines_lose_a_whole_cell_at_once() {
     lose_a_cell(256);
