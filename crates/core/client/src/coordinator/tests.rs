@@ -420,7 +420,8 @@ fn overload(stall: std::ops::Range<u64>) -> Vec<(Duration, bool)> {
     let bench = Bench::new();
     let Coordinator { stamper, router, shared, .. } = &mut bench.0.borrow_mut().coordinator;
     let (mut admission, mut tries) = (Admission::new(), OpenTries::new(Some(1)));
-    let (mut clock, mut completions) = (Clock::new(Now::ZERO), Completions::new());
+    let (mut clock, mut completions) =
+        (Clock::new(holdfast_wire::layout::Timing::default().timers(), Now::ZERO), Completions::new());
     let (mut running, mut answers) = (None, Vec::new());
     for number in 0..1000 {
         let now = Now::from_millis(number);
