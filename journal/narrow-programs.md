@@ -26,6 +26,18 @@ Both have one cause: the process with the bad link decided how long others would
 
 A limping program's bound doubles only once for its link's sake, or its losses would soon have earned it 4 s. So its section that needs over a second of round trips on a busy line waits until it is well.
 
+| the others' slowest section, in one run each on different machines | before | after |
+|---|---|---|
+| 100 Mbit/s, at two machines in turn | 2.65 and 2.41 s | 1.31 and 1.41 s |
+| at the root's leader | 4.27 s | 1.46 s |
+| the three, but for each fault's first 4 s | 4.27 s | 0.90 s |
+| 120 ms late; 64 busy loops; 20 disk operations a second | 1.09; 0.87; 0.69 s | 1.06; 0.77; 0.74 s |
+
+The others now kept 93% of their rate or more, under each fault.
+
+**Still open.** `holdfast chaos` with `narrow-leader` three times over, on a quiet machine of 8 cores, had 1.98, **2.59**, 1.53 and 1.42 s with seeds 1, 2, 5 and 6. There only a node is narrow, and no program.
+The three slow sections that the report lists began within 0.6 s of a fault's start. We have not traced them.
+
 **Why the tests missed it.** The simulator's narrow link is one fair queue, so a round's answers come together. Real connections stall one by one, for seconds.
 
 ## The program that stood still for 10 s

@@ -44,6 +44,20 @@ a blend (claims from 150 ms, turns of 25 ms, and the last row) 6 and 1.60 s. Tha
 **On paper only.** Releasing locks before the flush would break the chain, but a try could then read what a crash undoes ([contention.md](contention.md#releasing-locks-early)).
 A section could stand aside, unprepared, while one of its homes is stalled. But it would then need a moment at which none is, and the stretches above are as long as the chains.
 
+## On real processes
+`holdfast chaos` with `erratic-disks` four times over misses the bound even on a quiet machine of 8 cores. In traces from a busy one, a slow section waited four to six times in a row, mostly in reads, for 0.2 to 0.7 s each.
+We infer that whenever a stall ends, new sections lock the hot lines and run into the next. So we tried two ways to keep young sections back, as throw-away changes.
+
+| the slowest section in seconds, one run each | seed 1 | 2 | 5 | 6 |
+|---|---|---|---|---|
+| as it is | **2.07** | 1.83 | **2.50** | **2.29** |
+| a process admits no new section, for up to 0.5 s, while it has one that is over 0.4 s old and not committing | 1.60 | 1.93 | 1.52 | **2.01** |
+| the same with 0.4 s and 0.7 s | 1.88 | 1.87 | 1.50 | **2.00** |
+| a first try holds back its prepares, until it is 0.6 s old, while one of its homes has owed a vote for 30 ms | 1.84 | 1.92 | 1.81 | 1.81 |
+| the first and the last together | 1.78 | 1.46 | 1.62 | **2.03** |
+
+Both seem to help, and neither gives slack. Neither was kept: the first lets one busy line hold up a whole process, and the 30 ms of the other is less than a commit takes on a loaded rack. That one is worth deriving from the lag, and measuring there.
+
 ## A hiccup on a slow disk
 `holdfast chaos --nodes 9 --cells 3 --seed 3106302` on e97166c had three sections of 2.10 to 2.18 s in `disk-hiccup`, which stalls all disks for 0.8 s.
 The machine was shared, and its load average about 100. Times below count from the start of the hiccup.
