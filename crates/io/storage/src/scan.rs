@@ -44,7 +44,7 @@ pub(crate) fn last_catalogue(
     end: SegmentNumber,
     floor: Spot,
 ) -> Result<(Option<Catalogue>, Tail)> {
-    let lowest = listing.segments.range(..end).next().map_or(1, |(&number, _)| number);
+    let lowest = listing.segments.range(..end).next().map_or(end.min(1), |(&number, _)| number);
     let first = newest_in_use(directory, listing, end)?.unwrap_or(lowest);
     let mut encoded = None;
     let mut previous = None;
