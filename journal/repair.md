@@ -137,3 +137,7 @@ Two more, of nearly two million, lost a first base that a start had found in an 
 
 **A power loss on a full disk passed for damage.** That came with the eleventh reading's fix for a rescue that has no room for its copy: every group was set aside until a restart.
 The property test of crashes on small disks met it about once in 1,500 cases, so in about one run of seven, and we had been lucky. The rescue now waits for room while the node runs, and the log waits behind it.
+
+**A segment that was cut short inside a header denied its entries.** A review added cuts at any byte to the histories, which had only emptied or removed whole files. 78 of 40,000 then failed.
+If the file ended 1 to 23 bytes into a frame, that place counted as given and empty. The replica was set aside, but said that it had held nothing more. Beside a damaged last frame on another disk, the group could have gone on without a commit.
+The block behind the known frames must now be there in full, as it already had to be for the end to count as seen.

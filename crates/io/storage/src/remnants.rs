@@ -74,7 +74,9 @@ impl Remnants {
             unknown = next;
         }
         let may_hide_a_frame = match listing.segments.get(&unknown.segment) {
-            Some(&bytes) if unknown.offset < bytes => is_refused(directory, unknown, bytes)?,
+            Some(&bytes) if unknown.offset + directory.block_bytes() <= bytes => {
+                is_refused(directory, unknown, bytes)?
+            }
             // The file is gone or cut short.
             _ => unknown != NOWHERE,
         };

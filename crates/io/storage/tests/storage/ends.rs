@@ -119,6 +119,25 @@ fn a_last_segment_that_has_vanished_is_missed_though_the_frame_before_it_has_bad
     assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
 }
 
+#[test]
+fn a_segment_that_is_cut_short_at_any_byte_may_have_held_what_is_gone() {
+    let disk = MemoryDisk::new(0);
+    let (mut storage, _) = open(&disk);
+    queue_base(&mut storage, 1);
+    storage.run(Default::default()).unwrap();
+    for index in 51..=53 {
+        storage.log.append(index, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
+        storage.run(Default::default()).unwrap();
+    }
+    let name = names(&disk, "log").remove(0);
+    let bytes = disk.peek(&name);
+    for length in starts_of(b"<3/51>", &bytes)[0]..starts_of(b"<3/53>", &bytes)[0] {
+        let disk = disk.copy();
+        disk.tamper(&name, |bytes| bytes.truncate(length));
+        assert!(doubts(&disk).set_aside >= Some(entry(3, 53).at), "cut at {length}");
+    }
+}
+
 /// The last frame is so near the segment's end that no copy of it fits behind it.
 #[test]
 fn a_torn_frame_on_a_full_disk_is_no_damage_and_is_rescued_once_there_is_room() {

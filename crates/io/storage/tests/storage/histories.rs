@@ -26,6 +26,8 @@ use crate::harness::{IDENTITY, names};
 const SAMPLE: Range<u64> = 0..3000;
 /// These have failed before, and are too rare for the sample.
 const REGRESSIONS: [u64; 4] = [160_998, 237_527, 1_008_078, 1_157_731];
+/// From this seed on, segments are also cut short. The earlier ones must keep their stories.
+const FIRST_WITH_CUTS: u64 = 1_000_000_000;
 const THREADS: usize = 4;
 const STARTS: usize = 8;
 const GROUPS: [GroupId; 2] = [GroupId::Home(0), GroupId::Home(1)];
@@ -137,6 +139,7 @@ struct Faults {
     flips: bool,
     full: bool,
     lost_files: bool,
+    cuts: bool,
     /// No fault, but the catalogue is too large to be in every frame, as on a node with very many groups.
     crowded: bool,
 }
@@ -183,7 +186,15 @@ impl History {
         History {
             disk: MemoryDisk::new(seed),
             random,
-            faults: Faults { refusals, flickers, flips, full, lost_files, crowded },
+            faults: Faults {
+                refusals,
+                flickers,
+                flips,
+                full,
+                lost_files,
+                cuts: seed >= FIRST_WITH_CUTS,
+                crowded,
+            },
             promised: Default::default(),
             is_refusing: false,
             is_full: false,
@@ -416,6 +427,9 @@ impl History {
         if self.faults.lost_files && self.chance(0.2) {
             self.lose_a_file();
         }
+        if self.faults.cuts && self.chance(0.2) {
+            self.cut();
+        }
     }
 
     /// Mostly near the last thing that was written to a segment, and mostly in the newest ones.
@@ -451,13 +465,7 @@ impl History {
         if self.chance(0.5) {
             at = (0..=at).rfind(is_header).map_or(at, |start| (start + 10).min(bytes.len() - 1));
         }
-        for cell in (0..=at).filter(|&start| bytes[start..].starts_with(b"CELL")) {
-            let length = bytes[cell + 4..].first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
-            let end = (cell + HEADER_BYTES + length as usize).min(bytes.len());
-            if at < end {
-                self.spoil(&bytes[cell..end]);
-            }
-        }
+        self.spoil_cell_at(bytes, at);
         self.story.push(format!("flip {name} at {at}"));
         self.has_flipped = true;
         let bit = 1 << self.random.random_range(0..8);
@@ -489,6 +497,25 @@ impl History {
             self.story.push(format!("remove {name}"));
             self.disk.remove(name).unwrap();
             self.disk.flush_names().unwrap();
+        }
+    }
+
+    fn cut(&mut self) {
+        let Some((name, bytes, at)) = self.pick_place() else { return };
+        self.spoil_cell_at(&bytes, at);
+        self.spoil(&bytes[at..]);
+        self.story.push(format!("cut {name} at {at}"));
+        self.has_lost_a_segment = true;
+        self.disk.tamper(&name, |bytes| bytes.truncate(at));
+    }
+
+    fn spoil_cell_at(&mut self, bytes: &[u8], at: usize) {
+        for cell in (0..=at).filter(|&start| bytes[start..].starts_with(b"CELL")) {
+            let length = bytes[cell + 4..].first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+            let end = (cell + HEADER_BYTES + length as usize).min(bytes.len());
+            if at < end {
+                self.spoil(&bytes[cell..end]);
+            }
         }
     }
 
@@ -527,10 +554,18 @@ fn histories_that_once_failed_pass() {
 
 #[test]
 fn no_history_of_starts_denies_or_deletes_an_acknowledged_entry() {
-    let seeds = std::env::var("HISTORIES").map_or(SAMPLE, |text| {
+    assert_all_pass(std::env::var("HISTORIES").map_or(SAMPLE, |text| {
         let (first, end) = text.split_once("..").expect("a range of seeds");
         first.parse().unwrap()..end.parse().unwrap()
-    });
+    }));
+}
+
+#[test]
+fn nor_does_one_in_which_segments_are_cut_short() {
+    assert_all_pass(FIRST_WITH_CUTS..FIRST_WITH_CUTS + SAMPLE.end);
+}
+
+fn assert_all_pass(seeds: Range<u64>) {
     let tells_story = seeds.end == seeds.start + 1;
     let mut failures = BTreeMap::<String, Vec<u64>>::new();
     std::thread::scope(|scope| {

@@ -566,8 +566,15 @@ fn a_start_writes_the_frame_behind_a_terms_first_entry() {
     }
 }
 
-/// Nothing shows that the log went on in the next segment, except the entry there. Returns its index.
-fn with_damage_on_both_sides_of_a_segments_end() -> (MemoryDisk, u64) {
+/// To the header that ends a segment. After the first it can still be recognised.
+const HARMS: [fn(&mut [u8]); 2] = [|header| header[0] ^= 1, wipe];
+
+fn wipe(header: &mut [u8]) {
+    header.fill(0);
+}
+
+/// Nothing intact shows that the log went on in the next segment, except the entry there. Returns its index.
+fn with_damage_on_both_sides_of_a_segments_end(harm: fn(&mut [u8])) -> (MemoryDisk, u64) {
     let disk = MemoryDisk::new(0);
     let (mut storage, _) = open(&disk);
     queue_base(&mut storage, 1);
@@ -580,16 +587,17 @@ fn with_damage_on_both_sides_of_a_segments_end() -> (MemoryDisk, u64) {
         storage.run(Default::default()).unwrap();
     }
     let next = find_next().unwrap();
-    disk.tamper(&first_segment(), |bytes| bytes[next..next + 24].fill(0));
+    disk.tamper(&first_segment(), |bytes| harm(&mut bytes[next..next + 24]));
     disk.tamper(&names(&disk, "log")[1], |bytes| bytes[..64].fill(0));
     (disk, last)
 }
 
 #[test]
 fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {
-    let (disk, last) = with_damage_on_both_sides_of_a_segments_end();
-    let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
-    assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+    for (disk, last) in HARMS.map(with_damage_on_both_sides_of_a_segments_end) {
+        let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
+        assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+    }
 }
 
 /// A start after a power loss finds no mark. It then cannot tell a block that it is refused, behind the last frame, from a later frame.
@@ -790,17 +798,18 @@ fn the_manifest_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place
 /// Their new frame does not fit in the first segment, which cannot grow.
 #[test]
 fn a_start_on_a_full_disk_deletes_no_entry_that_it_could_not_rescue() {
-    let (disk, last) = with_damage_on_both_sides_of_a_segments_end();
-    disk.set_capacity(disk.used_bytes());
-    open(&disk);
-    disk.set_capacity(u64::MAX);
-    let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
-    assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+    for (disk, last) in HARMS.map(with_damage_on_both_sides_of_a_segments_end) {
+        disk.set_capacity(disk.used_bytes());
+        open(&disk);
+        disk.set_capacity(u64::MAX);
+        let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
+        assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+    }
 }
 
 #[test]
 fn a_start_without_room_for_a_rescue_asks_for_another_once_there_is_some() {
-    let (disk, last) = with_damage_on_both_sides_of_a_segments_end();
+    let (disk, last) = with_damage_on_both_sides_of_a_segments_end(wipe);
     disk.set_capacity(disk.used_bytes());
     let (mut storage, _) = open(&disk);
     let mut asks =
