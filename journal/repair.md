@@ -141,3 +141,6 @@ The property test of crashes on small disks met it about once in 1,500 cases, so
 **A segment that was cut short inside a header denied its entries.** A review added cuts at any byte to the histories, which had only emptied or removed whole files. 78 of 40,000 then failed.
 If the file ended 1 to 23 bytes into a frame, that place counted as given and empty. The replica was set aside, but said that it had held nothing more. Beside a damaged last frame on another disk, the group could have gone on without a commit.
 The block behind the known frames must now be there in full, as it already had to be for the end to count as seen.
+One more, in 160,000, had a cut behind a last frame with a bad header. The rescue's copy lengthened the file and the power failed, so the next start saw no cut. Such an end is now unknown, and nothing is written there.
+The review also zeroed whole blocks, and 34 of 30,000 histories failed. In the seven that it read, a frame's first block was zeroed and every later header was refused or cut off, which is the stated limit.
+To close that, any refused block behind an unmarked end would have to count as any entry. One bad block and a power loss could then block a group, so we left it.

@@ -167,7 +167,8 @@ impl Head {
         let name = Name::Segment(self.segment.number);
         frame.finish(kind, directory, name, self.offset);
 
-        let kept_bytes = if kind.has_records() { directory.block_bytes() } else { 0 };
+        // A rescue's copy keeps one too, or it would look like a frame behind which the file was cut.
+        let kept_bytes = if kind.has_records() || kind == Kind::Cell { directory.block_bytes() } else { 0 };
         let needed_bytes = self.offset + frame.len() as u64 + kept_bytes;
         if needed_bytes > self.segment.bytes {
             if unless_full(self.file.allocate(needed_bytes).doing("extend", name))?.is_none() {

@@ -34,6 +34,8 @@ pub(crate) struct Remnants {
     ends: BTreeMap<SegmentNumber, u64>,
     /// Where the frames of known content end, not counting a mark.
     known_end: Option<Spot>,
+    /// The block behind those frames is gone, with its file or with the file's end.
+    pub is_cut_short: bool,
     is_accounted_for: bool,
 }
 
@@ -73,13 +75,10 @@ impl Remnants {
             remnants.known_end = Some(if next == NOWHERE { unknown } else { next });
             unknown = next;
         }
-        let may_hide_a_frame = match listing.segments.get(&unknown.segment) {
-            Some(&bytes) if unknown.offset + directory.block_bytes() <= bytes => {
-                is_refused(directory, unknown, bytes)?
-            }
-            // The file is gone or cut short.
-            _ => unknown != NOWHERE,
-        };
+        let bytes = listing.segments.get(&unknown.segment).copied().unwrap_or(0);
+        remnants.is_cut_short = unknown != NOWHERE && bytes < unknown.offset + directory.block_bytes();
+        let may_hide_a_frame =
+            remnants.is_cut_short || unknown != NOWHERE && is_refused(directory, unknown, bytes)?;
         remnants.is_accounted_for =
             remnants.last_header < Some(unknown) && !may_hide_a_frame && !may_hide_a_log;
         Ok(remnants)

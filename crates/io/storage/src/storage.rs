@@ -57,6 +57,10 @@ impl Storage {
             let Tail::At(end) = last.1 else { return Ok((last, Remnants::default())) };
             Ok((last, remnants_behind(&reading, &listing, end)?))
         })?;
+        // A rescue could lengthen the segment, and after a power loss nothing would show that frames are missing.
+        if let (Tail::At(end), true) = (last.1, remnants.is_cut_short) {
+            last.1 = Tail::Unknown(end);
+        }
         let mut lacked_room = false;
         let mut postponed = None;
         if let (Some(catalogue), Tail::At(end)) = &last

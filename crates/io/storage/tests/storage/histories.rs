@@ -25,7 +25,7 @@ use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
 /// These have failed before, and are too rare for the sample.
-const REGRESSIONS: [u64; 4] = [160_998, 237_527, 1_008_078, 1_157_731];
+const REGRESSIONS: [u64; 5] = [160_998, 237_527, 1_008_078, 1_157_731, 1_000_117_090];
 /// From this seed on, segments are also cut short. The earlier ones must keep their stories.
 const FIRST_WITH_CUTS: u64 = 1_000_000_000;
 const THREADS: usize = 4;
