@@ -144,3 +144,6 @@ The block behind the known frames must now be there in full, as it already had t
 One more, in 160,000, had a cut behind a last frame with a bad header. The rescue's copy lengthened the file and the power failed, so the next start saw no cut. Such an end is now unknown, and nothing is written there.
 The review also zeroed whole blocks, and 34 of 30,000 histories failed. In the seven that it read, a frame's first block was zeroed and every later header was refused or cut off, which is the stated limit.
 To close that, any refused block behind an unmarked end would have to count as any entry. One bad block and a power loss could then block a group, so we left it.
+
+**That price is now met.** Of 3,000 seeds of `--rot` from 8,100,000, two blocked for good with nothing lost: 8101368 and 8102848, before the fixes for cuts. In each, a power loss tore a last frame, and another disk was damaged at its end
+and may have held the same entry. The bytes are those of a lost commit, so the group is right to block. The seeds still fail, since `--rot` does not excuse that.
