@@ -56,10 +56,14 @@ which a group bore before there were dismissals, so we chose to wait. The operat
 
 We weighed asking for a running replica even when all disks look whole. That would bear any number of old disks, but every power loss with a node dead would need the operator.
 
+## What a third reader found
+**A wait without end** among five. Two were dismissed, one of them came back, and a third node died. `status` named only that one. But the recall waited for both dismissed members,
+and might have admitted the dead one. Every test and walk had brought back both. A recall now leaves out the silent or empty ones first, and does not wait for them.
+
 ## What is left
 - A pair cannot lose a member by the word, since one voter is no quorum. Start the node empty, as before.
 - A damaged replica that settles for what its peers have still waits to hear from a dismissed voter.
 - The process of a node that was given up may never have stopped. If it meets only an emptied partner, the two look exactly like a survivor and its partner, and make a second root. That takes two bad disks of three.
 - The model lacks the rule on empty and damaged disks, which only ever makes a group wait. The simulator stages it.
-- With two words in one walk, the model lets an election that began before them count a vote from an old disk. The code begins such an election again, since its voters have changed. No scope has two words.
+- With two words in one walk, the model lets an election that began before them count a vote from an old disk. The code begins such an election again, since its voters have changed, and the simulator stages that. No scope has two words.
 - In the model a node that is given up stays a home's one bad disk for as long as the word stands, so no walk puts an old disk beside it.

@@ -131,13 +131,15 @@ impl World {
                 };
             }
             if suffices(gone) && scope.obeys(Rule::WordRecallsTheDismissed) {
-                let others = dismissed.without(self[candidate].node).iter();
+                let others = dismissed.without(self[candidate].node);
+                let others = others.minus(needed).iter().chain(others.minus(excused).iter());
                 let spare =
                     |out: Set, node| match suffices(out.with(node)) && scope.obeys(Rule::RecallIsLeast) {
                         true => out.with(node),
                         false => out,
                     };
-                return Absentees { excused: gone, left_out: others.fold(gone, spare), is_by_word: true };
+                let left_out = others.fold(gone, spare);
+                return Absentees { excused: left_out.minus(needed).union(gone), left_out, is_by_word: true };
             }
         }
         Absentees { excused, left_out, is_by_word: false }

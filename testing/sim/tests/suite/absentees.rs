@@ -498,6 +498,52 @@ fn a_recall_is_committed_only_once_every_voter_that_counted_has_it() {
     await_whole(&mut world);
 }
 
+/// Nodes 3 and 4 are dismissed, and only one of them comes back. The operator is told of node 1 alone.
+#[test]
+fn a_recall_does_not_wait_for_a_dismissed_member_that_it_leaves_out() {
+    for back in 3..5 {
+        let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+        (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+        world.run_for(A_FEW_SECONDS);
+        write(&mut world, a, X, 2);
+        world.kill(Peer::Node(1), Death::PowerLoss);
+        world.start(back);
+        assert_blocked(&mut world);
+        assert_eq!(world.awaited(), [1]);
+        assert!(world.give_up(&[1], 5 * SECOND));
+        assert_serves(&mut world, 2);
+    }
+}
+
+/// Nodes 3 and 4 go dark in the middle of an election, and are given up one after the other. Node 1 has voted with an old disk.
+#[test]
+fn votes_from_before_a_word_do_not_count_after_it() {
+    let asks_a_vote_of = |envelope: &Envelope, nodes: &[NodeId]| {
+        nodes.iter().any(|&node| envelope.to == Peer::Node(node))
+            && matches!(&envelope.message, Message::Replica(it)
+                if matches!(it.body, ReplicaBody::Probe { candidacy: Some(_), .. }))
+    };
+    let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+    let old = world.drive(1).disk.copy();
+    write(&mut world, a, X, 2);
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    put_disk(&mut world, 1, old);
+    world.intercept(move |envelope| asks_a_vote_of(envelope, &[3, 4]));
+    start_all(&mut world, 0..5);
+    world.run_for(SECOND);
+    let terms = |world: &World| Vec::from_iter(world.replicas()[&GroupId::Root].iter().map(|it| it.1.term));
+    let before = terms(&world);
+    assert!(before[..3].iter().all(|&term| term > before[3]), "three have voted: {before:?}");
+
+    (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    assert!(!world.give_up(&[3], 3 * SECOND));
+    assert!(world.give_up(&[3, 4], 5 * SECOND));
+    assert!(terms(&world).iter().all(|&term| term > before[0]));
+    world.stop_intercepting();
+    assert_serves(&mut world, 2);
+}
+
 /// The word is held up on its way. Meanwhile node 2 comes back, and later it alone has the last write.
 #[test]
 pub fn a_late_word_trusts_no_disk_that_it_was_not_shown() {

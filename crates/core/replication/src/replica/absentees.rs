@@ -77,13 +77,18 @@ impl Absentees {
         } else {
             // The quorum that counted is gone with them, so the dismissed are recalled to make it up. With one more than it
             // needs, the entry could be committed behind the back of a voter that goes on excusing them.
+            let mut others: Vec<NodeId> = dismissed.into_iter().filter(|&node| node != candidate).collect();
+            // It does not wait for an excused member that it leaves out. So those come first, and among them the silent or empty.
+            others.sort_by_key(|node| {
+                (!excused.contains(node), accounts.get(node).is_some_and(|it| !it.blank))
+            });
             let mut left_out = gone.clone();
-            for node in dismissed.into_iter().filter(|&node| node != candidate) {
+            for node in others {
                 if can_spare(&(&left_out | &BTreeSet::from([node]))) {
                     left_out.insert(node);
                 }
             }
-            Absentees { excused: gone.clone(), left_out, is_by_word: true }
+            Absentees { excused: &(&excused & &left_out) | gone, left_out, is_by_word: true }
         }
     }
 }
