@@ -147,3 +147,6 @@ To close that, any refused block behind an unmarked end would have to count as a
 
 **That price is now met.** Of 3,000 seeds of `--rot` from 8,100,000, two blocked for good with nothing lost: 8101368 and 8102848, before the fixes for cuts. In each, a power loss tore a last frame, and another disk was damaged at its end
 and may have held the same entry. The bytes are those of a lost commit, so the group is right to block. The seeds still fail, since `--rot` does not excuse that.
+
+History 2,422,212 fails too, with or without those fixes. On a full disk, old segments made room for the frame behind a base, and the disk then refused the base. That is a stated limit.
+The checker's excuse for it misses an entry that is queued before the base and acknowledged after that is queued.
