@@ -21,7 +21,7 @@ One build with switches that changed during the sitting, on one draw of 64 machi
 The timetable took a quarter off the p99, with a quarter fewer packets, for a tenth more CPU in the node. The rows in overload say little about pacing: in those with a p99 of seconds, slow machines handed their homes on until
 their neighbours were swamped too ([peer-estimator](peer-estimator.md)).
 
-**One dimension lost.** On paper it saves a hop and a third of the bytes, and the model had it ahead at high rates. But it sent twice the packets of the grid, and packets are what these machines are short of. TRIAL has it, with the switches.
+**One dimension lost.** On paper it saves a hop and a third of the bytes, and the model had it ahead at high rates. But it sent twice the packets of the grid, and packets are what these machines are short of. `4614172` has it, with the switches.
 
 **Idle, nothing was gained,** since the hops themselves took the time. At 9,500 sections a second a machine sent 9,000 packets, nearly each with one envelope, so the second hop only doubled them. That led to shortcuts: under such a load envelopes go straight to their machine.
 
