@@ -54,11 +54,15 @@ The first had left three cases. Each was then staged in the simulator, and faile
 The second row has a price. Five voters with one dead and one unreadable now wait after a power loss, with three good disks, until the dead node is started, be it empty. Those disks look exactly as in the lost write,
 which a group bore before there were dismissals, so we chose to wait. The operator's word asks for undamaged disks too. The test that demanded going on now demands the wait, and then the data.
 
-We weighed asking for a running replica even when all disks look whole. That would bear any number of old disks, but every power loss with a node dead would need the operator.
+For a group of three we weighed asking for a running replica even when all disks look whole. That would bear any number of old disks, but every power loss with a node dead would need the operator.
 
 ## What a third reader found
 **A wait without end** among five. Two were dismissed, one of them came back, and a third node died. `status` named only that one. But the recall waited for both dismissed members,
 and might have admitted the dead one. Every test and walk had brought back both. A recall now leaves out the silent or empty ones first, and does not wait for them.
+
+**A lost write** among five. Three came back with disks from while a member was dismissed, and went on without it, though it had returned and kept the write. We had listed that as a limit.
+But [assumption 3](../docs/reference/guarantees.md#assumptions) bounds the number of old disks only in a group of three, and before there were dismissals the group waited. So larger groups now ask for a running replica after all.
+The price is that after a power loss with one of the root's five nodes dead, the operator must start, remove or replace it. The test in which three of five went on by themselves now demands the wait, the word and the data.
 
 ## What is left
 - A pair cannot lose a member by the word, since one voter is no quorum. Start the node empty, as before.

@@ -84,7 +84,39 @@ fn a_survivor_with_an_old_or_empty_disk_catches_up_from_the_other() {
 }
 
 #[test]
-fn the_survivors_outlast_a_power_loss() {
+fn two_survivors_of_three_outlast_a_power_loss() {
+    let (mut world, a) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    write(&mut world, a, X, 2);
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..2);
+    assert_serves(&mut world, 2);
+}
+
+/// Nodes 0, 1 and 2 come back with disks from when node 4 was dismissed. It has returned since, and alone has the last write.
+#[test]
+fn five_voters_bear_three_old_disks() {
+    let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+    (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(A_FEW_SECONDS);
+    let old = [0, 1, 2].map(|node| (node, world.drive(node).disk.copy()));
+    world.start(4);
+    world.run_for(2 * SECOND);
+    write(&mut world, a, X, 2);
+    world.run_for(SECOND);
+
+    lose_all_power(&mut world);
+    old.into_iter().for_each(|(node, disk)| put_disk(&mut world, node, disk));
+    start_all(&mut world, 0..3);
+    assert_blocked(&mut world);
+    start_all(&mut world, 3..5);
+    assert_serves(&mut world, 2);
+}
+
+/// They cannot tell this from the case above.
+#[test]
+fn three_survivors_of_five_outlast_a_power_loss_on_the_operators_word() {
     let (mut world, _, _) = stage_with(Setup::new(5, 2, 5));
     (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.run_for(A_FEW_SECONDS);
@@ -92,6 +124,9 @@ fn the_survivors_outlast_a_power_loss() {
     write(&mut world, peer, X, 2);
     lose_all_power(&mut world);
     start_all(&mut world, 0..3);
+    assert_blocked(&mut world);
+    assert_eq!(world.awaited(), [3, 4]);
+    assert!(world.give_up(&[3, 4], 5 * SECOND));
     assert_serves(&mut world, 2);
 }
 

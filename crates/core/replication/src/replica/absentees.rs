@@ -36,8 +36,8 @@ pub(super) fn needed_members(configurations: &[Members], accounts: &Accounts) ->
     needed.collect()
 }
 
-/// Whether a dismissed member's return may be lost with an empty or damaged disk. The rest of the quorum that committed it is a
-/// minority, whose disks may all be old.
+/// Whether a dismissed member's return may be lost with the disks of the quorum that committed it. Only a group of three may assume
+/// that one of those is right, and only if none is empty or damaged.
 pub(super) fn may_have_lost_a_return(members: &Members, accounts: &Accounts) -> bool {
     let counts = |voter| !members.is_dismissed(voter);
     let counting = || accounts.iter().filter(|(node, _)| members.voters.contains(node) && counts(**node));
@@ -45,7 +45,7 @@ pub(super) fn may_have_lost_a_return(members: &Members, accounts: &Accounts) -> 
     let best = last_intact_entry(accounts);
     // One that has kept running may be a woken twin, which is borne beside damage, but not beside an empty disk.
     counting().any(|(_, it)| it.unsalvaged_entry > best)
-        || counting().any(|(_, it)| it.blank)
+        || (members.voters.len() > 3 || counting().any(|(_, it)| it.blank))
             && members.has_quorum(|voter| counts(voter) && !remembers(voter))
 }
 
