@@ -309,12 +309,13 @@ impl Endpoint {
         if self.unflushed.is_empty() {
             return;
         }
-        let (began, packets_before) = (self.packet_cost.begin_flush(), self.counters.packets_sent);
+        let (began, before) = (self.packet_cost.begin_flush(), self.counters);
         let mut peers = std::mem::take(&mut self.unflushed);
         peers.retain(|&peer| self.flush_peer(peer));
         self.unflushed = peers;
         if let Some(began) = began {
-            self.packet_cost.end_flush(began, self.counters.packets_sent - packets_before);
+            let packets = self.counters.packets_sent - before.packets_sent;
+            self.packet_cost.end_flush(began, packets, self.counters.bytes_sent - before.bytes_sent);
         }
     }
 
