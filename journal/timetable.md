@@ -53,3 +53,9 @@ The simulator had a median of 5.3 periods where the design says 4.4. A relay's a
 ## A bug that it uncovered
 The router's list of removed nodes had always been empty: it was filtered from a list that leaves those out. An added node had hidden that, since it too made the grid count as having gaps. Once added nodes joined the grid, an existing test
 failed with a section of 4 s. A removal without an addition had had that weakness all along.
+
+## What a review found
+- **Envelopes in circles.** The grid only ever grew. But a forced root may forget an added node and give its number to another machine. A gateway that had known the first one kept it in its old place, and it and
+  a neighbour sent each other that node's envelopes for ever. The grid now follows the view. No test had cells together with such a force.
+- **Bulk was taken for the cost of a packet.** After writes of 250 KB, a process on a large machine allowed itself one packet in 560 us. With one core that is six times as long, and one sleep of the pacer could last 0.3 s.
+  Such writes are no longer sampled. The simulator is told the allowance, so it could not show this.

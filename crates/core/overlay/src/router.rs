@@ -126,16 +126,18 @@ impl Router {
     /// those as if they were down.
     pub fn follow_view(&mut self, view: &View, now: Now) {
         let known_places = self.grid.machines().len();
-        self.grid.extend(&view.nodes);
+        self.grid.follow(&view.nodes);
         self.place = self.grid.place_of(self.me);
         let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
         self.removed = view.duties.keys().copied().filter(|node| !is_member(node)).collect();
         let Some(place) = self.place else { return };
-        let removed = self.neighbours.iter().chain(&self.own_gateway).filter(|node| !is_member(node));
-        removed.for_each(|&node| self.links.unwatch(Peer::Node(node)));
+        let former = Vec::from_iter(self.neighbours.iter().copied().chain(self.own_gateway));
         self.own_gateway = Some(self.grid.gateway(place)).filter(|&own| own != self.me).filter(is_member);
         self.neighbours =
             self.grid.neighbours(place).map(|it| self.grid.gateway(it)).filter(is_member).collect();
+        let gone =
+            former.into_iter().filter(|&it| !self.neighbours.contains(&it) && self.own_gateway != Some(it));
+        gone.for_each(|node| self.links.unwatch(Peer::Node(node)));
         // A machine is added before it is started, so it gets no benefit of the doubt.
         let is_new = |node: &&NodeId| self.grid.place_of(**node).is_some_and(|it| it >= known_places);
         self.neighbours.iter().filter(is_new).for_each(|&node| self.links.sound_out(node));
@@ -486,6 +488,32 @@ mod tests {
         assert!([3, 8].contains(&next_towards(1, &[4], lossy(&[2]))));
         assert_eq!(next_towards(1, &[4], lossy(&[2, 3, 8])), 2);
         assert_eq!(next_towards(2, &[], lossy(&[2])), 2);
+    }
+
+    #[test]
+    fn no_envelope_goes_in_circles_after_a_forced_root_gave_a_number_to_another_machine() {
+        let node = |machine, port| NodeInfo { address: format!("m{machine}:{port}"), domain: String::new() };
+        let layout =
+            Layout { cells: 3, ..Layout::new((0..9).map(|id| node(id, 1)).collect(), 9, 3, 1 << 30) };
+        let view_with = |added| {
+            let mut view = View::initial(&layout);
+            view.nodes.push(added);
+            view
+        };
+        let (forgotten, view) = (view_with(node(9, 1)), view_with(node(4, 2)));
+        let next = |&me: &NodeId| {
+            // Only node 4 had heard of the first node 9.
+            let first = if me == 4 { &forgotten } else { &view };
+            let mut router = Router::new(me, &layout, first, Now::ZERO).unwrap();
+            router.follow_view(&view, Now::ZERO);
+            let mut label = Label::new(Address::of(me), None);
+            let next = (me != 9).then(|| router.next_node(9, &mut label, Now::ZERO))?;
+            // After a detour it goes straight to its address.
+            Some(if label.detoured { 9 } else { next })
+        };
+        let way = Vec::from_iter(std::iter::successors(Some(3), next).take(6));
+        assert_eq!(way[..2], [3, 4]);
+        assert_eq!(way.last(), Some(&9), "{way:?}");
     }
 
     #[test]

@@ -76,7 +76,7 @@ impl Uplink {
 
     /// Ranks the nodes anew. The present one is kept until a better has passed its probation.
     pub fn follow_view(&mut self, view: &View, now: Now) {
-        self.grid.extend(&view.nodes);
+        self.grid.follow(&view.nodes);
         let machines = self.grid.machines();
         let local = self.local.and_then(|node| self.grid.place_of(node));
         let start = local.unwrap_or(self.lot as usize % machines.len());

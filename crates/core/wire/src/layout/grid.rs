@@ -19,7 +19,7 @@ const MOST_MACHINES_IN_A_SQUARE: usize = 128;
 /// A machine's place in the dealing.
 pub type Place = usize;
 
-/// Made from the cluster file, with added machines after the others. So two processes' grids differ at most in how far they go.
+/// Made from the cluster file, with added machines after the others. So processes with the same view have the same grid.
 #[derive(Debug)]
 pub struct Grid {
     cells: usize,
@@ -30,6 +30,8 @@ pub struct Grid {
     /// Indexed by [`NodeId`].
     places: Vec<Place>,
     by_name: BTreeMap<String, Place>,
+    /// The nodes that came after those of the layout.
+    added: Vec<NodeInfo>,
 }
 
 impl Grid {
@@ -46,18 +48,35 @@ impl Grid {
             units.insert(0, cells * ((cell_size - 1).isqrt() + 1));
         }
         let places = vec![0; layout.nodes.len()];
-        let mut grid = Grid { cells, units, machines: Vec::new(), places, by_name: BTreeMap::new() };
+        let mut grid =
+            Grid { cells, units, machines: Vec::new(), places, by_name: BTreeMap::new(), added: Vec::new() };
         for node in layout.ring() {
             grid.places[node as usize] = grid.seat(node, &layout.nodes[node as usize]);
         }
         Some(grid)
     }
 
-    /// Gives places to those of the cluster's `nodes` that have been added since the last time.
-    pub fn extend(&mut self, nodes: &[NodeInfo]) {
+    /// Gives places to those of the cluster's `nodes` that have been added since the last time. A root that was forced on may have
+    /// forgotten some and given their numbers to others. Those lose their places, or envelopes would go in circles between two grids.
+    pub fn follow(&mut self, nodes: &[NodeInfo]) {
+        let added = nodes.get(self.places.len() - self.added.len()..).unwrap_or_default();
+        while !added.starts_with(&self.added) {
+            self.unseat_last();
+        }
         for (node, info) in (0..).zip(nodes).skip(self.places.len()) {
             let place = self.seat(node, info);
             self.places.push(place);
+            self.added.push(info.clone());
+        }
+    }
+
+    fn unseat_last(&mut self) {
+        let (info, place) = self.added.pop().zip(self.places.pop()).expect("a node has been added");
+        self.machines[place].pop();
+        // Its machine came with it, and so is the last.
+        if self.machines[place].is_empty() {
+            self.machines.pop();
+            self.by_name.remove(info.machine());
         }
     }
 
@@ -170,7 +189,7 @@ mod tests {
     fn three_hops_reach_every_machine_of_a_cube_and_those_that_are_added() {
         for (machines, most_links) in [(129, 17), (250, 18), (1000, 29)] {
             let mut grid = Grid::of(&layout(machines, 1, 12)).unwrap();
-            grid.extend(&layout(machines + 40, 1, 12).nodes);
+            grid.follow(&layout(machines + 40, 1, 12).nodes);
             assert_eq!(grid.place_of(machines + 39), Some(machines as usize + 39));
             let places = 0..grid.machines().len();
             for from in places.clone().step_by(7) {
