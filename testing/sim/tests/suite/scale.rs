@@ -159,7 +159,14 @@ fn a_light_load_takes_shortcuts() {
 
 #[test]
 fn hundreds_of_machines_lose_a_whole_cell_at_once() {
-    lose_a_cell(256);
+    lose_a_cell(large(256, 1, 256));
+}
+
+#[test]
+fn hundreds_of_machines_in_a_square_lose_a_whole_row_at_once() {
+    let mut setup = large(256, 1, 256);
+    setup.layout.cells = 16;
+    lose_a_cell(setup);
 }
 
 #[test]
@@ -225,11 +232,11 @@ fn no_link_or_node_is_needed_after_a_gateway_has_been_replaced() {
 #[test]
 #[ignore = "takes over a minute and 3 GiB: cargo test --profile sim -p holdfast-sim thousand -- --ignored"]
 fn a_thousand_machines_lose_a_whole_cell_at_once() {
-    lose_a_cell(1_000);
+    lose_a_cell(large(1_000, 1, 1_000));
 }
 
-fn lose_a_cell(machines: u32) {
-    let mut setup = large(machines, 1, machines);
+fn lose_a_cell(mut setup: Setup) {
+    let machines = setup.layout.machine_count() as u32;
     let cells = setup.layout.cells;
     (0..).zip(&mut setup.layout.nodes).for_each(|(id, node)| node.domain = format!("rack{:02}", id % cells));
     let grid = Grid::of(&setup.layout).unwrap();
