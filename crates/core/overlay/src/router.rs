@@ -4,7 +4,7 @@
 //! it looks only at its own links. If the first corner is down, or lags, it takes another. If the next node is
 //! down, or the only corner limps, it hands the envelope to any neighbour, which sends it straight to its address;
 //! with no neighbour left, to any node that it hears, and with none it sends the envelope there itself. A node whose
-//! gateway is down acts as its own. An envelope whose next link has only stalled sidesteps it, by way of a third machine in
+//! gateway is down, or is shunned while it is sound itself, acts as its own. An envelope whose next link has only stalled sidesteps it, by way of a third machine in
 //! that line.
 //!
 //! Nodes that were removed leave gaps in the grid. Some envelopes then always go straight to their address, so those links are
@@ -54,6 +54,8 @@ pub struct Router {
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
     gateway: Option<NodeId>,
     reaches_most: bool,
+    /// This node would do no better than a gateway that is shunned. That must not depend on which it uses, or it would waver.
+    limps: bool,
     /// Where each compute node's last envelope was handed in, and when it came. Kept for longer than any request waits.
     addresses: FxHashMap<u64, (NodeId, Now)>,
     /// When each of the compute nodes that are attached here last wrote to each node. Those are told when its connection closes.
@@ -113,6 +115,7 @@ impl Router {
             straight: FxHashMap::default(),
             gateway: None,
             reaches_most: true,
+            limps: false,
             addresses: FxHashMap::default(),
             contacts: FxHashMap::default(),
             down_until: FxHashMap::default(),
@@ -154,7 +157,8 @@ impl Router {
         self.review_ways(now);
         let own = self.own_gateway;
         own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
-        self.gateway = own.filter(|&own| self.links.offer(Peer::Node(own), now).is_some_and(|it| it.gateway));
+        let will_do = |offer: Offer| offer.gateway && (!offer.shunned || self.limps);
+        self.gateway = own.filter(|&own| self.links.offer(Peer::Node(own), now).is_some_and(will_do));
         for &neighbour in &self.neighbours {
             match self.gateway {
                 Some(_) => self.links.unwatch(Peer::Node(neighbour)),
@@ -248,12 +252,6 @@ impl Router {
     /// Whether most of this node's links in the grid work.
     pub fn reaches_most(&self) -> bool {
         self.reaches_most
-    }
-
-    /// Whether envelopes are likely to be lost here, even though the root may be heard: the last link can be the relay's.
-    pub fn is_poorly_linked(&self, now: Now) -> bool {
-        let gateway = self.gateway.and_then(|gateway| self.links.offer(Peer::Node(gateway), now));
-        !self.reaches_most || gateway.is_some_and(|offer| offer.shunned)
     }
 
     /// The next node on the way to the cell's relay, or none if this node is it. That is the cell's first gateway which
@@ -352,28 +350,29 @@ impl Router {
     }
 
     /// The grid is used until the link has answered, so a shortcut that does not work loses nothing.
-    fn try_shortcut(&mut self, to: Place, now: Now) -> bool {
-        let gateway = self.grid.gateway(to);
-        if self.removed.contains(&gateway) {
+    fn try_shortcut(&mut self, to: NodeId, now: Now) -> bool {
+        if self.removed.contains(&to) {
             return false;
         }
-        self.straight.insert(gateway, now);
-        self.links.sound_out(gateway);
-        self.is_up(gateway, now)
+        self.straight.insert(to, now);
+        self.links.sound_out(to);
+        self.links.offer(Peer::Node(to), now).is_some_and(|it| !it.shunned)
     }
 
     fn find_way(&mut self, to: NodeId, now: Now) -> (NodeId, bool) {
         let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else {
             return if self.try_straight(to, now) { (to, false) } else { (self.way_round(to, now), true) };
         };
-        if self.shortcuts.are_open() && !self.grid.are_in_line(here, there) && self.try_shortcut(there, now) {
-            return (self.grid.gateway(there), false);
+        let gateway = self.grid.gateway(there);
+        if self.shortcuts.are_open() && !self.grid.are_in_line(here, there) && self.try_shortcut(gateway, now)
+        {
+            return (gateway, false);
         }
         let is_up = |node: &NodeId| self.is_up(*node, now);
         let usual = if here == there {
             Some(to).filter(is_up)
         } else if self.grid.are_in_line(here, there) {
-            Some(self.grid.gateway(there)).filter(is_up)
+            Some(gateway).filter(is_up)
         } else {
             let corners = self.grid.corners(here, there).map(|corner| self.grid.gateway(corner));
             corners.filter(is_up).min_by_key(|&corner| self.trouble(corner, now))
@@ -386,9 +385,17 @@ impl Router {
                 && self.detour(to, now).is_some_and(|instead| !limps(instead))
         };
         match usual.filter(|&next| !is_avoidable(next)) {
+            Some(next) if self.can_skip(next, to, now) => (to, false),
             Some(next) => (next, false),
             None => (self.way_round(to, now), true),
         }
+    }
+
+    /// Whether to send straight to `to`, because `next` limps and no neighbour leads round it. It may be the only neighbour, or the
+    /// gateway of `to`. If others limp too they may all do, and links from all to all would only add to that.
+    fn can_skip(&mut self, next: NodeId, to: NodeId, now: Now) -> bool {
+        let limps = |node: &&NodeId| self.trouble(**node, now) == Trouble::Limps;
+        next != to && self.neighbours.iter().filter(limps).eq([&next]) && self.try_shortcut(to, now)
     }
 
     fn way_round(&self, to: NodeId, now: Now) -> NodeId {
@@ -436,8 +443,11 @@ impl Router {
         });
     }
 
-    /// Ends a round.
-    pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
+    /// Ends a round. The `offer` is shunned if this node limps.
+    pub fn send(&mut self, mut offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
+        self.limps = offer.shunned;
+        // Envelopes may be lost here even though the root is heard, since the last link can be the relay's.
+        offer.shunned |= !self.reaches_most;
         let overdue = self.links.take_overdue(&self.neighbours);
         if !overdue.is_empty() {
             self.review_ways(now);

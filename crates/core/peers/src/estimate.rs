@@ -12,6 +12,8 @@ use holdfast_wire::timers::Timers;
 
 use crate::delay::Delay;
 
+/// So many gravely slow trips in a row make a peer lag. It takes a stall of nearly half a second to mimic that.
+pub const LAGGING_TRIPS: usize = 3;
 /// A link's bad samples are counted among this many.
 const SAMPLES: u32 = 10;
 /// They count only while there is one among this many.
@@ -112,7 +114,9 @@ impl Estimate {
         self.overdue(timers, now)?;
         let usual = self.word_within(timers.give_up, now)?.usual? / if limps { 2 } else { 1 };
         let is_accused = self.word_within(timers.stall, now).is_some_and(|it| it.lags);
-        Some(is_accused || self.delay.stands_out(usual, timers))
+        // A starved node answers several probes at once, and the youngest hardly waited. So only it can see that all its trips are slow.
+        let is_grave = self.delay.is_grave(LAGGING_TRIPS, usual, timers);
+        Some(is_accused || is_grave || self.delay.stands_out(usual, timers))
     }
 
     pub fn begin_loss_sample(&mut self) {

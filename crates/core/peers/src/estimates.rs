@@ -11,13 +11,11 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
 use crate::delay::{lower_median, matters};
-use crate::estimate::{BAD_ONE_IN, Estimate, Peak};
+use crate::estimate::{BAD_ONE_IN, Estimate, LAGGING_TRIPS, Peak};
 use crate::record::Record;
 
 /// A silence counts only once it is this many times as long as anything has lately been late.
 const TIMES_LATENESS: u32 = 4;
-/// So many gravely slow trips in a row make a peer lag. It takes a stall of nearly half a second to mimic that.
-const LAGGING_TRIPS: usize = 3;
 /// How many bad samples make a link suspect.
 const SUSPECT_SAMPLES: u32 = 2;
 /// A node limps once its worst link has had this many, and its next worst one fewer.

@@ -7,8 +7,9 @@ use std::rc::Rc;
 use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Envelope, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::message::RootRequest;
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::{GroupId, NodeId, Peer};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -402,5 +403,53 @@ fn a_late_program_gets_longer_claims_for_a_slow_body_and_not_for_its_link() {
             0 => assert!(section.is_done()),
             _ => assert!(slowest < 1500 * MILLI, "a section took {slowest} us"),
         }
+    }
+}
+
+/// It looks at its links only once a round, so a second holds few samples.
+#[test]
+fn a_starved_node_finds_that_out_in_a_few_rounds() {
+    for machine in 0..3 {
+        let mut rack = Rack::new(3, 0, rewrite);
+        rack.limp(machine, Limp::Starved(240 * MILLI));
+        let knows = |world: &World| world.node(machine).is_some_and(|it| it.status(false).limp.is_some());
+        assert!(rack.world.run_until(1200 * MILLI, knows), "machine {machine}");
+    }
+}
+
+/// Its section is open all the while, and needs no further stamp.
+#[test]
+fn a_program_that_has_had_one_slow_stamp_finds_out_whether_it_limps() {
+    let mut rack = Rack::new(3, 0, rewrite);
+    let late = rack.world.attach();
+    write(&mut rack.world, late, X, 1);
+    rack.world.limp(&[late], Limp::Late(200 * MILLI));
+    rack.world.spawn(late, async |program| {
+        let mut attempt = program.begin(Mode::ReadOnly);
+        _ = get(&mut attempt, X).await;
+        program.sleep(10 * SECOND).await;
+    });
+    let says_that_it_limps =
+        |it: &Envelope| matches!(&it.message, Message::ToRoot(RootRequest::Beat(beat)) if beat.limps);
+    assert!(rack.world.run_until_sent(1500 * MILLI, says_that_it_limps).is_some());
+}
+
+/// In a grid of three, node 0 is the only neighbour of the others. With two nodes a machine, it is also the gateway of node 3.
+#[test]
+fn envelopes_skip_a_limping_gateway_that_no_neighbour_leads_round() {
+    for nodes in [3, 6] {
+        let mut setup = Setup::new(nodes, nodes, 3);
+        setup.layout.cells = 2;
+        for (id, node) in setup.layout.nodes.iter_mut().enumerate() {
+            node.address = format!("machine{}:{}", id % 3, 7000 + id);
+        }
+        let (mut world, a, b) = stage_with(setup);
+        world.limp(&[Peer::Node(0)], Limp::Late(250 * MILLI));
+        world.run_for(TIME_TO_NOTICE);
+        let began = world.now();
+        for peer in [a, b] {
+            (0..nodes).for_each(|home| write(&mut world, peer, u64::from(home) * RUN_BYTES, 1));
+        }
+        assert!(world.now() - began < 250 * MILLI, "{nodes} nodes: {} us", world.now() - began);
     }
 }

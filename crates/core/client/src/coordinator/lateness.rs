@@ -60,6 +60,11 @@ impl Lateness {
         self.sampled_at.is_none_or(|at| now >= at + self.timers.stall)
     }
 
+    /// Whether the last trip was slow enough to count towards a verdict.
+    pub fn is_suspect(&self) -> bool {
+        self.usual.is_some_and(|usual| self.delay.is_grave(1, usual, &self.timers))
+    }
+
     /// Its own sections pay dearly for a verdict, so that takes a far longer delay than a node's does.
     ///
     /// If it limps, how long it must wait between two sections that claim.

@@ -723,9 +723,10 @@ impl<T> Coordinator<T> {
             self.tries.stand_all_aside(&self.clock, &mut self.router);
             self.rounds.give_up_claims();
         }
-        // Only stamps measure the delay. A process needs none while all its sections wait for the right to claim, or while it only
-        // sends calls away, and then its delay is what their executor's is compared with.
-        if self.shared.limps() || (!self.calls.is_idle() && self.lateness.is_stale(self.clock.now())) {
+        // Only stamps measure the delay. A late process needs few, and none while all its sections wait for the right to claim. Nor does
+        // one that only sends calls away, and its delay is what their executor's is compared with.
+        let is_in_question = self.shared.limps() || self.lateness.is_suspect();
+        if is_in_question || (!self.calls.is_idle() && self.lateness.is_stale(self.clock.now())) {
             self.stamper.want();
         }
         let open_tries = || {

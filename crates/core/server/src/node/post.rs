@@ -114,7 +114,7 @@ impl Node {
             gateway: cx.clock.now < self.root.heard_at() + timeout,
             relay: (relay.is_answered(cx.clock.now) || router.towards_relay(cx.clock.now).is_some())
                 && !cx.health.shunned,
-            shunned: cx.health.shunned || router.is_poorly_linked(cx.clock.now),
+            shunned: cx.health.shunned,
             lag_us: lag.as_micros(),
             is_busy: router.is_busy(cx.clock.now),
         };
