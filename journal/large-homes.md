@@ -47,3 +47,21 @@ passes, but with little to spare against a failover time of 200 ms. A test on a 
 
 While the 2 GiB were written, the followers had rounds of up to 0.9 s, in some of which they neither ran nor waited for a core. We infer that they waited for a helper that had the state. A follower's backlog is
 bounded in bytes of the log, and a few bytes there can be a fresh page. That caused no election, but one follower counted as limping.
+
+## Where a wide try's time goes, and a design
+We timed each part alone, three times, in a unit test with debug assertions and the system's allocator, at a load of 48. These are times by the clock.
+
+| 16 MiB as | locking | unlocking | enacting on fresh pages | on pages that exist | the same with old versions, a first and a second time |
+|---|---|---|---|---|---|
+| 4,096 whole pages | under 1 ms | under 1 ms | 2 to 11 ms | 1 to 9 ms | 1 to 13 ms |
+| 64 bytes in each of 262,144 pages | 84 to 319 ms | 78 to 651 ms | about 2 s | 39 to 51 ms | 395 to 977 ms, then 144 to 513 ms |
+
+So the cost is by the page, and most of it is fresh memory: 4 KiB for a page, and 512 bytes for its lines' times. No tuning would bring that under the failover time. Nor is it enough to enact in steps, since locking alone can exceed it.
+This is the design that we would build. **None of it is built.**
+
+- **Enact from a cursor.** A try of more than a step's pages stays in `prepared` with its decision and a position in its ops. The node's chores move that on. Its locks go when it has reached the end.
+- **Apply nothing that passes it.** A follower holds no locks, so it applies no later entry until the cursor has ended. A leader may, since no later try touches those lines, but adds share locks and must still commute.
+- **Let no stream end meanwhile,** and no slot leave. Adds are not idempotent, so a copy must never hold half of a try. A leader that steps down keeps the cursor, and a successor finishes its own before it serves.
+- **Validate, lock and unlock from a cursor too.** Each step locks what it has validated. A refusal unlocks in steps. The proposal is drawn after the last step, and the checks of fence, lease and slots are made again then.
+
+The other way is to limit how many pages one try may touch at one home, as its bytes are limited. That narrows the interface, so we did not take it. The round of `large-free` was not profiled again: the one run that we tried, at a load of 240, was cut off after 150 s.

@@ -84,9 +84,27 @@ It ran the simulator's rack with two sites, with most machines limping, with lim
   It is now for one try. They keep 88 or more, with 1.3 s, and the late program commits about once a minute.
 - **Not cured.** With one machine of three 120 ms late, another's death costs 1.4 to 3.5 s. When every round trip leaps to 600 ms, there are 16 elections before the timeouts have grown. Staggering the candidates by the round trip made that 10,
   and helped a machine that was 400 ms late, but mostly added 0.5 to 0.9 s to the first case, so it was left out. A program that is 60 ms late does not count as limping, and leaves the others a quarter of a busy line.
-- **Runs that fail, and are not cured.** Of the first 2,000 seeds of `--limps`, seven have a section of 2.0 to 3.0 s, the same with and without the two fixes. Seed 1215 elects two leaders of the root in one term: its two voters are both replaced
+- **Runs that failed.** Of the first 2,000 seeds of `--limps`, seven had [a section of 2.0 to 3.0 s](#the-slow-seeds), the same with and without the two fixes. Seed 1215 elects two leaders of the root in one term: its two voters are both replaced
   within 2.1 s, and a twin wins with the vote of an empty disk. [No rule can tell that case](bugs-simulator.md#a-twin-and-an-empty-disk-in-a-root-of-two-the-test-was-wrong).
   Two runs of chaos at loads of 90 to 170 on 32 cores had sections of up to 2.30 and 2.02 s, under `narrow-leader` at worst.
+
+## The slow seeds
+With `--limps --regime one-at-a-time`, 27 of the first 2,000 seeds missed P6, with up to 3.9 s. `make test` runs 100 seeds, of which a fifth have time bounds. The staged tests had square grids, no rounds of over 200 ms, and busy programs.
+
+| seeds | cause | cure |
+|---|---|---|
+| 477, 680, 1436 | A starved leader kept its homes for 2 s. It takes one sample a round, and needed nine. Its followers saw little, since it answers several probes at once, and the youngest has hardly waited. | Three gravely slow trips in a row make a link late at either end. |
+| 1301, 1631 | In a grid of three, the machine that limped was the others' only neighbour, so all envelopes still passed it. | They go straight, if it is the only neighbour that limps and the far end answers and is sound. |
+| 672 | A gateway limped, and a sound node on its machine led the home. | The same, and that node acts as its own gateway. |
+| 381, 797, with the above cured | A starved program held claims for 3 s. Its sections stood in line and needed no stamps, so it never had the five samples for a verdict. | After one slow stamp it asks for one in each beat. |
+
+The first three cures left 3 of the 27. So did counting the slowest probe of each beat in place of the first cure, but that would let a shorter stall depose a leader. With all four, the first 2,000 seeds of plain `--limps` pass, the slowest with 1.96 s.
+Seed 263 had a starved leader too, and was not traced further.
+
+At first a node went back to its gateway whenever its own offer was shunned. That includes reaching few neighbours, which is true only while it has no gateway. So it wavered, and seed 4 of `--cells --replaced` failed. It now goes by its own limp alone.
+
+**One late machine of three, and one dead,** is traced and not cured. It is two faults, and took 2.2 to 2.7 s in eight runs. With one peer late and the other silent, each survivor takes all to be slow, and its timeout grows to a second.
+Both then stand within one round trip, grant each other's pre-vote, and split the vote. A candidate that gave way on granting a pre-vote would save that election, but not the second.
 
 ## Constant durations
 There were 72, if all are counted: 18 were not declared as plain `Duration` constants, such as the nine least waits of a coordinator. Most of a program's did not follow the failover time at all, so on a slow network it suspected leaders and gave up witnesses as early as ever.
