@@ -96,10 +96,13 @@ With `--limps --regime one-at-a-time`, 27 of the first 2,000 seeds missed P6, wi
 | 477, 680, 1436 | A starved leader kept its homes for 2 s. It takes one sample a round, and needed nine. Its followers saw little, since it answers several probes at once, and the youngest has hardly waited. | Three gravely slow trips in a row make a link late at either end. |
 | 1301, 1631 | In a grid of three, the machine that limped was the others' only neighbour, so all envelopes still passed it. | They go straight, if it is the only neighbour that limps and the far end answers and is sound. |
 | 672 | A gateway limped, and a sound node on its machine led the home. | The same, and that node acts as its own gateway. |
-| 381, 797, with the above cured | A starved program held claims for 3 s. Its sections stood in line and needed no stamps, so it never had the five samples for a verdict. | After one slow stamp it asks for one in each beat. |
+| 381, with the above cured | A starved program held claims for 3 s. Its sections stood in line and needed no stamps, so it never had the five samples for a verdict. | After one slow stamp it asks for one in each beat. |
 
 The first three cures left 3 of the 27. So did counting the slowest probe of each beat in place of the first cure, but that would let a shorter stall depose a leader. With all four, the first 2,000 seeds of plain `--limps` pass, the slowest with 1.96 s.
 Seed 263 had a starved leader too, and was not traced further.
+
+**Still failing** with `--regime one-at-a-time` are seeds 215, 234, 797 and 825, with 2.05 to 2.60 s. In each the leaders move within 0.7 s. In 215 and 797 a starved program takes over 2 s to find that it limps, since its rounds are long and
+a verdict takes five stamps. In 825 a lossy one never does. In 234 the link is narrow, and that is not traced.
 
 At first a node went back to its gateway whenever its own offer was shunned. That includes reaching few neighbours, which is true only while it has no gateway. So it wavered, and seed 4 of `--cells --replaced` failed. It now goes by its own limp alone.
 
