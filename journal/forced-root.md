@@ -133,4 +133,12 @@ That changes nothing and is right, and it is all that still fails, in 5 runs of 
 
 The contract rules `HF_FORGOTTEN` out for two minutes, and `force` is outside its assumptions. A guess would be worse, so the rule stays, and `force` now announces it.
 
-Open, and only read: a leader that has heard neither of the `force` nor of the lost vote still enacts a late decision early. If it dies before it has logged that, the first case remains.
+## A fourth reading
+The first of those cases remained in two forms, both staged. The fix had gone by the leader's view at the moment of the decision, and the tests' leaders had heard of the `force` by then.
+
+| a new program read 7 and then 0 at an intact home, whose leader | fix |
+|---|---|
+| had enacted the decision just before the `force`, and could not log it | The stamps leap by 2^27 when a home is forced on, past every home's ceiling. The read needs a new ceiling, which is logged behind the decision. A forced root leaps further already. |
+| heard nothing from the root, and got the decision after the `force` | A leader whose clock is half such a leap past its node's lease enacts only what is logged. |
+
+To wait for the log after every leap would need no new one, but would slow commits after each fence. To hold the `force` back until every home has heard of it would let one lost home block another.

@@ -6,6 +6,7 @@ use holdfast_wire::View;
 use holdfast_wire::lease::Lease;
 use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::time::{Now, Reading, Time};
+use holdfast_wire::view::forcing::LEAP_OF_A_LOSS;
 
 use crate::config::Config;
 use crate::graveyard::Graveyard;
@@ -84,6 +85,12 @@ impl HeldLease {
             let missed = clock.reading.since(self.reading).as_secs().saturating_mul(MAX_STAMPS_PER_S);
             Time::of_stamp(time.stamp_count().saturating_sub(missed)).is_wild_beside(homes_time)
         }
+    }
+
+    /// Whether a home's logical time is so far past the lease that a group may have been forced on since, which the view would not show.
+    #[inline]
+    pub fn may_hide_a_force(&self, homes_time: Time) -> bool {
+        homes_time.stamp_count() >= self.lease.until.time().stamp_count() + LEAP_OF_A_LOSS / 2
     }
 
     /// Whether the root has been answering this node's reports, so that a newer lease is only a round trip away.

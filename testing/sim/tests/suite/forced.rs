@@ -1538,3 +1538,38 @@ fn a_try_that_failed_takes_effect_if_only_a_deposed_leader_is_left() {
     world.run_for(2 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 7);
 }
+
+/// Home 2 hears nothing from the root, but goes on serving. It gets the program's decision only after the `force`.
+#[test]
+fn a_leader_that_has_not_heard_of_the_force_shows_no_commit_before_it_is_logged() {
+    let (mut world, _) = lose_one_vote_of_three(&[0, 2]);
+    let late = world.stop_intercepting().into_iter().find(|it| is_decision(it, 2)).expect("it was sent");
+    let is_news = |it: &Envelope| matches!((it.to, &it.message), (Peer::Node(6..), Message::FromRoot(_)));
+    let is_held =
+        move |it: &Envelope| is_news(it) || is_settling(it) || matches!(it.message, Message::PassOn(..));
+    world.intercept(is_held);
+    world.force(GroupId::Home(1));
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, W + 4096), 0);
+    let decide = |world: &mut World| {
+        world.intercept(move |it| is_held(it) || is_within_home_2(it));
+        world.deliver(&late);
+    };
+    assert_w_stays_as_read(world, decide, &[]);
+}
+
+/// Home 2's leader enacts the decision just before the `force`, hears of that, and still cannot reach its followers.
+#[test]
+fn nor_does_one_that_had_enacted_it_before_the_force() {
+    let (mut world, _) = lose_one_vote_of_three(&[0, 2]);
+    // These use up stamps, so that home 2's ceiling is well above the one that the survivor starts from.
+    let reader = world.computes()[0];
+    (0..800).for_each(|_| assert_eq!(read(&mut world, reader, [W + 4096]), Ok([0])));
+    let late = world.stop_intercepting().into_iter().find(|it| is_decision(it, 2)).expect("it was sent");
+    world
+        .intercept(|it| is_within_home_2(it) || is_settling(it) || matches!(it.message, Message::PassOn(..)));
+    world.deliver(&late);
+    world.force(GroupId::Home(1));
+    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.forcing.losses > 0)));
+    assert_w_stays_as_read(world, |_| (), &[]);
+}

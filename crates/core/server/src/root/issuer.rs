@@ -29,6 +29,8 @@ pub(super) struct Issuer {
     /// The highest that this leader has logged.
     logged_ceiling: u64,
     leases: Leases,
+    /// How often a home had been forced on in the last view.
+    losses: u64,
 }
 
 impl Issuer {
@@ -39,6 +41,7 @@ impl Issuer {
             start: state.ceiling_count(),
             logged_ceiling: 0,
             leases: Leases::new(cx.shared.config.lease_stamps, &state.ceiling, &state.view),
+            losses: state.view.forcing.losses,
         }
     }
 
@@ -95,6 +98,11 @@ impl Issuer {
     pub fn note_change(&mut self, change: &Change, state: &State) {
         self.leases.follow_view(&state.view);
         self.leap_past_leases();
+        // The ceiling has [leapt](holdfast_wire::view::forcing::LEAP_OF_A_LOSS), and the stamps go on from it as a successor's would.
+        if std::mem::replace(&mut self.losses, state.view.forcing.losses) < self.losses {
+            self.start = self.start.max(state.ceiling_count());
+            self.issued = self.issued.map(|_| state.ceiling_count());
+        }
         if let (
             Change::Moved { since, .. } | Change::Mapped { since, .. } | Change::Resumed { since, .. },
             Some(issued),

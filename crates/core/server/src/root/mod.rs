@@ -25,7 +25,7 @@ use holdfast_wire::layout::Layout;
 use holdfast_wire::message::{Grant, Malformed, RootReply, RootRequest, decode, encode};
 use holdfast_wire::status::NodeStatus;
 use holdfast_wire::time::Time;
-use holdfast_wire::view::forcing::FORCED_LEAP;
+use holdfast_wire::view::forcing::{FORCED_LEAP, LEAP_OF_A_LOSS};
 use holdfast_wire::view::{Change, RecentChanges, View, ViewUpdate};
 use serde::{Deserialize, Serialize};
 
@@ -58,8 +58,12 @@ impl State {
     fn apply(&mut self, command: &Command) {
         match command {
             Command::Change(change) => {
+                let losses = self.view.forcing.losses;
                 self.view.apply(change);
                 self.recent.note(change);
+                if self.view.forcing.losses > losses {
+                    self.ceiling.raise(Time::of_stamp(self.ceiling_count() + LEAP_OF_A_LOSS));
+                }
             }
             Command::Ceiling(ceiling) => self.ceiling.raise(Time::of_stamp(*ceiling)),
             Command::Silences(silences) => self.silences.clone_from(silences),

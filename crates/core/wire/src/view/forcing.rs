@@ -27,6 +27,10 @@ use crate::time::Time;
 /// Far more versions, epochs and stamps than a forced root can have lost, once it has taken in what the nodes knew.
 pub const FORCED_LEAP: u64 = 1 << 32;
 
+/// How far past the root's ceiling the stamps leap when a home is forced on. That is past every home's ceiling, so no leader answers a
+/// new program before all that it had enacted is logged. And a leader that misses the news can tell by the time that it may have.
+pub const LEAP_OF_A_LOSS: u64 = 1 << 27;
+
 /// A time less than half a leap before `time`. It seldom changes, so a node can keep it on its disk.
 pub fn milestone_before(time: Time) -> Time {
     Time::of_stamp(time.stamp_count() - time.stamp_count() % (FORCED_LEAP / 2))

@@ -322,7 +322,7 @@ impl Leader {
     }
 
     pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State, cx: &Host) {
-        let is_final = is_decision_final(key, &self.tries, cx);
+        let is_final = is_decision_final(key, &self.tries, self.clock.time(), cx);
         let former_time = match decision {
             // A try from before the root was forced on may have its time from a home that the stamps have yet to leap past.
             Decision::Commit(time) => is_of_former_root(key, cx).then_some(time),

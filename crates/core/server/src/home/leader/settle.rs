@@ -60,10 +60,12 @@ pub(super) fn is_of_former_root(key: TryKey, cx: &Host) -> bool {
 /// Whether a successor would come to the same decision, so that it may be enacted ahead of the log. After a `force` it may not:
 /// a lost vote or a forgotten commit aborts a try, unless the decision to commit it arrives first.
 #[inline]
-pub(super) fn is_decision_final(key: TryKey, tries: &Tries, cx: &Host) -> bool {
+pub(super) fn is_decision_final(key: TryKey, tries: &Tries, homes_time: Time, cx: &Host) -> bool {
     // The forced home may answer before this node's view shows it.
     let lacks_a_vote = |open: &Open| open.settling.as_ref().is_some_and(|it| it.lacks_a_vote);
-    !cx.view.is_from_before_force(key.epoch) && !tries.get(key).is_some_and(lacks_a_vote)
+    !cx.view.is_from_before_force(key.epoch)
+        && !cx.shared.lease.may_hide_a_force(homes_time)
+        && !tries.get(key).is_some_and(lacks_a_vote)
 }
 
 impl Settler {
