@@ -50,6 +50,23 @@ leave once in each step. Needless hand-overs also disturbed the first runs after
 ## A period lost to stamps
 The simulator had a median of 5.3 periods where the design says 4.4. A relay's ask and the root's answer each waited for their link's step, so stamps came a period after the reads. Those two messages now leave at once, and the median is 4.7 periods. All the runs above had that delay.
 
+## The code itself on FLEET
+At `4135355`, on a draw that was slower still. **It shows no gain that we can claim, and the targets are missed:** 1.5 times the rate of `ade43b5` within the gates, and an idle median of 8 ms. Neither version passed the p99 gate at any rate that we tried under load.
+
+| | pauses of 220 ms | of 80 ms | nearly idle: p50 | of a core, taken by the hosts (median) |
+|---|---|---|---|---|
+| the timetable, first | 142,100; 58; 124 | 211,800; 99; 274 | 30, and later 44 | 5 to 20% |
+| `ade43b5`, twenty minutes later | 114,300; 121; 295 | 151,500; 168; 471 | 44 | 56 to 66% |
+
+The hosts grew busier meanwhile, which may explain all of the difference. What the sitting does show is that overload no longer cascades: its slowest section took 1.0 s.
+Whether shortcuts opened in the idle runs was not recorded. The allowance there may have been too small for them.
+
+**The faulty run broke the 2 s bound,** with 3.85 s. Its five faults themselves cost 1 s at most. The slow sections came when the root's former leader was joined again after ten seconds. It caught up on seven groups at once, and for three seconds
+heard its leaders half a second late. One of those senders was judged to limp, and the root's new leader, another sender, inherited its homes. Reads at all homes then waited 1.2 s, we believe for stamps. Copies of a home are paced, but a backlog of
+log entries is not. Pacing that, and keeping a node out of the grid until it has caught up, is what we would try next. The run does not show whether the pacer had been hiding this.
+
+Not run with the timetable: THOUSAND, FUNNEL, `--hot-homes`, and machines of one core since links within a machine keep to the steps.
+
 ## A bug that it uncovered
 The router's list of removed nodes had always been empty: it was filtered from a list that leaves those out. An added node had hidden that, since it too made the grid count as having gaps. Once added nodes joined the grid, an existing test
 failed with a section of 4 s. A removal without an addition had had that weakness all along.
