@@ -11,6 +11,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [outcomes-in-doubt](outcomes-in-doubt.md): keeping an answer for as long as its program may want it
 - [calls-exactly-once](calls-exactly-once.md): a call has one witness, whose log decides that it ran once
 - [executor](executor.md): running everybody's calls on one copy of the busy lines, and who yields a line
+- [sharing-lines](sharing-lines.md): why plain sections and an executor starved each other of read-mostly lines
 - [successors](successors.md): warming a new executor, and why one thread is still not enough on 64 machines
 - [following-pointers](following-pointers.md): a home sends what a read leads to
 - [follower-reports](follower-reports.md): the cost of replication, and half a round trip less

@@ -88,7 +88,7 @@ of them plain sections, and `--calls` seed 224 fails again, with 2.17 s. Letting
 and plain tries mostly stayed under 0.9 s. It grew worse when slots moved. The machine had a load of about 80, and did not stall.
 
 It needs no cells. `holdfast chaos --faults kill-executor,pause-executor,cut-caller --callers 64` took 3.1 s at worst, at a load of over 130. With `--seed 1`, side by side at a load of about 200, it took 3.8 s after the
-changes of [successors](successors.md), and 4.4 s with only the first of them. The slow ones that we looked at were plain sections that lost four to seven times. It has not been run on a quiet machine.
+changes of [successors](successors.md), and 4.4 s with only the first of them. The slow ones that we looked at were plain sections that lost four to seven times. The load was not the cause: see [sharing-lines](sharing-lines.md).
 
 ## A reading in order to break them
 The witness and its ledger, the sessions, the executor, the caller and the library were read by somebody who had written none of them. That found two wrong answers,

@@ -53,5 +53,10 @@ We took the machines for roughly alike, and worked on the cost of a call. In the
 probably carry the target with half of its time to spare. The homes choose the oldest epoch, which is blind to that.
 
 - **Choose the executor by speed.** A saturated one cannot simply resign: if all are as slow, each successor's cold start makes things worse. Volunteers need a measure that can be compared before one takes over.
+  A design, which was not built:
+  1. Each caller times the runs of calls in its own process, which are the same code on its own machine, and sends the median with its calls. An executor reports the same measure, and the share of its time that it is busy.
+  2. Once an executor has been over nine tenths busy for 5 s, a witness asks a caller that needs at most two thirds of its time. The margin must pay for a cold start.
+  3. The choice must stay a function of what executors say, or the homes would differ. So the volunteer offers with a generation one above the incumbent's, and homes rank by reach, generation and epoch.
+  4. Each change needs a machine that is half as quick again, so there are few, and none among equals. A test needs processors that take time in the simulator, which it does not have for procedures.
 - **Lines that calls used once outlast those that a busy line leads to,** so a full store evicts what it will need.
 - **A few calls take over 2 s with no fault.** In the slow log, a call loses a barely busy head again and again to older calls that run in their callers, or one of those waits for it. We did not trace the two of 2.2 and 2.4 s.

@@ -241,9 +241,7 @@ impl Executor {
                     self.notes.push(Note(News::Misrouted));
                 }
             }
-            Event::Recall { lines, by, is_busy } => {
-                self.supply.note_recall(home, lines, by, is_busy, self.now)
-            }
+            Event::Recall { lines, by, is_busy } => self.supply.note_recall(home, lines, by, is_busy),
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
             Event::Synced { round, until } => {
                 self.sessions.note_synced(home, round, until.time(), self.now);

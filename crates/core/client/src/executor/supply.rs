@@ -72,8 +72,8 @@ struct Recall {
     is_busy: bool,
     /// The section that waits. None if the line is only to be fetched again, and held this time.
     by: Option<Age>,
-    /// When it came, or when the home was last asked to let the hold go on.
-    renewed_at: Now,
+    /// When the home was last told that a call keeps the line.
+    kept_at: Option<Now>,
 }
 
 /// What the supply works on.
@@ -88,6 +88,18 @@ pub struct Parts<'a> {
 fn is_worth_having(line: &Line) -> bool {
     let is_of_books = line.number >= line_at(MAX_SPACE_BYTES) && (line.is_visible() || line.refusals > 0);
     line.state != State::Shared && (line.distance != UNREACHED || is_of_books)
+}
+
+/// What calls will do with a line that goes back, when it has come again. One write says little, or a line that everybody
+/// reads and few write would never be shared again.
+fn expected_usage(line: &Line, recall: Recall) -> Usage {
+    if recall.by.is_none() || line.touched_by == 0 {
+        line.usage
+    } else if line.written_by == 0 {
+        Usage::Read
+    } else {
+        Usage::Unknown
+    }
 }
 
 fn valid_numbers(hints: &[Lines]) -> impl Iterator<Item = LineNo> + Clone {
@@ -123,8 +135,8 @@ impl Supply {
             Some(line) if line.state == State::Shared => {
                 line.state = State::Leaving;
                 line.usage = Usage::Written;
-                let (home, renewed_at) = (line.home, Now::ZERO);
-                self.recalls.push(Recall { home, line: number, is_busy: true, by: None, renewed_at });
+                let home = line.home;
+                self.recalls.push(Recall { home, line: number, is_busy: true, by: None, kept_at: None });
             }
             Some(_) => {}
             None if !parts.workspace.is_connected[home as usize] => return Err(home),
@@ -330,8 +342,8 @@ impl Supply {
         self.crawler.wishes.extend(self.lost.remove(&home).into_iter().flatten());
     }
 
-    pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool, now: Now) {
-        let recall = |line| Recall { home, line, is_busy, by: Some(by), renewed_at: now };
+    pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool) {
+        let recall = |line| Recall { home, line, is_busy, by: Some(by), kept_at: None };
         self.recalls.extend(numbers(lines).map(recall));
     }
 
@@ -340,6 +352,7 @@ impl Supply {
     /// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. So it keeps
     /// them from younger sections, for as long as it gets on. With a limit on the whole, the two would take the lines from each
     /// other for ever whenever gathering took longer than that. The home's limit on a hold would be one, so it is renewed.
+    /// The home is told at once, so that those who wait give up their other lines, which the call may need too.
     pub fn answer_recalls(&mut self, queue: &Queue, parts: &mut Parts) {
         if std::mem::replace(&mut self.deferred_at, parts.first_undecided) != parts.first_undecided {
             self.recalls.append(&mut self.deferred_recalls);
@@ -353,8 +366,9 @@ impl Supply {
                     && recall.by.is_some_and(|rival| queue.is_gathering(line.needed_by, rival))
             };
             let may_wait = parts.workspace.store.get(recall.line).is_some_and(is_awaited);
-            if may_wait && queue.now >= recall.renewed_at + CLAIM_LAPSE / RENEWALS_PER_LAPSE {
-                recall.renewed_at = queue.now;
+            if may_wait && recall.kept_at.is_none_or(|at| queue.now >= at + CLAIM_LAPSE / RENEWALS_PER_LAPSE)
+            {
+                recall.kept_at = Some(queue.now);
                 parts.sessions.order(recall.home, Order::Keep(as_lines(recall.line)));
             }
             if may_wait || !self.answer_recall(recall, queue, parts) {
@@ -386,9 +400,7 @@ impl Supply {
         if self.recalled.len() >= MAX_REMEMBERED {
             self.recalled.clear();
         }
-        let was_only_read = line.touched_by != 0 && line.usage != Usage::Written;
-        let usage = if was_only_read { Usage::Read } else { line.usage };
-        self.recalled.insert(number, (usage, parts.sessions.time()));
+        self.recalled.insert(number, (expected_usage(&line, recall), parts.sessions.time()));
         self.release_followers(&line, line.distance == 0 && !is_busy, queue, parts);
         true
     }

@@ -180,10 +180,10 @@ impl Claims {
     }
 
     /// Whether a section that is older than `age` has claimed the lines, or waits for them. Without an age, whether any is in line.
-    /// A turn that has come does not count, since nobody says when it is over.
+    /// A turn that has come counts only if its coordinator will say when it is over.
     pub fn is_ahead_of(&self, lines: Lines, age: Option<Age>) -> bool {
-        let is_ahead = |place: &Place, age| place.age < age && !(place.is_turn() && place.waiter.is_none());
-        self.overlapping(lines).any(|place| age.is_none_or(|age| is_ahead(place, age)))
+        let counts = |it: &Place| !it.is_turn() || it.waiter.is_some() || self.will_be_released(it.age);
+        self.overlapping(lines).any(|place| age.is_none_or(|age| place.age < age && counts(place)))
     }
 
     /// Whether a prepare must give way to an older section.

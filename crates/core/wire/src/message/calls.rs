@@ -233,7 +233,7 @@ pub enum Order {
     },
     /// Stop holding these lines, but go on reporting writes to them.
     Share(Lines),
-    /// These recalled lines are needed by an older call that is getting on, so their holds are not overdue.
+    /// These recalled lines are needed by an older call that is getting on, so their holds are not overdue, and whoever waits is queued.
     Keep(Lines),
     /// The executor has dropped these lines.
     Release(Lines),

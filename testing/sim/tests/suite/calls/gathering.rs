@@ -28,7 +28,7 @@ pub fn dither(workspace: &mut Workspace) -> Result<u64, Failure> {
     Err(workspace.postpone())
 }
 
-fn far_apart() -> (World, Peer, Peer) {
+pub fn far_apart() -> (World, Peer, Peer) {
     let (mut world, executor, other) = stage_with(Setup { latency: LATENCY, ..Setup::new(5, 2, 3) });
     start_executor(&mut world, executor);
     (world, executor, other)

@@ -7,6 +7,7 @@ mod aftermath;
 mod busy;
 mod gathering;
 mod reruns;
+mod sharing;
 mod steps;
 pub mod traps;
 mod warming;
@@ -41,6 +42,8 @@ const POP: ProcedureId = ProcedureId(6);
 /// Touches the heap's books as an allocation does.
 const ALLOCATE: ProcedureId = ProcedureId(7);
 const VISIT: ProcedureId = ProcedureId(8);
+/// Only reads [`Y`].
+const LOOK: ProcedureId = ProcedureId(9);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -96,7 +99,7 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT, LOOK]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -116,6 +119,7 @@ impl Procedures for Bumper {
             POP => warming::pop,
             ALLOCATE => warming::allocate,
             VISIT => warming::visit,
+            LOOK => sharing::look,
             _ => bump,
         };
         let Ok(value) = procedure(workspace) else {

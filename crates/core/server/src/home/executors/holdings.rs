@@ -17,6 +17,8 @@ pub struct Holding {
     pub held: LineMask,
     /// Those among the held ones for which somebody waits.
     pub recalled: LineMask,
+    /// Those among the recalled ones that the executor keeps for a call which is older than all who wait.
+    pub kept: LineMask,
 }
 
 #[derive(Debug, Default)]
@@ -72,6 +74,7 @@ impl Holdings {
             }
         }
         holding.recalled |= fresh;
+        holding.kept &= !fresh;
         fresh
     }
 
@@ -84,8 +87,9 @@ impl Holdings {
         }
     }
 
-    /// The executor's time for answering the recalls of these lines begins anew.
-    pub fn renew(&mut self, lines: Lines, now: Now) {
+    /// An older call needs these lines, so the executor's time for answering their recalls begins anew.
+    pub fn keep(&mut self, lines: Lines, now: Now) {
+        self.pages.entry(lines.page).and_modify(|holding| holding.kept |= holding.recalled & lines.mask);
         for line in each_line(lines.mask) {
             if let Some((_, Some(since))) = self.recallers.get_mut(&(lines.page, line)) {
                 *since = now;
@@ -116,10 +120,12 @@ impl Holdings {
             watched: holding.watched & mask,
             held: holding.held & mask,
             recalled: holding.recalled & mask,
+            kept: holding.kept & mask,
         };
         holding.watched &= !unwatched;
         holding.held &= !mask;
         holding.recalled &= !mask;
+        holding.kept &= !mask;
         each_line(before.recalled).for_each(|line| _ = self.recallers.remove(&(page, line)));
         if *holding == Holding::default() {
             self.pages.remove(&page);

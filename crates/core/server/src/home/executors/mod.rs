@@ -62,8 +62,8 @@ pub enum Unreadable {
 /// What the rest of the leader must learn.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Notice {
-    /// Holds on the page that somebody waited for have ended.
-    Freed(PageNo),
+    /// Holds on the page that somebody waited for have ended, or are being kept for an older call.
+    Stirred(PageNo),
     Declined(SessionId, CallId),
     /// None of its batches will be accepted any more.
     Ended {
@@ -197,7 +197,7 @@ impl Executors {
                 return true;
             }
             let awaited = session.lines.pages().filter(|&page| session.lines.of(page).recalled != 0);
-            self.notices.extend(awaited.map(Notice::Freed));
+            self.notices.extend(awaited.map(Notice::Stirred));
             self.notices.push(Notice::Ended { session: id, is_orderly });
             false
         });
@@ -210,6 +210,11 @@ impl Executors {
     /// The page's lines that some executor holds.
     pub fn held_lines(&self, page: PageNo) -> LineMask {
         self.sessions.values().fold(0, |mask, session| mask | session.lines.of(page).held)
+    }
+
+    /// Whether some executor keeps any of the lines for a call that is older than those who wait for them.
+    pub fn is_kept(&self, lines: Lines) -> bool {
+        self.sessions.values().any(|session| session.lines.of(lines.page).kept & lines.mask != 0)
     }
 
     /// The lines among these that the session does not hold.
@@ -415,7 +420,10 @@ impl Session {
             }
             Order::Explore(_) => {}
             Order::Urge(lines, age) => self.urge(lines, age),
-            Order::Keep(lines) => self.lines.renew(lines, now),
+            Order::Keep(lines) => {
+                self.lines.keep(lines, now);
+                notices.push(Notice::Stirred(lines.page));
+            }
             Order::Share(lines) => self.share(lines, notices),
             Order::Release(lines) => _ = self.release(lines, notices),
             Order::Sync { round, at } => self.sync = Some((round, at)),
@@ -449,7 +457,7 @@ impl Session {
 
     fn share(&mut self, lines: Lines, notices: &mut Vec<Notice>) {
         if self.lines.share(lines).recalled != 0 {
-            notices.push(Notice::Freed(lines.page));
+            notices.push(Notice::Stirred(lines.page));
         }
     }
 
@@ -457,7 +465,7 @@ impl Session {
     fn release(&mut self, lines: Lines, notices: &mut Vec<Notice>) -> LineMask {
         let before = self.lines.remove(lines);
         if before.recalled != 0 {
-            notices.push(Notice::Freed(lines.page));
+            notices.push(Notice::Stirred(lines.page));
         }
         before.watched
     }

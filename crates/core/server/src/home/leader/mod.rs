@@ -416,7 +416,7 @@ impl Leader {
     fn follow_executors(&mut self, state: &State, cx: &Host) {
         for notice in std::mem::take(&mut self.interests.executors.notices) {
             match notice {
-                Notice::Freed(page) => {
+                Notice::Stirred(page) => {
                     let lines = Lines { page, mask: LineMask::MAX };
                     self.reads.stir(
                         Access::Lines { lines, mode: Mode::Write, validate: false },

@@ -46,7 +46,7 @@ enum Told {
 }
 
 impl Parked {
-    /// If the read waits among other sections, tells its coordinator. Behind an older one, it gives up what else it holds.
+    /// If the read waits among other sections, tells its coordinator. Behind an older one, or an older call, it gives up what else it holds.
     fn tell_its_place(&mut self, waiter: Waiter, source: &mut Source, cx: &mut Host) {
         let HomeRequest::Read(_, read @ Read { when: When::Latest { age, claim, .. }, .. }) = &self.request
         else {
@@ -55,7 +55,7 @@ impl Parked {
         if self.dismissed || *claim == Claim::Never {
             return;
         }
-        let claims = &mut source.interests.claims;
+        let Interests { claims, executors, .. } = &mut *source.interests;
         let now = cx.clock.now;
         let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
         // A section that is ahead is alive, but a lock may be in doubt at a home that is lost, and the read must then time out.
@@ -63,7 +63,8 @@ impl Parked {
             claims.moved_at(lines.page).is_none_or(|at| now >= at + cx.timers.stall)
                 && all_lines().any(|lines| source.locks.blocks(lines, Mode::Write))
         };
-        let behind = all_lines().find(|&lines| claims.is_behind_older(lines, *age, *claim));
+        let behind = all_lines()
+            .find(|&lines| claims.is_behind_older(lines, *age, *claim) || executors.is_kept(lines));
         let (told, word) = if let Some(lines) = behind.filter(|lines| !may_be_in_doubt(lines)) {
             claims.queue(lines, *age, *claim, waiter, now);
             (Told::Queued, HomeReply::Queued(waiter.1))

@@ -1,0 +1,71 @@
+//! Plain sections that need an executor's lines.
+
+use super::*;
+
+pub fn look(workspace: &mut Workspace) -> Result<u64, Failure> {
+    let mut word = [0; 8];
+    workspace.read(Y, &mut word)?;
+    Ok(u64::from_le_bytes(word))
+}
+
+fn send_about_x(world: &mut World, peer: Peer, procedure: ProcedureId) -> Job<Answer> {
+    world.spawn(peer, async move |mut program| {
+        let shared = program.shared();
+        Ok(value_of(send_call(&mut program, &shared, procedure, X, Bytes::new(), Vec::new(), || {}).await?))
+    })
+}
+
+#[test]
+fn a_line_that_a_call_once_wrote_is_shared_again_when_calls_only_read_it() {
+    let (mut world, executor, _) = stage();
+    let readers = [(); 8].map(|()| attach(&mut world));
+    let bumper = start_executor(&mut world, executor);
+    let write = send_about_x(&mut world, executor, RAISE_Y);
+    assert_eq!(world.finish(write), Ok(Some(1)));
+    for reader in readers {
+        assert_eq!(open_and_get(&mut world, reader, Mode::Writing, Y).1, 1);
+        let call = send_about_x(&mut world, executor, LOOK);
+        assert_eq!(world.finish(call), Ok(Some(1)));
+    }
+    assert!(bumper.stops.get() <= 3, "calls have missed the line {} times", bumper.stops.get());
+}
+
+#[test]
+fn a_younger_call_does_not_take_a_line_from_a_section_that_has_queued_for_its_turn() {
+    let (mut world, executor, other) = stage();
+    start_executor(&mut world, executor);
+    let call = send_about_x(&mut world, executor, RAISE_Y);
+    assert_eq!(world.finish(call), Ok(Some(1)));
+    let [first, second] = [(); 2].map(|()| {
+        world.spawn(other, async |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            let value = get(&mut attempt, Y).await.unwrap();
+            put(&mut attempt, Y, value + 1);
+            attempt
+        })
+    });
+    let first = world.finish(first);
+    assert_eq!(commit(&mut world, other, first), Ok(()));
+    let second = world.finish(second);
+    // Having met a later time, the executor gives the call a younger age than the section has.
+    write(&mut world, executor, Z, 1);
+    let call = send_about_x(&mut world, executor, RAISE_Y);
+    world.run_for(30 * MILLI);
+    assert_eq!(commit(&mut world, other, second), Ok(()));
+    assert_eq!(world.finish(call), Ok(Some(4)));
+}
+
+/// Otherwise it would keep its turns and claims meanwhile, and the call may be waiting behind one of those.
+#[test]
+fn a_section_that_waits_for_a_line_which_an_older_call_keeps_is_queued() {
+    let (mut world, executor, other) = gathering::far_apart();
+    let call = send_about_x(&mut world, executor, WALK);
+    world.run_for(100 * MILLI);
+    write(&mut world, other, Y, 1);
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Queued(_))));
+    let section = world.spawn(other, async |program| get(&mut program.begin(Mode::Writing), Z + 8).await);
+    world.run_for(60 * MILLI);
+    let word = world.stop_intercepting().pop().expect("the section is told that it is queued");
+    world.deliver(&word);
+    assert_eq!((world.finish(call), world.finish(section)), (Ok(Some(1)), Ok(1)));
+}
