@@ -94,6 +94,18 @@ fn two_survivors_of_three_outlast_a_power_loss() {
     assert_serves(&mut world, 2);
 }
 
+#[test]
+fn one_survivor_of_five_that_kept_running_confirms_the_other_two() {
+    for running in 0..3 {
+        let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+        (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+        world.run_for(A_FEW_SECONDS);
+        write(&mut world, a, X, 2);
+        (0..3).filter(|&node| node != running).for_each(|node| restart(&mut world, node));
+        assert_serves(&mut world, 2);
+    }
+}
+
 /// Nodes 0, 1 and 2 come back with disks from when node 4 was dismissed. It has returned since, and alone has the last write.
 #[test]
 fn five_voters_bear_three_old_disks() {
