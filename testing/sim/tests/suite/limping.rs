@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Envelope, Limp, Program};
+use holdfast_sim::world::{Death, Envelope, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::RootRequest;
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
@@ -452,4 +452,51 @@ fn envelopes_skip_a_limping_gateway_that_no_neighbour_leads_round() {
         }
         assert!(world.now() - began < 250 * MILLI, "{nodes} nodes: {} us", world.now() - began);
     }
+}
+
+/// How long it takes until that is so, to the millisecond.
+fn time_until(world: &mut World, is_done: impl Fn(&World) -> bool) -> Micros {
+    let began = world.now();
+    while !is_done(world) {
+        assert!(world.now() < began + 5 * SECOND, "{}", world.describe());
+        world.run_for(MILLI);
+    }
+    world.now() - began
+}
+
+/// The old root's last pulses are still arriving, as if it led. The home's new leader needs the new root's view.
+#[test]
+fn a_home_that_moves_just_after_the_root_does_not_wait_for_the_late_machine() {
+    const HOME: GroupId = GroupId::Home(3);
+    for after in [50 * MILLI, 100 * MILLI, 200 * MILLI] {
+        let (mut world, ..) = stage_with(Setup::new(6, 6, 3));
+        world.limp(&[Peer::Node(0)], Limp::Late(300 * MILLI));
+        time_until(&mut world, |world| world.leader(GroupId::Root).is_some_and(|it| it != 0));
+        world.run_for(after);
+        world.kill(Peer::Node(world.leader(HOME).unwrap()), Death::Killed);
+        let took = time_until(&mut world, |world| world.leader(HOME).is_some());
+        assert!(took < 100 * MILLI, "it took {took} us");
+    }
+}
+
+/// Its followers may not agree that it lags, and a busy home always has entries on their way.
+#[test]
+fn a_late_leader_hands_a_busy_home_over_in_one_trip() {
+    const TRIP: Micros = 180 * MILLI;
+    let (mut world, a, _) = stage();
+    for writer in 0..30 {
+        world.spawn(a, async move |program| {
+            loop {
+                program.sleep(writer * MILLI).await;
+                let mut attempt = program.begin(Mode::Writing);
+                put(&mut attempt, writer * PAGE_BYTES as u64 / 4, 1);
+                _ = attempt.commit().await;
+            }
+        });
+    }
+    world.intercept(|it| is_raft(it, "ask-pre-vote"));
+    world.limp(&[Peer::Node(0)], Limp::Late(TRIP));
+    time_until(&mut world, |world| world.node(0).is_some_and(|node| node.status(false).limp.is_some()));
+    let took = time_until(&mut world, |world| world.leader(GroupId::Home(0)).is_some_and(|it| it != 0));
+    assert!(took < TRIP + 30 * MILLI, "it took {took} us");
 }

@@ -328,8 +328,13 @@ impl Election {
         }
         if let Some(successor) = self.successor(core, machine, cx) {
             tracing::info!(group = %core.group, successor, impairment = ?cx.health.impairment, "handing over");
-            self.hand_over = Some(HandOver::begin(cx.estimates.round_trip(successor), cx));
+            let round_trip = cx.estimates.round_trip(successor);
+            self.hand_over = Some(HandOver::begin(round_trip, cx));
             core.raft.hand_over(successor);
+            // The last entries are ahead of the word on the same link. To await their receipt would cost a whole slow trip.
+            if limps && round_trip > cx.timers.retry {
+                core.raft.tell_to_stand(successor);
+            }
         } else if limps && has_sound_follower(core, cx) {
             let stepped_down = abdicate(core, cx)?;
             // That follower was behind, and the limp might have kept it so.

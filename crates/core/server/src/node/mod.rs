@@ -241,6 +241,11 @@ impl Node {
     fn handle_root_reply(&mut self, from: NodeId, reply: RootReply) {
         match reply {
             RootReply::Stamp { ask, mandate, grant } => {
+                // The stamp is of no use without the view, and a deposed leader's last pulses may still be drawing the reports.
+                let lacks_view = grant.as_ref().is_some_and(|it| it.view_version > self.cx.view.version);
+                if lacks_view && self.root.leader() != Some(from) {
+                    self.root.note_leader(from);
+                }
                 for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
                     home.handle_stamp(from, ask, mandate, grant.clone());
                 }
