@@ -35,10 +35,40 @@ A limping program's bound doubles only once for its link's sake, or its losses w
 
 The others now kept 93% of their rate or more, under each fault.
 
-**Still open.** `holdfast chaos` with `narrow-leader` three times over, on a quiet machine of 8 cores, had 1.98, **2.59**, 1.53 and 1.42 s with seeds 1, 2, 5 and 6. There only a node is narrow, and no program.
-The three slow sections that the report lists began within 0.6 s of a fault's start. We have not traced them.
-
 **Why the tests missed it.** The simulator's narrow link is one fair queue, so a round's answers come together. Real connections stall one by one, for seconds.
+
+## A narrow leader
+`holdfast chaos` with `narrow-leader` three times over, on a quiet machine of 8 cores, had 1.98, **2.59**, 1.53 and 1.42 s with seeds 1, 2, 5 and 6. There only a node is narrow, and no program.
+We traced it on 8 cores of a busy machine, with the waits of each slow section and a throw-away line for each probe's round trip. A slow section has four parts.
+
+| part | how long | why |
+|---|---|---|
+| before the link is narrowed | up to 1 s | The fault first measures the traffic for a second. The slowest sections began then, and were already waiting for busy lines. |
+| until the leader is found to lag | 0.4 to 0.8 s | The queue grows slowly, since the threads that wait send nothing. Up to six round trips in a row stay under 100 ms. |
+| until all its homes serve again | 0.1 to 0.5 s | Two needless trips over the narrow link; see below. |
+| the backlog on busy lines | 0.5 to 0.9 s | All threads have been waiting, and go on in turn. |
+
+- **A hand-over waited for a receipt.** Raft tells a successor to stand once it has acknowledged the last entry. Through this link that took longer than the 200 ms after which the leader steps down anyway.
+  The entries are ahead of the word on one connection, so a leader that limps by over 100 ms now sends the word at once. Stepping down at once did as well, but picks the heir by its log, and so at times the wrong one.
+  If the successor does lack an entry, it may lose the election, as after a stepping down.
+- **A new leader asked the old root for the view.** It had its stamp from the new root, but may use that only with a view as new. The old root's pulses were still arriving, so the node went on reporting there.
+  Three times a home stood elected but idle for 0.25 to 0.3 s after the root had moved. A stamp that is ahead of the view now also says where to report. The tests missed it because a root that is killed sends no late pulses.
+
+In the simulator the first now takes 183 ms instead of 275, and the second 15 ms instead of up to 405. Neither is on the path of a section without a fault.
+
+| on real processes, one run each, at load averages of 70 to 115 | seed 1 | 2 | 5 | 6 |
+|---|---|---|---|---|
+| the slowest section before | **2.74 s** | **2.54** and 1.97 s | | |
+| stepping down at once | 1.95 s | 1.60 s | | |
+| both changes | 1.54 s | **2.15 s** | 1.68 s | 1.82 s |
+| as committed, on a later version, at a load average of 50 | 1.78 s | **2.44 s** | | |
+
+With both, a narrow node's homes all served within 0.25 s of its verdict, in each of the third row's twelve faults. Before, six of nine took 0.3 to 0.5 s.
+
+**Still open.** Seed 2 narrows a node that has just inherited a home and the root, and still breaks the bound. The 2.15 s was a call that began a second before the link was narrowed.
+In the run with 2.44 s, ten sections and calls missed it. The homes had moved as quickly, but the slowest then waited another 0.8 s for one busy line, and we do not know behind whom.
+Counting trips from 50 ms, if the last is over 100 ms, would have found the leader 0.1 to 0.2 s sooner in these traces.
+But a pause of a quarter of a second would then cost a sound leader its homes, so we did not try it.
 
 ## The program that stood still for 10 s
 Its logs are lost, and it has not happened again, so **its cause is not known**. We read all that a timeout sets off. It ends one try, which frees that try's turn and claims, and nothing else: reads are repeated every 2 s at most, and

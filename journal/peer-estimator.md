@@ -59,6 +59,7 @@ We reproduced it with nine simulated machines on narrow links, one narrower than
 - The followers' own rule, not to accuse a second leader of the same home, is gone. It never protected the heir's own homes.
 
 The first move can still cost something, as in the row with 95%, and sections in an overload still take seconds. None of this has been run on real machines, so the factor of 8 rests on the simulator alone.
+Under `holdfast chaos` on one busy machine, a leader still lost its homes in each of 5 `late-leader` faults, and in each `narrow-leader` fault that [we traced](narrow-programs.md#a-narrow-leader).
 
 ## Wrong guesses
 - **That a limping node can hand over by itself.** Through a link cut to a tenth it took 1.5 s to know, and 0.5 s more to get the word out. Its followers know sooner, and need none of its links. With five slow trips as their test,

@@ -56,7 +56,22 @@ We infer that whenever a stall ends, new sections lock the hot lines and run int
 | a first try holds back its prepares, until it is 0.6 s old, while one of its homes has owed a vote for 30 ms | 1.84 | 1.92 | 1.81 | 1.81 |
 | the first and the last together | 1.78 | 1.46 | 1.62 | **2.03** |
 
-Both seem to help, and neither gives slack. Neither was kept: the first lets one busy line hold up a whole process, and the 30 ms of the other is less than a commit takes on a loaded rack. That one is worth deriving from the lag, and measuring there.
+Both seem to help, and neither gives slack. Neither was kept: the first lets one busy line hold up a whole process, and the 30 ms of the other is less than a commit takes on a loaded rack.
+
+**Deriving it from the commit time did not help.** The lag is a mean, which each stall inflates, so we kept a running median. A home counted as stalled once it had owed a vote for three times that, and at least 10 ms.
+The real runs had 8 cores of a machine with a load average of 75 to 115. The simulated ones had six nodes, flushes of 6 ms, and the same eight seeds in each row.
+
+| who holds back its prepares | real: seeds 5; 6 | simulated: a run's slowest, mean; worst | sections over 1.2 s |
+|---|---|---|---|
+| nobody | **2.66** and **2.51**; **2.17** s | 1.15; 1.38 s | 17 |
+| a try with several homes and no claims, until its section is 0.6 s old | 1.93; **2.15** s | 1.26; **2.01** s | 57 |
+| the same after a fixed 30 ms, as above | | 1.17; 1.59 s | 39 |
+| every try, until 0.6 s | **2.08**; **2.34** s | 1.05; 1.34 s | 6 |
+| every try, until 1 s, after twice the median | | 1.17; 1.55 s | 50 |
+
+No row is clearly better than the first, and none was kept. The slowest traced section read four busy lines at four homes, one after another. It waited 0.58, 0.23, 0.26, 0.59 and 0.22 s for them, so twice for a whole stall.
+The traces do not name a lock's holder, so it is still an inference that its commit was stalled at another home. We see two reasons why holding back does so little, and have measured neither.
+A coordinator learns of a stall only from a prepare that is already stuck in it, with its locks. And a section takes some 40 ms here, so by the time that a vote is overdue, most threads wait behind those locks.
 
 ## A hiccup on a slow disk
 `holdfast chaos --nodes 9 --cells 3 --seed 3106302` on e97166c had three sections of 2.10 to 2.18 s in `disk-hiccup`, which stalls all disks for 0.8 s.
