@@ -62,8 +62,11 @@ The hosts grew busier meanwhile, which may explain all of the difference. What t
 Whether shortcuts opened in the idle runs was not recorded. The allowance there may have been too small for them.
 
 **The faulty run broke the 2 s bound,** with 3.85 s. Its five faults themselves cost 1 s at most. The slow sections came when the root's former leader was joined again after ten seconds. It caught up on seven groups at once, and for three seconds
-heard its leaders half a second late. One of those senders was judged to limp, and the root's new leader, another sender, inherited its homes. Reads at all homes then waited 1.2 s, we believe for stamps. Copies of a home are paced, but a backlog of
-log entries is not. Pacing that, and keeping a node out of the grid until it has caught up, is what we would try next. The run does not show whether the pacer had been hiding this.
+heard its leaders half a second late. One of those senders was judged to limp, and the root's new leader, another sender, inherited its homes. Reads at all homes then waited 1.2 s, we believe for stamps. The run does not show whether the pacer had been hiding this.
+
+Raft's window was 256 appends, which is a few megabytes of a follower that keeps up, but 64 MiB of one that is behind. So each leader put its whole backlog on the link at once, ahead of heartbeats and of the grid's envelopes. No test had had a
+return under load on links of limited width. Staged so in the simulator, the others' slowest section took 1.39 s. With a window of four appends for a follower that is far behind it takes 0.40 s, and their rate is a fifth higher. The price is that a
+backlog travels at 1 MiB a round trip for each group. Keeping a node out of the grid until it has caught up was not tried.
 
 Not run with the timetable: THOUSAND, FUNNEL, `--hot-homes`, and machines of one core since links within a machine keep to the steps.
 

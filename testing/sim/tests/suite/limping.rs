@@ -500,3 +500,27 @@ fn a_late_leader_hands_a_busy_home_over_in_one_trip() {
     let took = time_until(&mut world, |world| world.leader(GroupId::Home(0)).is_some_and(|it| it != 0));
     assert!(took < TRIP + 30 * MILLI, "it took {took} us");
 }
+
+/// Fills eight pages on each of two homes.
+async fn fill_pages(program: &Program, homes: u64, rng: &mut SmallRng) {
+    let places = [(); 2].map(|()| rng.random_range(0..homes * 16) * RUN_BYTES);
+    _ = run(program, Mode::Writing, async |attempt| {
+        places.iter().try_for_each(|&at| attempt.write(at, &[1; 8 * PAGE_BYTES]))
+    })
+    .await;
+}
+
+#[test]
+fn a_machine_that_comes_back_does_not_fill_the_links_with_its_backlog() {
+    let mut rack = Rack::new(9, 3, fill_pages);
+    (0..9).for_each(|machine| rack.limp(machine, Limp::Narrow(20 << 20)));
+    let to_and_fro = |other| [(Peer::Node(0), Peer::Node(other)), (Peer::Node(other), Peer::Node(0))];
+    let links = Vec::from_iter((1..9).flat_map(to_and_fro));
+    rack.world.cut(&links);
+    rack.run_for(8 * SECOND);
+    rack.world.mend(&links);
+    let back = rack.run_for(8 * SECOND);
+    let (rate, slowest) = rack.figures(back, |machine| machine != 0);
+    println!("{rate} a second, and the slowest took {slowest} us");
+    assert!(slowest < SECOND, "{slowest}");
+}

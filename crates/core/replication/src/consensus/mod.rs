@@ -24,6 +24,10 @@ use crate::log::Log;
 /// Together these bound what a leader has on its way to one follower.
 const MAX_APPENDS_IN_FLIGHT: usize = 256;
 const MAX_APPEND_BYTES: u64 = 256 << 10;
+/// A follower with this many entries still to be sent gets full appends, and so fewer. Otherwise its whole backlog would queue on the link at
+/// once, ahead of heartbeats and of other groups' messages.
+const FAR_BEHIND_ENTRIES: u64 = 64;
+const FULL_APPENDS_IN_FLIGHT: usize = 4;
 
 /// What Raft needs on the disk besides the entries.
 #[derive(Clone, Copy, Debug, Default)]
@@ -125,8 +129,19 @@ impl Raft {
     #[inline]
     pub fn step(&mut self, from: NodeId, message: RaftMessage) {
         if let Some(message) = codec::incoming(message, raft_id(from), self.node.raft.id) {
+            if self.is_leader() {
+                self.size_window(from);
+            }
             // An error means a message from a node that is no longer a member.
             let _ = self.node.step(message);
+        }
+    }
+
+    fn size_window(&mut self, follower: NodeId) {
+        let last = self.last_index();
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(follower)) {
+            let is_far_behind = last >= progress.next_idx + FAR_BEHIND_ENTRIES;
+            progress.ins.set_cap(if is_far_behind { FULL_APPENDS_IN_FLIGHT } else { MAX_APPENDS_IN_FLIGHT });
         }
     }
 
