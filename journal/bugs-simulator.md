@@ -130,3 +130,17 @@ Its peers' accounts, some from before the hand-over and some from after, showed 
 
 Calling the spreading a fault would have made the seed pass, and hidden this. A replica now raises the term only if that still holds two probes later (answers that are later still can fool it). Waiting is always safe here, and costs a group that has really
 restarted 0.1 s. A reader that is open across the hand-over itself can still lose; curing that would take a successor that keeps old versions for a while before it leads.
+
+## Half a million seeds
+At `b3bc234`, with seeds from 20,000,000 on that had never been run:
+
+| mode | seeds | failed | how |
+|---|---|---|---|
+| `--wide` | 205,350 | 20030746, 21610010, 22070893, 23310087 | no progress after healing |
+| `--wide` with `--upheavals`, `--cells` or `--calls` | 58,350 | | |
+| `--cells --replaced` | 55,680 | 21140214, 24330680 | a read-only try failed with no fault; not traced |
+| | | 22770823 | a section of 2.06 s; not traced |
+| `--forces` | 30,380 | 22820335, 22850380 | **a wrong answer** after several forces ([forced-root](forced-root.md)) |
+| | | 21250239, 22810830 | a slot is never served again |
+| `--histories` | 68,200 | 21421138, 21430319 | the cluster does not serve |
+| `--restores`, `--repairs` | 105,070 | | |

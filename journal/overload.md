@@ -80,3 +80,6 @@ The hard part is the forecast, since a refusal is an error, and a failover shoul
 | the queue's length times a mean gap between turns | One stall of half a second raises the mean enough to refuse sections that have ten seconds. |
 | how long the first in the queue has waited | It acts too late: at twice the rate, those who are already queued behind it wait twice as long. |
 | how long the last *n* turns took, for a queue of *n*; or four times the last quarter of them, if that is less | Chosen. It never refuses before the queue has really stood for most of a timeout, and forgets a stall quickly. |
+
+On BOX, offered 130,000 a second through 4,000 threads with a timeout of 100 ms, four runs served 59,200 to 65,600, which is what that machine made flat out. They had a p99 of 134 to 148 ms, and the slowest took 0.38 s.
+We did not count the library's refusals apart from the arrivals that found no thread. Those that are served wait for most of their timeout, so with the default of 10 s they do not keep their usual latency.

@@ -72,3 +72,9 @@ At `f1644a0`, `rewrite` beside 100 threads that fight over one line made 59,100,
 The fighters' threads start one more lane, which flatters that. With four lanes on both sides it kept 90%, 109% and 90%, on the host that was short of cores, with a p99 of 25 to 30 ms.
 
 `queues --one --calls --parts 4` made 28,100, 29,500 and 28,900 a second, and Redis 19,200, 18,100 and 21,100: 1.46, 1.63 and 1.37 times, and 1.51 between the medians. That is at the target of 1.5, with no margin.
+
+## Where it stands
+At `6eee531`, with all that was kept above, five rounds in turn gave 61,400 against 75,000 for `ade43b5`: **0.82 times, and behind in every round.** That is no better than before this work. More fixes for correctness had come meanwhile, and their cost was not measured apart.
+
+In one more sitting, four lanes made 61,100 and three 60,400, so the fourth lane is not proved after all. Without the cache it was 67,400, and ahead in all four rounds. So about half of the loss is the cache of lines, which `rewrite` never gains from.
+We would next keep a program's own commits out of a cache that gets no hits.
