@@ -81,6 +81,8 @@ It ran the simulator's rack with two sites, with most machines limping, with lim
 - **A hand-over that never ended.** Of three machines, one was starved and another dead, and nothing committed again. With one peer left nobody could tell who limped, so the preferred leader was handed its home back.
   That took it longer than the 200 ms that a hand-over had. By then the leader had logged more, so the successor deposed it and lost, and was asked again as soon as the leader was back. A hand-over now gets three round trips.
   A slow disk can make a successor as late, and no probe shows that, so one that has backfired is also not repeated for 20 s.
+  At first the round trips had no bound. A home whose nodes all slept for 12 s took that for a round trip, began a hand-over as it woke, and logged nothing for 36 s when that failed.
+  One `--forces` seed of 30,380 found it, since the hand-over must fall due in that very round. A trip now counts as a second at most.
 - **A right to claim that never ended.** It was given to a section, for all its retries. At 450 ms most of those lose, and each held the line for longer: the others fell from 145 sections a second to 1, with sections of 5.7 s.
   It is now for one try. They keep 88 or more, with 1.3 s, and the late program commits about once a minute.
 - **Not cured.** With one machine of three 120 ms late, another's death costs 1.4 to 3.5 s. When every round trip leaps to 600 ms, there are 16 elections before the timeouts have grown. Staggering the candidates by the round trip made that 10,

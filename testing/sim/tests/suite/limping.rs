@@ -235,6 +235,33 @@ fn a_successor_that_always_stands_too_late_is_seldom_asked() {
     assert!(rack.world.run_until(30 * SECOND, World::has_preferred_leaders));
 }
 
+/// It falls due as the home's nodes wake, when a round trip seems to take as long as they slept. The call to stand is lost.
+#[test]
+fn a_hand_over_that_fails_after_a_long_pause_is_soon_given_up() {
+    let (mut world, ..) = stage_with(Setup::new(3, 2, 3));
+    let is_call_to_stand = |it: &Envelope| is_raft(it, "take-over");
+    let preferred = Peer::Node(world.leader(GroupId::Home(0)).expect("it has a leader"));
+    world.pause(preferred);
+    world.run_for(SECOND);
+    world.intercept(is_call_to_stand);
+    world.resume(preferred);
+    assert!(world.run_until_sent(30 * SECOND, is_call_to_stand).is_some());
+    // The next try is a second after this one. It must fall into the first round after the pause.
+    world.run_for(995 * MILLI);
+    world.stop_intercepting();
+
+    (0..3).for_each(|node| world.pause(Peer::Node(node)));
+    world.run_for(12 * SECOND);
+    world.intercept(is_call_to_stand);
+    (0..3).for_each(|node| world.resume(Peer::Node(node)));
+    let woke_at = world.now();
+    world.run_for(200 * MILLI);
+    assert!(!world.stop_intercepting().is_empty(), "no hand-over began");
+    let program = world.attach();
+    write(&mut world, program, X, 1);
+    assert!(world.now() - woke_at < 5 * SECOND, "it took {} us", world.now() - woke_at);
+}
+
 #[test]
 fn nothing_moves_when_all_machines_are_slow() {
     for limp in [LATE, Limp::Late(30 * MILLI), Limp::Starved(100 * MILLI)] {

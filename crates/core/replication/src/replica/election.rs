@@ -61,6 +61,8 @@ struct HandOver {
 
 impl HandOver {
     fn begin<S>(round_trip: Duration, cx: &Host<S>) -> HandOver {
+        // A longer trip was an outage, such as this node's own pause, and says nothing of the next one.
+        let round_trip = round_trip.min(cx.timers.outage);
         let ends_at = cx.clock.now + cx.timers.failover.max(round_trip * ROUND_TRIPS_TO_HAND_OVER);
         HandOver { began: cx.clock.now, impairment: cx.health.impairment, ends_at, given_up_in: None }
     }
