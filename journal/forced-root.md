@@ -142,3 +142,32 @@ The first of those cases remained in two forms, both staged. The fix had gone by
 | heard nothing from the root, and got the decision after the `force` | A leader whose clock is half such a leap past its node's lease enacts only what is logged. |
 
 To wait for the log after every leap would need no new one, but would slow commits after each fence. To hold the `force` back until every home has heard of it would let one lost home block another.
+
+## A sweep of 30,380 seeds
+Four seeds failed. In 21250239 two homes never logged their seal, because of [a hand-over that lasted 35 s](peer-estimator.md#what-a-review-found), and that is cured. The other three are open.
+
+### A former root that comes back serves a program
+In 22820335 and 22850380 an acknowledged write reads as zero. Both go the same way:
+
+1. Two of the first three nodes lose their disks. The root is forced on from the third, and then home 0.
+2. Every node that knows of this goes down. The two get their disks back, notes included, and recover the former root and the former home 0, which had dismissed the third.
+3. A program that was still trying to attach joins them, and commits a write.
+4. The later history returns, and the write is lost with the replicas that the order had discarded.
+
+No rule can refuse step 3. The two see just what they would see after a power loss with no `force`, and then they must go on. Only emptying the discarded directories prevents it.
+The script means to keep programs away from such a cluster, but it checks only when it begins their sections.
+
+Each of the two losses is one that the invariant allows, and the ledger misses that. It ignores views older than the newest, so it saw nothing of step 2, and noted no home at all for the write.
+
+| seed | after the write | why the ledger did not excuse it |
+|---|---|---|
+| 22850380 | The root was forced on, and the two dropped their replicas. Then home 0 was forced on again. | It learned that the slot was home 0's only when the census ended, after that order. |
+| 22820335 | The root was forced on and forgot the order. Both disks with the write were emptied. The root was forced on once more, and the order's survivor became the home. | It never saw home 0 go back to generation 0, so the survivor's return was no change. |
+
+The ledger is unchanged, and both seeds still fail. To mend it, a write must note the home that took it, and that home's generation, from the program's own view.
+But step 4 needs no further `force`, and neither the invariant nor the command says that such a write is then lost.
+
+### A survivor that exits
+In 22810830 the script runs out of orders. All three of the root's nodes get disks of a former history back, and that root registers their processes. The next root is forced on from a later history's view,
+and its survivor exits as replaced, 0.2 s after it has obeyed. It seems to take the process that this view lists for its successor, since that history's versions are higher. That happens twice, and so takes three of the four orders.
+Home 1 is left with both sides of a forgotten order, neither of which can elect a leader, and needs a fifth. No read was wrong.
