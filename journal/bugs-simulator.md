@@ -144,3 +144,28 @@ At `b3bc234`, with seeds from 20,000,000 on that had never been run:
 | | | 21250239, 22810830 | a slot is never served again |
 | `--histories` | 68,200 | 21421138, 21430319 | the cluster does not serve |
 | `--restores`, `--repairs` | 105,070 | | |
+
+## Six seeds that stayed stuck
+A sweep at b3bc234 left these without progress after all faults had healed. They replay at that commit, and have three causes.
+
+| mode | seed | cause | remedy |
+|---|---|---|---|
+| `--wide` | 20030746, 23310087 | a hand-over that was given 35 s and more | call the successor again, and bound the time |
+| `--wide` | 21610010, 22070893 | a torn frame beside a log whose end is unknown | none: a stated limit |
+| `--histories` | 21421138, 21430319 | a program attached just as a forced root came back | open |
+
+**A hand-over that stopped its home.** A leader logs nothing while it hands over, and allows that three round trips. It took the longest of the last five, however long that was.
+In 20030746 its clock had jumped by 22.9 s, just before a pause of 0.6 s. In 23310087 a stray answer to a probe of 11.8 s before was the last that it read after a pause.
+Both leaders then began to hand over, to a follower that had been asking for pre-votes. Raft calls a successor to stand only once, and one that is asking for pre-votes takes no notice. Neither stood.
+So the home had a leader, looked whole, and committed nothing: for 29 s in 23310087, and for the 38 s until the run ended in 20030746.
+The remedy is to repeat the call while the hand-over lasts, and to count no round trip as longer than an outage. The tests had lost or delayed that call only where round trips were short, so that the hand-over ended after 0.2 s anyway.
+
+**A torn frame beside an unknown end.** All nodes stopped, and all disks were damaged. In 22070893, a group of two, node 1 had dropped a last frame with entry 324, which no log has, and node 0 could not tell where its log had ended.
+In 21610010 node 5 had dropped a last frame that it could not account for, and node 4 could not tell where its log had ended. Either pair may have committed an entry that is gone, so the group is `LOST`, and waits for `force`.
+[repair.md](../docs/internals/repair.md#limits) states that limit. The storm allows one disk to lose its end, but surveys the disks only after the power loss, so it does not count the torn one.
+The system could do better only with a record of the log's end that survives such damage. The checker is unchanged, and still fails both seeds.
+
+**A program that attached to a history's last moment.** The root was forced on at node 1 while the others were down, and node 1 died before any had heard. The others came back and went on with the former history.
+Then node 1 started, and a new program at the same instant. Node 0 showed it a view of the former history, which bound it to that. Node 1's history then took over, [as it may](../docs/internals/recovery.md#what-no-rule-can-tell), and every node turned the program away.
+The cluster was whole, and only that program was not served. It had never had an epoch, so it held nothing of the former history, and could safely have followed.
+The remedy is to bind a program at its first epoch, and not at its first view. That changes the client and the transport's greeting, which keep histories apart, so it is left open. Until then such a program must attach again.
