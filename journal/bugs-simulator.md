@@ -159,6 +159,7 @@ In 20030746 its clock had jumped by 22.9 s, just before a pause of 0.6 s. In 233
 Both leaders then began to hand over, to a follower that had been asking for pre-votes. Raft calls a successor to stand only once, and one that is asking for pre-votes takes no notice. Neither stood.
 So the home had a leader, looked whole, and committed nothing: for 29 s in 23310087, and for the 38 s until the run ended in 20030746.
 The remedy is to repeat the call while the hand-over lasts, and to count no round trip as longer than an outage. The tests had lost or delayed that call only where round trips were short, so that the hand-over ended after 0.2 s anyway.
+Both seeds pass with that, and `hand_overs.rs` stages each half. A successor that never stands can still cost 3 s, if the leader has just measured a second or more.
 
 **A torn frame beside an unknown end.** All nodes stopped, and all disks were damaged. In 22070893, a group of two, node 1 had dropped a last frame with entry 324, which no log has, and node 0 could not tell where its log had ended.
 In 21610010 node 5 had dropped a last frame that it could not account for, and node 4 could not tell where its log had ended. Either pair may have committed an entry that is gone, so the group is `LOST`, and waits for `force`.

@@ -13,6 +13,7 @@ mod fences;
 mod forced;
 mod golden;
 mod grey;
+mod hand_overs;
 mod hung;
 mod identity;
 mod large;

@@ -284,6 +284,15 @@ impl Raft {
         self.node.raft.abort_leader_transfer();
     }
 
+    /// Tells the successor once more to stand, if it has the whole log. The library tells it only once, and a replica that is
+    /// asking for pre-votes just then takes no notice.
+    pub fn remind_successor(&mut self) {
+        let successor = self.node.raft.lead_transferee.and_then(node_id);
+        if let Some(successor) = successor.filter(|&node| self.matched(node) == Some(self.last_index())) {
+            self.tell_to_stand(successor);
+        }
+    }
+
     /// Whether or not its log has caught up.
     #[inline]
     pub fn tell_to_stand(&mut self, node: NodeId) {

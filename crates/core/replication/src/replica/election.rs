@@ -61,7 +61,7 @@ struct HandOver {
 
 impl HandOver {
     fn begin<S>(round_trip: Duration, cx: &Host<S>) -> HandOver {
-        // A longer trip was an outage, such as this node's own pause, and says nothing of the next one.
+        // A longer one measured a pause, a jump of the clock or a stray answer, and the group would stand still for thrice that.
         let round_trip = round_trip.min(cx.timers.outage);
         let ends_at = cx.clock.now + cx.timers.failover.max(round_trip * ROUND_TRIPS_TO_HAND_OVER);
         HandOver { began: cx.clock.now, impairment: cx.health.impairment, ends_at, given_up_in: None }
@@ -318,6 +318,7 @@ impl Election {
             }
             if core.raft.is_handing_over() {
                 if cx.clock.now < ends_at {
+                    core.raft.remind_successor();
                     return None;
                 }
                 core.raft.abort_hand_over();
