@@ -20,11 +20,13 @@ demo: build
 # `cargo test` has built the command, so the testbed need not build it again with other features.
 test: export HOLDFAST_BIN := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/holdfast
 test: export HOLDFAST_SKIPPED := $(abspath $(or $(CARGO_TARGET_DIR),target))/skipped-tests
+test: export HOLDFAST_KNOWN_ISSUES := $(abspath $(or $(CARGO_TARGET_DIR),target))/known-issues
 test: lint
 	@scripts/need c++ csmith go python namespaces
-	@rm -f "$$HOLDFAST_SKIPPED"
+	@rm -f "$$HOLDFAST_SKIPPED" "$$HOLDFAST_KNOWN_ISSUES"
 	cargo test --workspace --locked --no-fail-fast
 	@if [ -s "$$HOLDFAST_SKIPPED" ]; then echo "These tests did NOT run (HOLDFAST_NO_SKIPS=1 makes that a failure):"; cat "$$HOLDFAST_SKIPPED"; fi
+	@if [ -s "$$HOLDFAST_KNOWN_ISSUES" ]; then echo "These open bugs failed as expected (README.md, Known issues):"; sort -u "$$HOLDFAST_KNOWN_ISSUES"; fi
 
 lint:
 	@scripts/need rust lint

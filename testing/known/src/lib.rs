@@ -1,0 +1,63 @@
+//! Marks the test of an open bug as expected to fail.
+//!
+//! Such a test demands what is promised, and runs like any other. It is green only while it fails, and for the stated reason. So a fix
+//! turns it red, until the mark and the entry under the README's known issues are taken away.
+
+#![deny(missing_docs)]
+
+use std::any::Any;
+use std::env;
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::panic::{self, AssertUnwindSafe};
+
+/// Runs `test`, which must panic with a message that contains `reason`. `name` is the bug's, as the README has it.
+///
+/// The name is added to the file `$HOLDFAST_KNOWN_ISSUES`, which `make test` prints at its end.
+pub fn known_issue(name: &str, reason: &str, test: impl FnOnce()) {
+    expect_failure(name, reason, test);
+    if let Some(path) = env::var_os("HOLDFAST_KNOWN_ISSUES") {
+        let mut list = OpenOptions::new().create(true).append(true).open(path).unwrap();
+        // One write, since tests run side by side.
+        list.write_all(format!("{name}: {reason}\n").as_bytes()).unwrap();
+    }
+}
+
+fn expect_failure(name: &str, reason: &str, test: impl FnOnce()) {
+    assert!(!reason.is_empty(), "the known issue `{name}` needs a reason");
+    let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) else {
+        panic!(
+            "the known issue `{name}` no longer shows: if it is fixed, unmark its test and update the README"
+        );
+    };
+    let message = message_of(&*failure);
+    assert!(message.contains(reason), "the known issue `{name}` should fail with {reason:?}, not: {message}");
+}
+
+fn message_of(failure: &(dyn Any + Send)) -> &str {
+    let formatted = failure.downcast_ref::<String>().map(String::as_str);
+    formatted.or_else(|| failure.downcast_ref::<&str>().copied()).unwrap_or("a panic without a message")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::expect_failure;
+
+    #[test]
+    fn a_failure_for_the_stated_reason_is_green() {
+        expect_failure("literal", "was lost", || panic!("a write was lost"));
+        expect_failure("formatted", "was lost", || panic!("write {} was lost", std::process::id()));
+    }
+
+    #[test]
+    #[should_panic(expected = "no longer shows")]
+    fn a_pass_is_an_error() {
+        expect_failure("fixed", "was lost", || {});
+    }
+
+    #[test]
+    #[should_panic(expected = "should fail with")]
+    fn so_is_another_failure() {
+        expect_failure("unstaged", "was lost", || panic!("the port is taken"));
+    }
+}
