@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, ProcessId};
+use holdfast_wire::message::WIRE_VERSION;
 use holdfast_wire::{NodeId, Peer};
 use mio::net::TcpStream;
 use serde::Serialize;
@@ -240,6 +241,14 @@ impl Connection {
         }
         self.tls = Tls::Handshake(handshake);
         Ok(Received::Nothing)
+    }
+
+    /// Queues the listener's first frame: the wire version, and nothing that could differ between two copies of it.
+    pub fn say_version(&mut self) {
+        let mut frame = Vec::new();
+        frames::encode(&WIRE_VERSION, &mut frame).expect("a greeting is short");
+        let Tls::Secure(records) = &mut self.tls else { unreachable!("the greeting follows the handshake") };
+        records.seal_opening(&frame, &mut self.unsent);
     }
 
     /// Queues one frame of the greeting, for [`Connection::write_unsent`].

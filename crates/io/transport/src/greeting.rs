@@ -1,4 +1,4 @@
-//! The first frames of a connection: the listener's [`Hello`], the dialler's, and the listener's [`Verdict`].
+//! The first frames of a connection: the listener's wire version and its [`Hello`], the dialler's, and the listener's [`Verdict`].
 
 use holdfast_wire::identity::{History, ProcessId};
 use holdfast_wire::message::{self, WIRE_VERSION};

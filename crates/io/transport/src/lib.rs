@@ -7,7 +7,7 @@
 //! From the wire upwards (`docs/reference/wire-format.md` gives the bytes):
 //!
 //! - `socket`: TCP and its options; `losses`: what its counts say; `resolver`: host names
-//! - `tls`: the handshake, by rustls; `records`: TLS records after it
+//! - `tls`: the handshake, by rustls; `records`: the records after it
 //! - [`frames`]: messages within the stream; [`greeting`]: the first frames
 //! - `connection`: one socket with all of those; `outbox`: what waits to be sent; `excerpts`: what may go by several;
 //!   `receipts`: whether it still brings anything

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_wire::copies::{connection_name, process_of};
 use holdfast_wire::links::LinkSample;
-use holdfast_wire::message::HomeReply;
+use holdfast_wire::message::{HomeReply, WIRE_VERSION};
 use holdfast_wire::{Message, NodeId, Peer};
 
 use super::{Endpoint, Event, Key, hedges, unique_number};
@@ -36,6 +36,9 @@ const DROP_AFTER: Duration = Duration::from_secs(2);
 impl Endpoint {
     pub(super) fn handle_greeting(&mut self, key: Key, body: &[u8]) -> Result<(), Failure> {
         match self.connections[key].stage {
+            // Any other version is refused as a hello.
+            Stage::AwaitingHello(_) | Stage::Hedge(_, Hedge::AwaitingHello)
+                if frames::decode::<u32>(body).is_ok_and(|version| version == WIRE_VERSION) => {}
             Stage::AwaitingHello(node) => {
                 let hello = self.hello.read_other(body)?;
                 match hello.from {

@@ -501,6 +501,7 @@ impl Endpoint {
                 Received::Nothing => Ok(()),
                 Received::Secured => {
                     if connection.stage == Stage::Stranger {
+                        connection.say_version();
                         connection.say(&self.hello);
                     }
                     Ok(())

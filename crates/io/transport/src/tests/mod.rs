@@ -4,7 +4,9 @@ mod cluster_file;
 mod faults;
 mod identity;
 mod links;
+mod records;
 mod relayed;
+mod stock;
 mod strangers;
 mod wire;
 

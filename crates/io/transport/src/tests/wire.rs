@@ -1,4 +1,4 @@
-//! An endpoint against a peer built on stock rustls, which follows `docs/reference/wire-format.md` or breaks it.
+//! An endpoint against a [peer of its own make](super::stock), which follows `docs/reference/wire-format.md` or breaks it.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -8,10 +8,11 @@ use std::thread;
 use holdfast_wire::message::{MAX_MESSAGE_BYTES, WIRE_VERSION};
 use holdfast_wire::{Message, Peer};
 use proptest::prelude::*;
-use rustls::{ClientConfig, ClientConnection, ServerConnection, StreamOwned};
+use rustls::{ClientConfig, ServerConnection, StreamOwned};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::stock::Stream;
 use super::{Process, TIMEOUT, cluster, deliver, numbered, run};
 use crate::excerpts::Excerpt;
 use crate::frames::{self, FrameError, Splitter};
@@ -20,8 +21,6 @@ use crate::tls::Credentials;
 use crate::{ClusterFile, Event, Refusal};
 
 const PEER: Peer = Peer::Compute(77);
-
-type Stream = StreamOwned<ClientConnection, TcpStream>;
 
 fn send<T: Serialize>(stream: &mut impl Write, value: &T) {
     let mut frame = Vec::new();
@@ -40,7 +39,12 @@ fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
 fn connect_with(cluster: &ClusterFile, config: Arc<ClientConfig>) -> Stream {
     let socket = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-    StreamOwned::new(ClientConnection::new(config, "holdfast".try_into().unwrap()).unwrap(), socket)
+    Stream::new(socket, &config)
+}
+
+fn hear_hello(stream: &mut Stream) -> io::Result<Hello> {
+    assert_eq!(receive::<u32>(stream)?, WIRE_VERSION);
+    receive(stream)
 }
 
 const MARK: Mark = Mark { incarnation: 1, dials: 1 };
@@ -52,7 +56,7 @@ fn say_hello(
     hedge_for: Option<Mark>,
 ) -> io::Result<Stream> {
     let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
-    assert_eq!(receive::<Hello>(&mut stream)?.from, Peer::Node(0));
+    assert_eq!(hear_hello(&mut stream)?.from, Peer::Node(0));
     send(
         &mut stream,
         &Hello {
@@ -104,13 +108,14 @@ fn against_node(peer: impl FnOnce(&ClusterFile) + Send) {
 }
 
 #[test]
-fn our_records_are_tls_and_so_are_our_key_updates() {
+fn our_records_and_key_updates_are_as_documented() {
     against_node(|cluster| {
         let mut stream = greet(cluster, WIRE_VERSION).unwrap();
         // Under test a key lasts for 16 records, so the echo takes several.
         let message = numbered(1, 1_000_000);
         send(&mut stream, &message);
         assert!(receive::<Message>(&mut stream).unwrap() == message);
+        assert!(stream.key_updates_received > 1);
     });
 }
 
@@ -122,7 +127,7 @@ fn copies_of_a_process_get_names_of_their_own_and_keep_their_links() {
         let dial = || {
             let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
             let hello =
-                Hello { from: name, mark: Mark { dials: 2, ..MARK }, ..receive(&mut stream).unwrap() };
+                Hello { from: name, mark: Mark { dials: 2, ..MARK }, ..hear_hello(&mut stream).unwrap() };
             send(&mut stream, &hello);
             let verdict: Verdict = receive(&mut stream).unwrap();
             (stream, verdict)
@@ -176,7 +181,7 @@ fn a_dialler_that_trusts_us_but_lacks_the_secret_is_told_nothing() {
         let forged = Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(Arc::new(forged)));
         for identity in [theirs, forged] {
             config.client_auth_cert_resolver = identity;
-            assert_hung_up(receive::<Hello>(&mut connect_with(cluster, Arc::new(config.clone()))));
+            assert_hung_up(receive::<u32>(&mut connect_with(cluster, Arc::new(config.clone()))));
         }
     });
 }
@@ -184,6 +189,23 @@ fn a_dialler_that_trusts_us_but_lacks_the_secret_is_told_nothing() {
 #[test]
 fn a_dialler_of_another_version_is_refused() {
     against_node(|cluster| assert_hung_up(greet(cluster, WIRE_VERSION + 1)));
+}
+
+/// Earlier releases had TLS's own records, and read the version from the front of the first frame.
+#[test]
+fn a_dialler_with_stock_tls_learns_our_version() {
+    against_node(|cluster| {
+        let socket = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let name = "holdfast".try_into().unwrap();
+        let mut tls = rustls::ClientConnection::new(Credentials::new(&cluster.secret).client, name).unwrap();
+        tls.complete_io(&mut &socket).unwrap();
+        // A byte at a time, since it cannot open the second record.
+        while tls.process_new_packets().unwrap().plaintext_bytes_to_read() == 0 {
+            assert_eq!(tls.read_tls(&mut (&socket).take(1)).unwrap(), 1);
+        }
+        assert_eq!(receive::<u32>(&mut tls.reader()).unwrap(), WIRE_VERSION);
+    });
 }
 
 #[test]
@@ -220,16 +242,16 @@ fn a_record_that_is_changed_or_replayed_ends_the_link() {
     for replayed in [false, true] {
         against_node(|cluster| {
             let mut stream = greet(cluster, WIRE_VERSION).unwrap();
-            let mut record = Vec::new();
-            send(&mut stream.conn.writer(), &numbered(1, 100));
-            stream.conn.write_tls(&mut record).unwrap();
+            let mut frame = Vec::new();
+            send(&mut frame, &numbered(1, 100));
+            let mut record = stream.seal(&frame);
             if replayed {
-                stream.sock.write_all(&record).unwrap();
+                stream.socket.write_all(&record).unwrap();
                 assert_eq!(receive::<Message>(&mut stream).unwrap(), numbered(1, 100));
             } else {
                 record[60] ^= 1;
             }
-            stream.sock.write_all(&record).unwrap();
+            stream.socket.write_all(&record).unwrap();
             assert_hung_up(receive::<Message>(&mut stream));
         });
     }
