@@ -201,10 +201,19 @@ impl Surveyor {
 
     /// Surveys again and again until the cluster is healthy, or `timeout` has passed.
     pub fn wait_healthy(&mut self, timeout: Duration) -> Result<Status, SurveyError> {
+        self.wait_until(timeout, |status| status.healthy)
+    }
+
+    /// The same, until programs can attach as well: no restore is under way.
+    pub fn wait_open(&mut self, timeout: Duration) -> Result<Status, SurveyError> {
+        self.wait_until(timeout, |status| status.healthy && !status.restoring)
+    }
+
+    fn wait_until(&mut self, timeout: Duration, holds: fn(&Status) -> bool) -> Result<Status, SurveyError> {
         let start = Instant::now();
         loop {
             match self.status() {
-                Ok(status) if status.healthy => return Ok(status),
+                Ok(status) if holds(&status) => return Ok(status),
                 last if start.elapsed() >= timeout => {
                     return Err(SurveyError::Unhealthy(timeout, last?.into()));
                 }

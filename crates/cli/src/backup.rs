@@ -14,6 +14,7 @@ use holdfast_admin::{Operator, Survey};
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::{Epoch, View};
 use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 use crate::options::ClusterOption;
@@ -23,6 +24,8 @@ const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A program that has just ended may be in the view for this long.
 const LEAVING_TIME: Duration = Duration::from_secs(2);
+/// Another backup holds its lock only for a rename.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";
 const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast status` says RESTORING)";
 
@@ -35,7 +38,7 @@ const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast
 pub struct BackupArgs {
     #[command(flatten)]
     cluster: ClusterOption,
-    /// The file. It appears, or replaces an older one, only when it is whole and on the disk
+    /// The file. It appears, or replaces an older backup, only when it is whole and on the disk. No other file is replaced
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
@@ -69,14 +72,15 @@ fn describe(Summary { data_bytes, later_passes, changed_bytes, blocks, roots, ch
 }
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
-    let replaced = version_of(&args.out);
-    let space = Space::attach(&args.cluster.path)?;
     let out = args.out.display();
+    let replaced = version_of(&args.out);
+    if replaced.is_some() {
+        ensure!(args.out.is_file(), "{out} is not a plain file: give --out the name of one");
+        let is_ours = backup::may_replace(&args.out).with_context(|| format!("cannot read {out}"))?;
+        ensure!(is_ours, "{out} exists and is not a backup, so it is left alone. Give --out another name");
+    }
+    let space = Space::attach(&args.cluster.path)?;
     let began = Instant::now();
-    ensure!(
-        args.out.is_file() || !args.out.exists(),
-        "{out} is not a plain file: give --out the name of one"
-    );
     let folder = args.out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let cannot_write = || format!("cannot write {out}");
     let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempfile_in(folder);
@@ -90,7 +94,10 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
 
 /// Tells one file under this name from another. The inode's number alone may be used again.
 fn version_of(path: &Path) -> Option<(u64, i64, i64)> {
-    path.metadata().ok().map(|file| (file.ino(), file.mtime(), file.mtime_nsec()))
+    path.metadata()
+        .or_else(|_| path.symlink_metadata())
+        .ok()
+        .map(|file| (file.ino(), file.mtime(), file.mtime_nsec()))
 }
 
 /// Replaces only the file that was there when the backup began. One that has appeared since may hold later commits.
@@ -100,19 +107,36 @@ fn publish(
     folder: &Path,
     replaced: Option<(u64, i64, i64)>,
 ) -> anyhow::Result<()> {
-    let folder = File::open(folder)?;
-    // Some network file systems cannot lock a folder, and a backup is better made unlocked than not at all.
-    let _ = flock(&folder, FlockOperation::LockExclusive);
-    if version_of(out).is_some_and(|found| Some(found) != replaced) {
-        let (_, kept) = draft.keep()?;
-        folder.sync_all()?;
-        bail!(
-            "another file was put there while this backup ran, and may be a later one. This one is whole, in {}",
-            kept.display()
-        );
+    let outcome = match version_of(out) {
+        None => draft.persist_noclobber(out).map_err(|refused| refused.file),
+        Some(_) => match lock_for_replacing(out) {
+            Some(_lock) if version_of(out) == replaced => Ok(draft.persist(out)?),
+            _ => Err(draft),
+        },
+    };
+    let kept = outcome.err().map(NamedTempFile::keep).transpose()?;
+    File::open(folder)?.sync_all()?;
+    let Some((_, kept)) = kept else { return Ok(()) };
+    bail!(
+        "another file was put there while this backup ran, and may be a later one, or another process has it locked. \
+         This one is whole, in {}",
+        kept.display()
+    )
+}
+
+/// Makes two backups that would replace one file take turns. The folder will not do for that: a node, or the job's own
+/// `flock`, may hold its lock for good.
+fn lock_for_replacing(path: &Path) -> Option<File> {
+    let file = File::open(path).ok()?;
+    let began = Instant::now();
+    // Some network file systems have no such locks, and a backup is better made unlocked than not at all.
+    while flock(&file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK) {
+        if began.elapsed() >= LOCK_TIMEOUT {
+            return None;
+        }
+        std::thread::sleep(LOOK_INTERVAL);
     }
-    draft.persist(out)?;
-    Ok(folder.sync_all()?)
+    Some(file)
 }
 
 /// Flushes as it goes. One flush of gigabytes at the end would stall any node that has the same disk.

@@ -12,7 +12,8 @@ Examples:
   holdfast status --cluster cluster.toml --json | jq .healthy
   holdfast status --cluster cluster.toml --wait 60 && echo 'safe to restart the next node'
 
-Exits 0 if it reached the cluster, healthy or not; with --wait, only if it became healthy.";
+Exits 0 if it reached the cluster, healthy or not; with --wait, only if it became healthy, with no restore
+under way.";
 
 /// Say whether the cluster is healthy, how many more machines may fail, and what is wrong
 #[derive(clap::Args)]
@@ -26,7 +27,7 @@ pub struct Args {
     /// List every home and compute node, not just the worst few
     #[arg(long)]
     all: bool,
-    /// First wait this long for the cluster to be healthy
+    /// First wait this long for the cluster to be healthy, and for any restore to end
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u64>,
 }
@@ -34,7 +35,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut surveyor = Surveyor::new(&args.cluster.load()?)?;
     let status = match args.wait {
-        Some(seconds) => surveyor.wait_healthy(Duration::from_secs(seconds))?,
+        Some(seconds) => surveyor.wait_open(Duration::from_secs(seconds))?,
         None => surveyor.status()?,
     };
     crate::print(&match (args.json, args.all) {

@@ -9,6 +9,7 @@ use holdfast_admin::Operator;
 use holdfast_testbed::{Cluster, GroupState, Status};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::view::orders::Step;
+use rustix::fs::{FlockOperation, flock};
 
 use crate::load::{audit, under_load};
 use crate::mistakes::Stepped;
@@ -159,6 +160,69 @@ fn a_backup_outlasts_its_old_versions_and_a_leader() {
     assert_contains(&report.to_string(), "exact");
 }
 
+#[test]
+fn a_backup_replaces_only_a_backup() {
+    let cluster = Cluster::start(1, 2);
+    let folder = cluster.folder();
+    std::os::unix::fs::symlink("cluster.toml", folder.join("link")).unwrap();
+    fs::write(folder.join("notes"), "holdfast").unwrap();
+    for name in ["cluster.toml", "link", "notes"] {
+        let before = fs::read(folder.join(name)).unwrap();
+        fails(folder, &format!("backup --cluster cluster.toml --out {name}"), "is not a backup");
+        assert_eq!(fs::read(folder.join(name)).unwrap(), before);
+    }
+    fs::write(folder.join("nightly"), "").unwrap();
+    (0..2).for_each(|_| _ = succeeds(folder, "backup --cluster cluster.toml --out nightly"));
+    succeeds(folder, "restore --from nightly --check");
+}
+
+/// A nightly job may lock its folder or its file, so that two never overlap.
+#[test]
+fn a_backup_ends_whatever_is_locked() {
+    let cluster = Cluster::start(1, 2);
+    let folder = cluster.folder();
+    let lock = |name| {
+        let file = fs::File::open(folder.join(name)).unwrap();
+        flock(&file, FlockOperation::LockExclusive).unwrap();
+        file
+    };
+    let back_up = || {
+        let words = "backup --cluster cluster.toml --out backups/nightly";
+        let mut backup = Background(command(folder, words).spawn().unwrap());
+        eventually("the backup ends", || backup.0.try_wait().unwrap().is_some());
+        backup.0.wait().unwrap().success()
+    };
+    fs::create_dir(folder.join("backups")).unwrap();
+    let _folder = lock("backups");
+    assert!(back_up() && back_up());
+    let _file = lock("backups/nightly");
+    assert!(!back_up());
+    assert_eq!(fs::read_dir(folder.join("backups")).unwrap().count(), 2, "the new one is kept too");
+}
+
+#[test]
+fn a_null_root_keeps_its_tag_through_a_backup() {
+    let (source, target) = (Cluster::start(1, 2), Cluster::start(1, 3));
+    let space = attach(source.folder());
+    space.run(|section| holdfast::block_on(section.as_async().root_set_tagged("list", Addr(0), 77))).unwrap();
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    succeeds(target.folder(), &restore_words(&source.folder().join("a.backup")));
+    let found = attach(target.folder()).run_read_only(|section| {
+        let root = holdfast::block_on(section.as_async().root_get_tagged("list"))?;
+        Ok::<_, Error>((root, section.roots()?))
+    });
+    assert_eq!(found, Ok(((Addr(0), 77), Vec::new())));
+}
+
+/// Data is carried over from the former disk format this way. The last release to write format 2 made the file.
+#[test]
+fn a_backup_of_format_2_is_restored() {
+    let target = Cluster::start(1, 3);
+    fs::write(target.folder().join("old"), include_bytes!("format-2.backup")).unwrap();
+    succeeds(target.folder(), &restore_words(Path::new("old")));
+    assert_eq!(count(&attach(target.folder()), 1), 42);
+}
+
 /// A restore reads its file twice.
 #[test]
 fn a_pipe_is_refused_before_the_cluster_is_closed() {
@@ -199,7 +263,9 @@ fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out(
     succeeds(source.folder(), "backup --cluster cluster.toml --out b.backup");
     fails(&folder, &restore_words(&source.folder().join("b.backup")), "another backup");
     target.start_all();
-    assert_contains(&succeeds(&folder, "status --cluster cluster.toml --wait 60"), "RESTORING");
+    target.wait_healthy();
+    assert_contains(&succeeds(&folder, "status --cluster cluster.toml"), "RESTORING");
+    fails(&folder, "status --cluster cluster.toml --wait 1", "RESTORING");
     assert!(
         matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(why)) if why.contains("restore"))
     );

@@ -3,7 +3,9 @@
 //! It starts with [`MAGIC`] and the [`FORMAT`]. Records follow: a kind (1 byte), a length (4), a body, and the XXH3
 //! of those three (8), seeded with the one before. So none can be changed, dropped or moved. The last is [`END`].
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
+use std::path::Path;
 
 use holdfast_wire::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -28,6 +30,13 @@ const PASS: u8 = 5;
 const HEAD_BYTES: usize = 5;
 const PAGE_HEAD_BYTES: usize = 16;
 const MAX_BODY_BYTES: usize = 256 * (PAGE_HEAD_BYTES + PAGE_BYTES);
+
+/// Whether a new backup may take this file's place: it is a backup itself, of any format, or it is empty.
+pub fn may_replace(path: &Path) -> io::Result<bool> {
+    let mut start = Vec::new();
+    File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    Ok(start.is_empty() || start == MAGIC)
+}
 
 pub struct Writer<W> {
     out: W,

@@ -16,6 +16,7 @@ use holdfast_client::{Changes, Copied, Copier};
 use holdfast_wire::space::PAGE_BYTES;
 
 use self::file::Writer;
+pub use self::file::may_replace;
 pub use self::restore::{Backup, Restore, Turn};
 use crate::heap::Transcript;
 use crate::{Error, Space, block_on};

@@ -97,7 +97,7 @@ pub(crate) async fn set(
     Ok(true)
 }
 
-/// Every root that is not null, by name.
+/// Every root that has an address or a tag, by name.
 pub(crate) async fn list(books: &Books, memory: &mut impl Memory) -> Result<Vec<(Vec<u8>, RootValue)>> {
     /// Pages read at once.
     const BATCH: usize = 1024;
@@ -119,7 +119,7 @@ pub(crate) async fn list(books: &Books, memory: &mut impl Memory) -> Result<Vec<
             }
         }
     }
-    roots.retain(|(_, value)| value.addr != 0);
+    roots.retain(|(_, value)| *value != RootValue::default());
     roots.sort_by(|a, b| a.0.cmp(&b.0));
     Ok(roots)
 }

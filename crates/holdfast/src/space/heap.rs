@@ -190,7 +190,8 @@ impl AsyncSection {
     pub async fn roots(&mut self) -> Result<Vec<(Vec<u8>, Addr)>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let roots = roots::list(&section.books(), *section).await?;
-        Ok(roots.into_iter().map(|(name, value)| (name, Addr(value.addr))).collect())
+        let set = roots.into_iter().filter(|(_, value)| value.addr != 0);
+        Ok(set.map(|(name, value)| (name, Addr(value.addr))).collect())
     }
 
     /// A block is usually read before it is freed, and its entries are on the same home. So they can come with it.

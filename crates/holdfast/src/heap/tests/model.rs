@@ -143,7 +143,7 @@ proptest! {
             prop_assert_eq!(block_on(roots::get(&books, &mut memory, &name))?, before);
             prop_assert!(block_on(roots::set(&books, &mut memory, &name, value))?);
         }
-        expected.retain(|_, value| value.addr != 0);
+        expected.retain(|_, value| (value.addr, value.tag) != (0, 0));
         prop_assert_eq!(block_on(roots::list(&books, &mut memory))?, expected.into_iter().collect::<Vec<_>>());
     }
 }
