@@ -34,8 +34,6 @@ bugs! {
     NewcomerAdmitsItself,
     /// A majority wins a recovery election, which needs every member.
     MajorityRecovers,
-    /// A recovery election does not wait for a dismissed member whose return is in the log, unless that is known to be committed.
-    ReturnedMemberExcused,
     /// The root takes the operator's word that a node is gone from processes that have started since it was given.
     LateWordHolds,
     /// A recovery election overlooks a change of members that the candidate's log lacks.

@@ -25,12 +25,10 @@ pub struct Members {
     pub learners: Vec<NodeId>,
     /// Two of the voters, while one takes the other's place.
     pub swap: Option<Swap>,
-    /// The entry that last changed the voters or the learners, or admitted a member that was dismissed.
+    /// The entry that last changed the voters or the learners.
     pub changed_at: Position,
     /// At most one for each member. A member that has none does not count.
     pub admitted: Vec<Admission>,
-    /// The members whose admission was ended because they fell silent. A recovery election does not wait for them.
-    pub dismissed: Vec<NodeId>,
     /// Kept here so that no data can be on a disk without the name of its history.
     pub history: History,
     /// The view of the leader that logged them. It had registered every process that they admit.
@@ -65,20 +63,6 @@ impl Members {
         }
     }
 
-    /// Whether the node is among the [dismissed](Members::dismissed).
-    #[inline]
-    pub fn is_dismissed(&self, node: NodeId) -> bool {
-        self.dismissed.contains(&node)
-    }
-
-    /// Ends the member's admission, with no other in its place. Does nothing for a node that is no member.
-    pub fn dismiss(&mut self, node: NodeId) {
-        self.admitted.retain(|admission| admission.node != node);
-        if self.all().any(|member| member == node) && !self.is_dismissed(node) {
-            self.dismissed.push(node);
-        }
-    }
-
     /// The voters, then the learners.
     #[inline]
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -96,11 +80,6 @@ impl Members {
         self.admitted.retain(|former| former.node != admission.node);
         if self.all().any(|node| node == admission.node) {
             self.admitted.push(admission);
-        }
-        if let Some(place) = self.dismissed.iter().position(|&node| node == admission.node) {
-            self.dismissed.remove(place);
-            // The view and the notes will then give away a disk from while the group could do without that member.
-            self.changed_at = admission.at;
         }
     }
 }

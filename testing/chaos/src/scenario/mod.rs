@@ -173,7 +173,7 @@ pub enum Scenario {
     CrowdedDisks,
     /// A section stays in doubt at a lost home, while its other homes commit all that they can in little memory
     LongDoubt,
-    /// A node dies, and some seconds later each of the two that shared a home with it restarts: the home must go on
+    /// A node dies, and some seconds later one that shared a home with it restarts: the home must wait, and then go on
     DeadAndRestart,
     /// kill -9 every node at once. One stays dark, and the operator replaces it
     DarkMachine,

@@ -6,11 +6,11 @@ use anyhow::{Result, ensure};
 
 use super::majorities::hosts;
 use super::orders::number;
-use super::trial::{A_WHILE, Trial, names, now};
+use super::trial::{A_WHILE, Trial, names};
 use crate::lab::status::{Group, Status};
 use crate::lab::{Host, Lab};
 
-/// Within this a group must have stopped counting on a dead member.
+/// Long enough for every timer to take a node for dead.
 const A_FEW_SECONDS: Duration = Duration::from_secs(5);
 
 fn is_rebuilt_without(group: &Group, away: &[usize]) -> bool {
@@ -21,29 +21,21 @@ impl Trial<'_, '_> {
     pub(super) fn dead_and_restart(&mut self) -> Result<()> {
         let replicas = self.replicas_of_a_home();
         let dead = Host::Node(replicas[0]);
-        self.say(format_args!("{dead} dead"));
-        self.lab.kill(&[dead])?;
-        self.hold(A_FEW_SECONDS)?;
-        // While a survivor is down, its homes have one replica of three.
-        self.with_outage(None, |trial| {
-            for survivor in hosts(&replicas[1..]) {
-                let terms = trial.lab.await_status("led", is_led)?.terms();
-                trial.lab.kill(&[survivor])?;
-                trial.restart(&[survivor])?;
-                let from = now();
-                let has_caught_up = |status: &Status| {
-                    let counts = |group: &Group, node| group.caught_up.contains(node) || *node == replicas[0];
-                    status.groups().all(|group| group.replicas.iter().all(|node| counts(group, node)))
-                };
-                trial.lab.await_status("served by the survivors", |status| {
-                    is_led(status) && has_caught_up(status) && status.terms() != terms
-                })?;
-                let took = Duration::from_micros(now() - from);
-                trial.say(format_args!("{survivor} back in {took:.1?}"));
-                trial.hold(A_WHILE)?;
-            }
-            trial.restart(&[dead])
-        })
+        for &survivor in &replicas[1..] {
+            self.say(format_args!("{dead} dead, node{survivor} restarted"));
+            self.lab.kill(&[dead])?;
+            self.hold(A_FEW_SECONDS)?;
+            let blocked =
+                self.lab.await_status("led", is_led)?.homes_without_majority(&[replicas[0], survivor]);
+            self.with_outage(None, |trial| {
+                trial.lab.kill(&hosts(&[survivor]))?;
+                trial.restart(&hosts(&[survivor]))?;
+                trial.hold_blocked(blocked)?;
+                trial.restart(&[dead])?;
+                trial.lab.await_whole(|_| true).map(drop)
+            })?;
+        }
+        Ok(())
     }
 
     pub(super) fn dark_machine(&mut self, dark: Host) -> Result<()> {

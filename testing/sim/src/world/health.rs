@@ -170,9 +170,9 @@ impl World {
                     standing, term, last, applied, members, in_step, prepared, repair, ..
                 } = replica;
                 lines.push(format!(
-                    "    n{node} {standing:?} term {term} last {}/{} applied {applied} voters {:?} learners {:?} dismissed {:?} \
+                    "    n{node} {standing:?} term {term} last {}/{} applied {applied} voters {:?} learners {:?} \
                      in step {in_step:?} prepared {prepared} repair {repair:?}",
-                    last.index, last.term, members.voters, members.learners, members.dismissed
+                    last.index, last.term, members.voters, members.learners
                 ));
             }
         }

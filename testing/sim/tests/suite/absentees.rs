@@ -1,16 +1,15 @@
-//! A group goes on with a majority of good disks, though a member stays away and the others restart.
+//! A group that has lost a majority of its incarnations waits for a member that stays away, until that returns or is given up.
 
 use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk};
-use holdfast_wire::disk::Members;
-use holdfast_wire::message::{ReplicaBody, decode};
+use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::status::Standing;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::stage::*;
 
-/// Within this a group must have stopped counting on a dead member.
+/// Long enough for every timer to take a node for dead.
 const A_FEW_SECONDS: Micros = 5 * SECOND;
 
 /// Each node has a replica of the root and of both homes. X is 1.
@@ -53,24 +52,40 @@ fn assert_blocked(world: &mut World) {
     assert!(!world.run_until(10 * SECOND, has_a_leader), "{}", world.describe());
 }
 
+/// No group has a leader, `status` names these nodes, and the operator's word on them is taken.
+#[track_caller]
+fn assert_waits_for_the_word(world: &mut World, nodes: &[NodeId]) {
+    assert_blocked(world);
+    assert_eq!(world.awaited(), nodes);
+    assert!(world.give_up(nodes, 5 * SECOND), "{}", world.describe());
+}
+
 #[test]
-fn with_one_node_dead_either_survivor_confirms_the_other() {
-    for dead in 0..3 {
-        let (mut world, a) = stage_three();
-        world.kill(Peer::Node(dead), Death::PowerLoss);
-        world.run_for(A_FEW_SECONDS);
-        for (value, survivor) in (2..).zip((0..3).filter(|&node| node != dead)) {
-            write(&mut world, a, X, value);
+fn with_one_node_dead_a_restart_waits_for_it_or_for_the_word() {
+    for (dead, returns) in (0..3).flat_map(|dead| [(dead, false), (dead, true)]) {
+        for survivor in (0..3).filter(|&node| node != dead) {
+            let (mut world, a) = stage_three();
+            world.kill(Peer::Node(dead), Death::PowerLoss);
+            world.run_for(A_FEW_SECONDS);
+            write(&mut world, a, X, 2);
             restart(&mut world, survivor);
-            assert_serves(&mut world, value);
+            if returns {
+                assert_blocked(&mut world);
+                world.start(dead);
+            } else {
+                assert_waits_for_the_word(&mut world, &[dead]);
+            }
+            assert_serves(&mut world, 2);
+            if !returns {
+                world.start(dead);
+            }
+            await_whole(&mut world);
         }
-        world.start(dead);
-        await_whole(&mut world);
     }
 }
 
 #[test]
-fn a_survivor_with_an_old_or_empty_disk_catches_up_from_the_other() {
+fn a_survivor_with_an_old_or_empty_disk_catches_up_once_the_third_is_back() {
     for is_empty in [false, true] {
         let (mut world, a) = stage_three();
         world.kill(Peer::Node(2), Death::PowerLoss);
@@ -79,34 +94,83 @@ fn a_survivor_with_an_old_or_empty_disk_catches_up_from_the_other() {
         write(&mut world, a, X, 2);
         put_disk(&mut world, 0, disk);
         world.start(0);
+        assert_blocked(&mut world);
+        world.start(2);
         assert_serves(&mut world, 2);
     }
 }
 
 #[test]
-fn two_survivors_of_three_outlast_a_power_loss() {
+fn two_survivors_of_three_outlast_a_power_loss_on_the_operators_word() {
     let (mut world, a) = stage_three();
     world.kill(Peer::Node(2), Death::PowerLoss);
     world.run_for(A_FEW_SECONDS);
     write(&mut world, a, X, 2);
     lose_all_power(&mut world);
     start_all(&mut world, 0..2);
+    assert_waits_for_the_word(&mut world, &[2]);
     assert_serves(&mut world, 2);
 }
 
 #[test]
-fn one_survivor_of_five_that_kept_running_confirms_the_other_two() {
+fn one_survivor_of_five_that_kept_running_confirms_the_other_two_on_the_operators_word() {
     for running in 0..3 {
         let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
         (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
         world.run_for(A_FEW_SECONDS);
         write(&mut world, a, X, 2);
         (0..3).filter(|&node| node != running).for_each(|node| restart(&mut world, node));
+        assert_waits_for_the_word(&mut world, &[3, 4]);
         assert_serves(&mut world, 2);
     }
 }
 
-/// Nodes 0, 1 and 2 come back with disks from when node 4 was dismissed. It has returned since, and alone has the last write.
+/// Nodes 0 and 1 come back with disks from when node 2 was down. It has returned since, and alone has the last write.
+#[test]
+fn two_old_disks_wait_for_the_third() {
+    let (mut world, a) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
+    world.start(2);
+    await_whole(&mut world);
+    write(&mut world, a, X, 2);
+    world.run_for(SECOND);
+
+    lose_all_power(&mut world);
+    old.into_iter().for_each(|(node, disk)| put_disk(&mut world, node, disk));
+    start_all(&mut world, 0..2);
+    assert_blocked(&mut world);
+    world.start(2);
+    assert_serves(&mut world, 2);
+}
+
+/// Node 0 hangs while node 2 is down, and is replaced. It wakes beside node 1, whose disk knows nothing of that.
+#[test]
+fn a_woken_twin_and_an_empty_or_old_disk_wait_for_the_third() {
+    for is_empty in [false, true] {
+        let (mut world, a) = stage_three();
+        world.kill(Peer::Node(2), Death::PowerLoss);
+        world.run_for(A_FEW_SECONDS);
+        let disk = if is_empty { MemoryDisk::new(1) } else { world.drive(1).disk.copy() };
+        world.replace_hung(0, MemoryDisk::new(1));
+        start_all(&mut world, [0, 2]);
+        await_whole(&mut world);
+        write(&mut world, a, X, 2);
+        world.run_for(SECOND);
+
+        world.kill(Peer::Node(2), Death::PowerLoss);
+        put_disk(&mut world, 1, disk);
+        world.swap_twins(0);
+        world.start(1);
+        assert_blocked(&mut world);
+        world.swap_twins(0);
+        world.start(2);
+        assert_serves(&mut world, 2);
+    }
+}
+
+/// Nodes 0, 1 and 2 come back with disks from when node 4 was down. It has returned since, and alone has the last write.
 #[test]
 fn five_voters_bear_three_old_disks() {
     let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
@@ -154,7 +218,7 @@ fn a_member_that_was_only_cut_off_counts_again_at_once() {
     assert_serves(&mut world, 2);
 }
 
-/// Node 0's disk is from when node 2 did not count. Since then node 2 has come back, and it alone has the last write.
+/// Node 0's disk is from when node 2 was down. Since then node 2 has come back, and it alone has the last write.
 #[test]
 fn an_old_disk_does_not_excuse_a_member_that_has_returned() {
     let (mut world, a) = stage_three();
@@ -174,7 +238,7 @@ fn an_old_disk_does_not_excuse_a_member_that_has_returned() {
     assert_serves(&mut world, 2);
 }
 
-/// Node 0's disk is from when node 2 did not count, and node 1's can no longer show that it has returned.
+/// Node 0's disk is from when node 2 was down, and node 1's can no longer show that it has returned.
 #[test]
 fn nor_does_it_beside_a_disk_that_may_hide_the_return() {
     let (mut world, a) = stage_three();
@@ -195,7 +259,7 @@ fn nor_does_it_beside_a_disk_that_may_hide_the_return() {
     assert_serves(&mut world, 2);
 }
 
-/// Node 2 was dismissed when node 0 went dark for good. The others cannot tell node 0 that it has been removed since.
+/// Node 2 was down when node 0 went dark for good. The others cannot tell node 0 that it has been removed since.
 #[test]
 fn a_node_that_was_given_up_makes_no_second_root_with_an_empty_one() {
     let (mut world, _) = stage_three();
@@ -219,7 +283,7 @@ fn a_node_that_was_given_up_makes_no_second_root_with_an_empty_one() {
     assert_serves(&mut world, 2);
 }
 
-/// Nodes 0, 1 and 2 commit the return of node 4 while node 3 is away. Then two of them have old disks, and the third none.
+/// Nodes 0, 1 and 2 admit node 4 again while node 3 is away. Then two of them have old disks, and the third none.
 #[test]
 fn five_voters_bear_two_old_disks_beside_a_lost_one() {
     for is_empty in [false, true] {
@@ -263,9 +327,8 @@ fn a_majority_of_restarted_disks_goes_on_beside_a_lost_one_once_all_answer() {
     assert_serves(&mut world, 2);
 }
 
-/// Every quorum that could have committed a return has one of the nodes that kept running.
 #[test]
-fn two_of_five_that_kept_running_go_on_beside_an_empty_disk() {
+fn two_of_five_that_kept_running_go_on_beside_an_empty_disk_once_all_answer() {
     let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
     world.kill(Peer::Node(4), Death::PowerLoss);
     world.run_for(A_FEW_SECONDS);
@@ -273,10 +336,12 @@ fn two_of_five_that_kept_running_go_on_beside_an_empty_disk() {
     put_disk(&mut world, 0, MemoryDisk::new(1));
     restart(&mut world, 1);
     world.start(0);
+    assert_blocked(&mut world);
+    world.start(4);
     assert_serves(&mut world, 2);
 }
 
-/// Node 0's process hangs while node 2 is dismissed, and wakes when all who knew of its successor are away or unreadable.
+/// Node 0's process hangs while node 2 is down, and wakes when all who knew of its successor are away or unreadable.
 #[test]
 fn a_woken_twin_excuses_nobody_beside_a_disk_that_may_hide_the_return() {
     let (mut world, a) = stage_three();
@@ -284,8 +349,9 @@ fn a_woken_twin_excuses_nobody_beside_a_disk_that_may_hide_the_return() {
     world.run_for(A_FEW_SECONDS);
     world.replace_hung(0, MemoryDisk::new(1));
     world.start(0);
-    assert_serves(&mut world, 1);
+    assert_blocked(&mut world);
     world.start(2);
+    assert_serves(&mut world, 1);
     await_whole(&mut world);
     write(&mut world, a, X, 2);
 
@@ -296,9 +362,9 @@ fn a_woken_twin_excuses_nobody_beside_a_disk_that_may_hide_the_return() {
     assert_blocked(&mut world);
 }
 
-/// Node 0 is dismissed, and is mended with node 2's state. So it is the first of those with the best log.
+/// Node 0 was down, and is mended with node 2's state. So it is the first of those with the best log.
 #[test]
-fn a_dismissed_member_that_was_mended_leaves_the_election_to_the_others() {
+fn a_member_that_was_behind_and_is_mended_makes_up_the_whole_disks() {
     let (mut world, _) = stage_three();
     world.ask_for_checkpoint(0, GroupId::Home(0));
     world.run_for(SECOND);
@@ -323,9 +389,9 @@ fn make_unreadable(world: &mut World, node: NodeId) {
     }
 }
 
-/// The other survivor has not taken the dismissal, so the leader cannot know that it has every write.
+/// Node 0 led alone for a while after node 2 had died.
 #[test]
-fn a_dismissal_that_is_not_committed_excuses_nobody() {
+fn an_old_disk_and_one_that_was_behind_wait_for_the_third() {
     let (mut world, a) = stage_three();
     let old = world.drive(0).disk.copy();
     world.kill(Peer::Node(1), Death::PowerLoss);
@@ -339,24 +405,19 @@ fn a_dismissal_that_is_not_committed_excuses_nobody() {
     assert_serves(&mut world, 2);
 }
 
-fn is_dismissed(world: &World, group: GroupId, node: NodeId) -> bool {
-    world.replicas()[&group].iter().filter(|(at, _)| *at != node).all(|(_, it)| it.members.is_dismissed(node))
-}
-
+/// Whether it carries an entry of the root's that admits somebody.
 fn readmits(envelope: &Envelope) -> bool {
     let Message::Replica(it) = &envelope.message else { return false };
     let ReplicaBody::Raft(raft) = &it.body else { return false };
-    let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures && it.group == GroupId::Root);
-    changes.any(|entry| decode::<Members>(&entry.data).unwrap().0.dismissed.is_empty())
+    it.group == GroupId::Root && raft.entries.iter().any(|entry| entry.reconfigures)
 }
 
 /// Node 1 has the entry by which node 2 returns to the root, and never hears that it is committed.
 #[test]
-pub fn a_return_that_is_only_logged_ends_the_excuse() {
+fn a_member_whose_return_is_only_logged_is_waited_for() {
     let (mut world, _) = stage_three();
     world.kill(Peer::Node(2), Death::PowerLoss);
     world.run_for(A_FEW_SECONDS);
-    assert!(is_dismissed(&world, GroupId::Root, 2));
     let old = world.drive(0).disk.copy();
     world.start(2);
     assert!(world.run_until_sent(5 * SECOND, readmits).is_some());
@@ -437,7 +498,7 @@ fn on_the_operators_word_a_node_that_stays_dark_is_replaced() {
 
 /// The power fails just as node 2 comes back, and this time it is gone for good.
 #[test]
-fn the_operator_is_told_of_a_node_that_only_an_uncommitted_entry_makes_a_group_wait_for() {
+fn the_operator_is_told_of_a_node_whose_return_was_cut_short() {
     let (mut world, _) = stage_three();
     world.kill(Peer::Node(2), Death::PowerLoss);
     world.run_for(A_FEW_SECONDS);
@@ -501,9 +562,9 @@ fn assert_blocked_without(world: &mut World, paused: NodeId) {
     assert!(!world.run_until(10 * SECOND, is_led_by_another), "{}", world.describe());
 }
 
-/// Node 2 is dismissed, and node 0 dies for good before it is back.
+/// Node 2 is cut off for long, and node 0 dies for good just as that heals. Two of three were up at every moment.
 #[test]
-fn on_the_operators_word_a_dismissed_member_makes_up_the_quorum() {
+fn a_member_that_was_long_away_makes_up_the_quorum_unless_it_has_restarted() {
     for is_restarted in [false, true] {
         let (mut world, a) = stage_three();
         let links = world.isolate(&[Peer::Node(2)]);
@@ -513,41 +574,50 @@ fn on_the_operators_word_a_dismissed_member_makes_up_the_quorum() {
         world.mend(&links);
         if is_restarted {
             restart(&mut world, 2);
+            assert_waits_for_the_word(&mut world, &[0]);
         }
-        assert_blocked(&mut world);
-        assert_eq!(world.awaited(), [0]);
-        assert!(world.give_up(&[0], 5 * SECOND));
         assert_serves(&mut world, 2);
     }
 }
 
-/// Otherwise node 2 would go on excusing nodes 3 and 4, and recover without them beside node 1 and one old disk.
+/// The leader sends a whole window of appends into the cut.
 #[test]
-fn a_recall_is_committed_only_once_every_voter_that_counted_has_it() {
+fn a_follower_that_lost_every_append_in_flight_is_sent_more_at_once() {
+    let (mut world, a) = stage_three();
+    let leader = world.leader(GroupId::Home(0)).unwrap();
+    let [first, second] = [1, 2].map(|step| (leader + step) % 3);
+    world.intercept(move |envelope| envelope.to == Peer::Node(first) && is_raft(envelope, "append"));
+    let links = [(Peer::Node(first), Peer::Node(leader))];
+    world.cut(&links);
+    (0..400).for_each(|value| write(&mut world, a, X, value));
+    assert!(world.stop_intercepting().len() > 200);
+    world.mend(&links);
+    world.run_for(SECOND);
+
+    world.kill(Peer::Node(second), Death::Killed);
+    let began = world.now();
+    write(&mut world, a, X, 2);
+    assert!(world.now() - began < 2 * SECOND, "a section took {} us", world.now() - began);
+}
+
+/// Nodes 3 and 4 have restarted after a long absence, so only two of five count.
+#[test]
+fn members_that_return_make_up_the_quorum_on_the_word_about_the_one_that_died() {
     let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
     (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.run_for(A_FEW_SECONDS);
     write(&mut world, a, X, 2);
     world.kill(Peer::Node(1), Death::PowerLoss);
     start_all(&mut world, 3..5);
-    assert_blocked(&mut world);
-
-    world.intercept(|envelope| {
-        envelope.to == Peer::Node(2)
-            && matches!(&envelope.message, Message::Replica(it)
-                if matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty()))
-    });
-    assert!(!world.give_up(&[1], 3 * SECOND));
-    assert!(!world.stop_intercepting().is_empty());
-    assert!(world.give_up(&[1], 5 * SECOND));
+    assert_waits_for_the_word(&mut world, &[1]);
     assert_serves(&mut world, 2);
     world.start(1);
     await_whole(&mut world);
 }
 
-/// Nodes 3 and 4 are dismissed, and only one of them comes back. The operator is told of node 1 alone.
+/// Nodes 3 and 4 are long dead, and only one of them comes back.
 #[test]
-fn a_recall_does_not_wait_for_a_dismissed_member_that_it_leaves_out() {
+fn the_word_is_needed_on_every_dead_member_however_long_it_has_been_away() {
     for back in 3..5 {
         let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
         (3..5).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
@@ -556,8 +626,8 @@ fn a_recall_does_not_wait_for_a_dismissed_member_that_it_leaves_out() {
         world.kill(Peer::Node(1), Death::PowerLoss);
         world.start(back);
         assert_blocked(&mut world);
-        assert_eq!(world.awaited(), [1]);
-        assert!(world.give_up(&[1], 5 * SECOND));
+        assert!(!world.give_up(&[1], 3 * SECOND));
+        assert_waits_for_the_word(&mut world, &[1, 7 - back]);
         assert_serves(&mut world, 2);
     }
 }

@@ -52,7 +52,6 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::IgnoredFence => trap_08_the_receiver_checks_the_epoch,
         Bug::OldDiskVotes => trap_09_an_old_disk_does_not_vote,
         Bug::MajorityRecovers => trap_09_after_a_restart_of_all_every_replica_must_be_present,
-        Bug::ReturnedMemberExcused => crate::absentees::a_return_that_is_only_logged_ends_the_excuse,
         Bug::LateWordHolds => crate::absentees::a_late_word_trusts_no_disk_that_it_was_not_shown,
         Bug::FormerIncarnationCounts => a_twin_that_wakes_up_makes_no_majority,
         Bug::NewcomerAdmitsItself => a_deposed_leader_and_a_newcomer_make_no_majority,

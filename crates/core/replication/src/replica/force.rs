@@ -107,7 +107,6 @@ pub(super) fn begin_generation<S>(core: &mut Core, generation: u64, command: Byt
         voters: vec![cx.me()],
         learners: Vec::new(),
         swap: None,
-        dismissed: Vec::new(),
         changed_at: at,
         admitted: vec![Admission { node: cx.me(), incarnation: core.admission.incarnation(), at }],
         history: cx.identity.note.history.clone(),
