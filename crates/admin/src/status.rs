@@ -37,6 +37,8 @@ pub struct Status {
     pub restoring: bool,
     /// The root was forced on, and some home has yet to tell it which slots it has. Until all have, only intact homes serve.
     pub awaiting_homes: bool,
+    /// No node that answers has any data, and they will not found a new cluster.
+    pub emptied: bool,
     /// The nodes that are down, and that a group without a leader waits for although a majority of it answers.
     pub awaited: Vec<NodeId>,
     /// Those that were removed are left out.
@@ -227,6 +229,7 @@ impl Status {
             used_bytes: homes.iter().map(|home| home.pages * PAGE_BYTES as u64).sum(),
             nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
             awaiting_homes: survey.view.forcing.is_in_census,
+            emptied: is_emptied(survey),
             restoring: survey.view.restoring.is_some(),
             awaited: survey.view.awaited(survey.statuses()).into_iter().collect(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
@@ -241,6 +244,14 @@ impl Status {
         let homes = self.homes.iter().map(|home| (GroupId::Home(home.id), &home.group));
         [(GroupId::Root, &self.root)].into_iter().chain(homes)
     }
+}
+
+fn is_emptied(survey: &Survey) -> bool {
+    let mut replicas = survey.statuses().flat_map(|status| &status.replicas).peekable();
+    survey.view.version == 0
+        && survey.statuses().any(|status| status.is_past_founding)
+        && replicas.peek().is_some()
+        && replicas.all(|replica| replica.last.index == 0 && replica.repair.is_none())
 }
 
 impl Node {

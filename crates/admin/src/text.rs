@@ -30,6 +30,13 @@ impl Status {
         let no_majority = |group: &crate::Group| group.caught_up.len() * 2 <= group.replicas.len();
         if self.nodes.iter().all(|node| node.state == NodeState::Down) {
             "UNAVAILABLE: no node answers.".into()
+        } else if self.emptied {
+            let word = if self.root.state == GroupState::Lost { "LOST" } else { "UNAVAILABLE" };
+            format!(
+                "{word}: no node that answers has any data. Start the nodes with their own directories, whose volumes may not \
+                 have mounted. A cluster file founds one cluster, once, so a new cluster takes a new `holdfast init`. If this \
+                 is the first start, the nodes cannot write their markers: see their logs."
+            )
         } else if self.root.state == GroupState::Lost {
             "LOST: too many copies of the root are gone. See `holdfast force --help`.".into()
         } else if self.awaiting_homes && self.root.leader.is_some() {

@@ -1,15 +1,16 @@
 //! `holdfast down`: stops what `holdfast up` started.
 
 use std::fs::File;
-use std::io::read_to_string;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustix::fs::{FlockOperation, flock};
-use rustix::process::{Pid, Signal, kill_process};
 
 use crate::options::LOCAL_FOLDER;
-use crate::up::lock_path;
+use crate::up::{TICK, lock_path};
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Stop the cluster that `holdfast up` started. Its data stays
 #[derive(clap::Args)]
@@ -22,17 +23,21 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.display();
-    // The number in the file means nothing unless the lock is held: it may be another process's by now.
+    let path = lock_path(&args.dir);
     let held = |file: &File| flock(file, FlockOperation::NonBlockingLockShared).is_err();
-    let Some(file) = File::open(lock_path(&args.dir)).ok().filter(held) else {
+    let Some(file) = File::open(&path).ok().filter(held) else {
         return crate::print(&format!("No cluster is up in {dir}.\n"));
     };
-    let pid = read_to_string(&file)?.trim().parse().ok().filter(|&pid| pid > 0).and_then(Pid::from_raw);
-    let pid = pid.context("the cluster is just starting; try again")?;
-    kill_process(pid, Signal::TERM)
-        .context("cannot stop the cluster; run this as the user who started it")?;
-    // In case it was suspended from its terminal.
-    let _ = kill_process(pid, Signal::CONT);
-    flock(&file, FlockOperation::LockShared)?;
+    // No signal is sent. If `up` runs in a container, the number in the file is another process's here.
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while held(&file) {
+        ensure!(
+            Instant::now() < deadline,
+            "`holdfast up` has not stopped the cluster in {dir}. If it is suspended, it will once it is resumed"
+        );
+        // Each time, since one that is just starting has yet to write its number.
+        File::create(&path).context("cannot stop the cluster; run this as the user who started it")?;
+        std::thread::sleep(TICK);
+    }
     crate::print(&format!("Stopped the cluster in {dir}.\n"))
 }

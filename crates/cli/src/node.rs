@@ -21,9 +21,12 @@ const RESTART_AFTER: Duration = Duration::from_secs(1);
 ///
 /// The same line starts it the first time and after a crash, whether its directory is intact, out of date,
 /// damaged or empty. It catches up from its peers before it votes or answers.
+///
+/// A cluster file founds one cluster, once. From then on the node keeps a marker beside the file, and if every
+/// directory is empty, as when no volume has mounted, the nodes wait for their data. A new cluster takes `holdfast init`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  holdfast node --cluster cluster.toml --id 0 --dir /var/lib/holdfast
+  holdfast node --cluster cluster.toml --id 0 --dir /var/lib/holdfast/node0
   holdfast node --cluster cluster.toml --dir /var/lib/holdfast          the same line on every machine")]
 pub struct Args {
     #[command(flatten)]
@@ -35,6 +38,12 @@ pub struct Args {
     /// Where the node keeps all its state. Made if it is missing
     #[arg(long, overrides_with = "dir")]
     dir: PathBuf,
+    /// Where to keep the marker: a folder that lasts, and is not on DIR's volume [default: the cluster file's]
+    #[arg(long, value_name = "FOLDER")]
+    marker_dir: Option<PathBuf>,
+    /// Found the cluster although the marker cannot be written. Give it at the first start after `init`, and never again
+    #[arg(long)]
+    first_start: bool,
     /// All the memory that the node may use. Near it, writes that need new pages are refused
     /// [default: its share of the machine's or the cgroup's, or the process's own limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -59,6 +68,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster_file: args.cluster.path.clone(),
         id,
         dir: args.dir,
+        marker_dir: args.marker_dir,
+        is_first_start: args.first_start,
         memory_limit_bytes: args.memory_limit,
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,

@@ -1,8 +1,8 @@
 //! `holdfast up`: runs a whole cluster on this machine.
 //!
 //! This process is the nodes' parent, and they die with it. For as long as it runs it holds a lock on
-//! `up.pid` in the cluster's folder, by which `holdfast down` finds it. With `--detach` it runs itself
-//! again in a session of its own, and returns when that one says that the cluster is up.
+//! `up.pid` in the cluster's folder, and it stops when `holdfast down` empties that file. With `--detach` it runs
+//! itself again in a session of its own, and returns when that one says that the cluster is up.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
-use holdfast_admin::Surveyor;
 use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
+use holdfast_admin::{NodeState, SurveyError, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::{Layout, NodeId};
 use rustix::fs::{FlockOperation, flock};
@@ -23,7 +23,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::options::{LOCAL_FOLDER, parse_size};
 
-const TICK: Duration = Duration::from_millis(50);
+pub const TICK: Duration = Duration::from_millis(50);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const RESTART_AFTER: Duration = Duration::from_secs(2);
 const LOG_LINES_SHOWN: usize = 5;
@@ -80,7 +80,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, stop.clone())?;
     }
-    let _lock = lock(&args.dir)?;
+    let lock = Arc::new(lock(&args.dir)?);
+    stop_when_emptied(lock.clone(), stop.clone());
     let file = load_or_create(&args)?;
     let mut nodes = LocalNodes::new(&env::current_exe()?, &args.dir);
     for node in 0..file.nodes().len() as NodeId {
@@ -112,6 +113,15 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     file.set_len(0)?;
     file.write_all(format!("{}\n", process::id()).as_bytes())?;
     Ok(file)
+}
+
+fn stop_when_emptied(lock: Arc<File>, stop: Arc<AtomicBool>) {
+    thread::spawn(move || {
+        while !lock.metadata().is_ok_and(|it| it.len() == 0) {
+            thread::sleep(TICK);
+        }
+        stop.store(true, Ordering::Relaxed);
+    });
 }
 
 fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
@@ -161,6 +171,13 @@ fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -
             let log = nodes.log(node);
             let tail = nodes.log_tail(node, LOG_LINES_SHOWN);
             bail!("node {node} did not start ({exit}). {} ends with:\n{tail}", log.display());
+        }
+        if let Err(SurveyError::Unhealthy(_, status)) = &health {
+            ensure!(
+                !status.emptied || status.nodes.iter().any(|node| node.state == NodeState::Down),
+                "the nodes' directories are empty, and a cluster file founds only one cluster. Put them back, or delete the \
+                 whole folder to start afresh"
+            );
         }
         if health.is_ok() || Instant::now() >= deadline {
             return Ok(health.context("gave up, and stopped the nodes")?.verdict());

@@ -10,6 +10,7 @@
 
 mod disk_threads;
 mod helpers;
+mod marker;
 mod memory;
 mod metrics;
 mod note;
@@ -35,6 +36,10 @@ pub struct Options {
     pub id: NodeId,
     /// Its data directory, made if it is missing. No two nodes may share one.
     pub dir: PathBuf,
+    /// Where it keeps the marker which says that the cluster was founded. `None`: beside the cluster file.
+    pub marker_dir: Option<PathBuf>,
+    /// The operator's word that this is the cluster's first start, which is needed only if the marker cannot be written.
+    pub is_first_start: bool,
     /// All the memory that the node may use. `None`: its share of the machine's, or less if a cgroup or a limit of the process says so.
     pub memory_limit_bytes: Option<u64>,
     /// What the node may use beyond its data. `None`: the protocol's default.
@@ -64,6 +69,27 @@ pub enum Error {
     /// A node with this number answers at this address, on another machine.
     #[error("node {0} is running already, at {1}, which is not this machine. Check --id")]
     RunsElsewhere(NodeId, String),
+    /// The node's address is not this machine's, and nobody has said that it leads here.
+    #[error(
+        "node {0} is at {1}, which is not this machine, so nobody could reach it here. Check --id, or move the node with \
+         `holdfast replace`. If that address does lead here, as behind NAT, name its host in HOLDFAST_MACHINE"
+    )]
+    ForeignAddress(NodeId, String),
+    /// The directory is new, and the node's data is where the line with `--id` or the one without it keeps it.
+    #[error(
+        "the data of node {id} is in {0}, and not in {1}. With --id a node uses DIR itself, and without it DIR/nodeN. \
+         Start it with `--id {id} --dir {0}`",
+        found.display(),
+        dir.display()
+    )]
+    DataElsewhere {
+        /// The node's number.
+        id: NodeId,
+        /// The directory that it was given.
+        dir: PathBuf,
+        /// The one that is its own.
+        found: PathBuf,
+    },
     /// The root has registered a later process under this node's number, so this one must not go on.
     #[error(
         "another process has started as node {0} since this one did, and has taken its place, or the operator has given \

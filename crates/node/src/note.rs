@@ -12,7 +12,7 @@ use holdfast_wire::{Now, message};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Each attempt makes the round wait for the disk.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct NoteFile {
     /// Written in this order, so the first is never the older.
@@ -64,7 +64,7 @@ impl NoteFile {
     }
 }
 
-fn read(path: &Path) -> Option<Note> {
+pub fn read(path: &Path) -> Option<Note> {
     match fs::read(path).map(|bytes| parse(&bytes)) {
         Ok(Some(note)) => Some(note),
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -75,7 +75,7 @@ fn read(path: &Path) -> Option<Note> {
     }
 }
 
-fn write(path: &Path, note: &Note) -> io::Result<()> {
+pub fn write(path: &Path, note: &Note) -> io::Result<()> {
     let mut bytes = Vec::new();
     message::encode(note, &mut bytes);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());

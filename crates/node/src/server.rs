@@ -1,6 +1,6 @@
 //! Starting a node, and its rounds.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use holdfast_wire::{Message, NodeId, Now};
 
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
+use crate::marker::Marker;
 use crate::metrics::Metrics;
 use crate::note::NoteFile;
 use crate::{Ending, Error, Options, memory};
@@ -40,6 +41,7 @@ pub struct Server {
     dir: PathBuf,
     id: NodeId,
     note: NoteFile,
+    marker: Marker,
     metrics: Metrics,
     meter: Meter,
     origin: Instant,
@@ -54,11 +56,21 @@ pub struct Server {
 impl Server {
     /// Replays the directory, and only then listens: until then peers are refused at once, and do not wait.
     pub fn start(options: Options) -> Result<Server, Error> {
-        let Options { cluster_file, id, dir, memory_limit_bytes, memory_budget_bytes, log_limit_bytes } =
-            options;
+        let Options {
+            cluster_file,
+            id,
+            dir,
+            marker_dir,
+            is_first_start,
+            memory_limit_bytes,
+            memory_budget_bytes,
+            log_limit_bytes,
+        } = options;
         let origin = Instant::now();
-        let mut cluster = ClusterFile::load(cluster_file)?;
-        let (note_file, note) = NoteFile::recall(&dir);
+        let mut cluster = ClusterFile::load(&cluster_file)?;
+        let (note_file, mut note) = NoteFile::recall(&dir);
+        let marker_dir = marker_dir.unwrap_or_else(|| cluster_file.with_file_name(""));
+        let marker = Marker::recall(marker_dir.join(cluster.marker_name(id)), &mut note);
         // They are only where to look: the view has the last word.
         cluster.added.extend(note.added.iter().skip(cluster.added.len()).cloned());
         let nodes = cluster.nodes();
@@ -70,15 +82,22 @@ impl Server {
         if Endpoint::is_running_elsewhere(&cluster, id) {
             return Err(Error::RunsElsewhere(id, me.address.clone()));
         }
+        if holdfast_transport::is_foreign(me) {
+            return Err(Error::ForeignAddress(id, me.address.clone()));
+        }
+        let identity = Identity { cluster: u128::from_be_bytes(cluster.id.0), node: id };
+        if let Some(found) = directory_of_the_other_line(identity, &dir) {
+            return Err(Error::DataElsewhere { id, dir, found });
+        }
 
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
         config.added.clone_from(&cluster.added);
+        config.may_found = !note.history.is_founded() && may_found(&cluster, &marker, is_first_start);
         config.note = note;
         let serving = (0..).zip(&nodes).filter(|(id, _)| !cluster.removed.contains(id)).map(|(_, node)| node);
         let memory_limit_bytes = memory_limit_bytes.or_else(|| memory::default_limit_bytes(me, serving));
         config.limit_memory(memory_limit_bytes, memory_budget_bytes);
         let mut restore = Restore::new(config);
-        let identity = Identity { cluster: u128::from_be_bytes(cluster.id.0), node: id };
         let limits = holdfast_storage::Config { log_limit_bytes, ..Default::default() };
         let storage = RealDisk::open(&dir)
             .and_then(|disk| Storage::open(disk, identity, limits, &mut restore))
@@ -104,6 +123,7 @@ impl Server {
             dir,
             id,
             note: note_file,
+            marker,
             metrics,
             meter,
             origin,
@@ -167,6 +187,7 @@ impl Server {
         }
         self.node.advance(self.origin.elapsed());
 
+        self.marker.follow(self.node.note(), woke);
         if self.note.follow(self.node.note(), woke) {
             self.node.handle_noted();
         }
@@ -234,4 +255,30 @@ impl Server {
         later_history.iter().for_each(|history| self.node.handle_history(history));
         woke.unwrap_or_else(|| self.origin.elapsed())
     }
+}
+
+/// A cluster file founds one cluster, once. Only a cluster that has run adds or removes nodes.
+fn may_found(cluster: &ClusterFile, marker: &Marker, is_first_start: bool) -> bool {
+    if marker.exists() || !cluster.added.is_empty() || !cluster.removed.is_empty() {
+        return false;
+    }
+    match marker.check_writable() {
+        Err(error) if !is_first_start => {
+            tracing::warn!(
+                %error,
+                "cannot write a marker, so this node will join its cluster and found none. For the first start after \
+                 `holdfast init`, give --marker-dir a folder that it can write, or else --first-start"
+            );
+            false
+        }
+        _ => true,
+    }
+}
+
+/// `holdfast node` keeps a node's data in `DIR` with `--id`, and in `DIR/nodeN` without. The other would pass for an empty disk.
+fn directory_of_the_other_line(identity: Identity, dir: &Path) -> Option<PathBuf> {
+    let name = format!("node{}", identity.node);
+    let parent = dir.ends_with(&name).then(|| dir.with_file_name("."));
+    let mut others = [dir.join(name)].into_iter().chain(parent);
+    others.find(|other| identity.has_claimed(other)).filter(|_| !identity.has_claimed(dir))
 }

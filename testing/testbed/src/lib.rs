@@ -97,6 +97,16 @@ impl Cluster {
         self.nodes.dir(node)
     }
 
+    /// The file beside the cluster file by which the node knows that the cluster was founded.
+    pub fn marker(&self, node: NodeId) -> PathBuf {
+        self.folder().join(self.file.marker_name(node))
+    }
+
+    /// As if the node's whole machine were new or old, and not only its directory.
+    pub fn delete_marker(&self, node: NodeId) {
+        fs::remove_file(self.marker(node)).unwrap();
+    }
+
     /// All that the node has printed, in all its incarnations.
     pub fn log(&self, node: NodeId) -> String {
         self.nodes.log_tail(node, usize::MAX)

@@ -60,9 +60,10 @@ fn aside(cluster: &Cluster, node: NodeId) -> PathBuf {
     cluster.dir(node).with_extension("aside")
 }
 
-/// As when its volume is not mounted.
+/// As when its volume is not mounted, and its marker is gone too. So only the other nodes remember the cluster.
 fn set_aside(cluster: &mut Cluster, node: NodeId) {
     cluster.kill(node);
+    cluster.delete_marker(node);
     fs::rename(cluster.dir(node), aside(cluster, node)).unwrap();
 }
 
@@ -347,16 +348,6 @@ fn removed_nodes_that_start_with_the_first_file_get_no_program_that_has_a_later_
 }
 
 #[test]
-fn a_cluster_that_has_grown_is_founded_anew_with_all_its_nodes() {
-    let mut cluster = Cluster::start(3, 3);
-    resize(&mut cluster, "add --nodes", free_addresses(1).unwrap());
-    (0..4).for_each(|node| cluster.wipe(node));
-    cluster.start_all();
-    cluster.wait_for("its share", |it| it.healthy && it.homes.iter().any(|home| home.replicas.contains(&3)));
-    assert_eq!(get(&attach(cluster.folder())), Ok(0));
-}
-
-#[test]
 fn the_line_without_an_id_starts_no_removed_node_until_it_is_added_again() {
     let mut cluster = Cluster::start(4, 2);
     let folder = &cluster.folder().to_owned();
@@ -416,6 +407,7 @@ fn grow_and_put_the_first_directory_back(root: &[NodeId]) {
 
     // It reaches only node 1, and has a file that names no other.
     cluster.wipe(0);
+    cluster.delete_marker(0);
     (2..4).for_each(|node| cluster.pause(node));
     let words = "node --cluster first.toml --id 0 --dir node0.aside";
     let _old = Background(command(folder, words).stderr(Stdio::null()).spawn().unwrap());

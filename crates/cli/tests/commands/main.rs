@@ -5,6 +5,7 @@ mod backup;
 mod bad_input;
 mod fleet;
 mod force;
+mod founding;
 mod identity;
 mod init;
 mod load;

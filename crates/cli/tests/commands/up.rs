@@ -52,6 +52,23 @@ fn a_detached_cluster_heals_stops_and_keeps_its_data() {
     assert_eq!(count(&attach(folder), 1), 42);
 }
 
+/// As when `up` runs in a container, where its number is another process's on the host.
+#[test]
+fn down_signals_no_process_by_the_number_in_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut up, _) = Background::start(folder.path(), "up --dir . --nodes 1", "Ctrl-C");
+    let mut bystander = Background(std::process::Command::new("sleep").arg("1000").spawn().unwrap());
+    // In place, since an empty file would tell it to stop.
+    let mut file = fs::File::options().write(true).open(folder.path().join("up.pid")).unwrap();
+    std::io::Write::write_all(&mut file, format!("{:<16}", bystander.0.id()).as_bytes()).unwrap();
+    let mut down = Background(command(folder.path(), "down --dir .").spawn().unwrap());
+    eventually("the cluster has stopped", || {
+        assert!(bystander.0.try_wait().unwrap().is_none(), "another process was killed");
+        up.0.try_wait().unwrap().is_some()
+    });
+    assert!(down.0.wait().unwrap().success() && bystander.0.try_wait().unwrap().is_none());
+}
+
 #[test]
 fn nothing_is_left_running_however_it_ends() {
     let folder = tempfile::tempdir().unwrap();

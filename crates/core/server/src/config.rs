@@ -22,6 +22,8 @@ pub struct Config {
     pub added: Vec<NodeInfo>,
     /// What [`Node::note`](crate::node::Node::note) was when the driver last wrote it to the disk.
     pub note: Note,
+    /// False if the driver knows that the cluster was founded, or could not record a founding. Empty nodes then wait for the data.
+    pub may_found: bool,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
     /// All that the node may use. Its homes take no new pages once the data and the budget come to this.
@@ -68,6 +70,7 @@ impl Config {
             layout,
             added: Vec::new(),
             note: Note::default(),
+            may_found: true,
             seed,
             memory_limit_bytes: u64::MAX,
             memory_budget_bytes: 256 << 20,

@@ -30,6 +30,7 @@ pub(crate) fn new_host(config: Config) -> Host {
     let settings = Settings {
         node: config.id,
         seed: config.seed,
+        may_found: config.may_found,
         chunk_bytes: config.chunk_bytes,
         checkpoint_bytes_per_s: config.checkpoint_bytes_per_s,
         copy_bytes_per_s: config.copy_bytes_per_s,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::History;
+use crate::identity::{History, Kinship};
 use crate::ids::{NodeId, Position};
 use crate::layout::NodeInfo;
 use crate::time::Time;
@@ -24,6 +24,35 @@ pub struct Note {
     pub leavers: Leavers,
     /// A time that the stamps have passed, for a root that is forced on from an old copy.
     pub milestone: Time,
+}
+
+impl Note {
+    /// Takes what another note of the same node knows better of the history, the nodes and the root's members. Returns whether
+    /// that was anything. A note of an unrelated history knows nothing.
+    pub fn learn_from(&mut self, other: &Note) -> bool {
+        let kinship = self.history.kinship(&other.history);
+        if kinship == Kinship::Unrelated {
+            return false;
+        }
+        let mut has_learned = kinship == Kinship::Later;
+        if has_learned {
+            self.history.clone_from(&other.history);
+        }
+        if other.added.len() > self.added.len() {
+            self.added.clone_from(&other.added);
+            has_learned = true;
+        }
+        if other.root_changed_at > self.root_changed_at {
+            self.root_changed_at = other.root_changed_at;
+            self.root_members.clone_from(&other.root_members);
+            has_learned = true;
+        }
+        if other.leavers.as_of > self.leavers.as_of {
+            self.leavers.clone_from(&other.leavers);
+            has_learned = true;
+        }
+        has_learned
+    }
 }
 
 /// The nodes that are removed or on their way out. Only a root with a single voter asks, so it is kept up only under one.

@@ -21,6 +21,8 @@ pub struct NodeStatus {
     pub process: ProcessId,
     /// The history that its data belongs to. Statuses of different histories must not be judged together.
     pub history: History,
+    /// It takes no part in founding a cluster, since its cluster file has founded one or may have.
+    pub is_past_founding: bool,
     /// Whether a restore is under way, by its note.
     pub restore_mark: RestoreMark,
     /// From its [note](crate::note::Note::milestone).

@@ -3,6 +3,7 @@
 //! The identity is the *name* of an empty file, so damaged blocks cannot change it. If that file is lost,
 //! the log's checksums still show whether the directory is ours, since the identity seeds them.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -16,6 +17,11 @@ use crate::scan;
 impl Identity {
     fn file_name(self) -> String {
         format!("holdfast-format-{FORMAT}-cluster-{:032x}-node-{}", self.cluster, self.node)
+    }
+
+    /// Whether a real directory is marked as this node's. It only looks.
+    pub fn has_claimed(self, dir: &Path) -> bool {
+        dir.join(self.file_name()).exists()
     }
 
     /// `None` if this is not an identity file's name.

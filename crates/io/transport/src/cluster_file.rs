@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Raised whenever an older program could misread the file.
-const FILE_VERSION: u32 = 2;
+const FILE_VERSION: u32 = 3;
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const MAX_HOMES: u32 = 16_384;
 const MAX_REPLICAS: u32 = 9;
@@ -31,18 +31,19 @@ const HEADING: &str = "# A Holdfast cluster, written by `holdfast init`. Give ev
 pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 
 impl ClusterId {
-    /// Covers all that decides where data lies. Timings and addresses may be edited, as long as the first placement stays.
-    fn seal(random: [u8; 8], layout: &Layout, root: &[NodeId]) -> ClusterId {
+    /// Covers all but the timings. Directories remember the addresses, so copies of them under a file with others would dial the
+    /// real cluster, and take its nodes' places.
+    fn seal(random: [u8; 8], layout: &Layout) -> ClusterId {
         let Layout { nodes, homes, replicas, space_bytes, cells, timing: _ } = layout;
-        let shape = (nodes.len(), homes, replicas, space_bytes, cells, root, layout.place_homes());
+        let shape = (nodes, homes, replicas, space_bytes, cells, layout.place_root(), layout.place_homes());
         let mut bytes = random.to_vec();
         message::encode(&shape, &mut bytes);
         let seal = xxh3_64(&bytes).to_le_bytes();
         ClusterId(std::array::from_fn(|at| if at < 8 { random[at] } else { seal[at - 8] }))
     }
 
-    fn fits(self, layout: &Layout, root: &[NodeId]) -> bool {
-        ClusterId::seal(std::array::from_fn(|at| self.0[at]), layout, root) == self
+    fn fits(self, layout: &Layout) -> bool {
+        ClusterId::seal(std::array::from_fn(|at| self.0[at]), layout) == self
     }
 }
 
@@ -70,12 +71,15 @@ pub struct ClusterFile {
     /// Drawn at `init`. Directories and greetings carry it, so that two clusters never mix.
     pub id: ClusterId,
     pub(crate) secret: Secret,
+    /// A checksum of `added`, which the id cannot cover. It is made anew whenever the file is written.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    added_seal: String,
     /// The cluster as it was created.
     pub layout: Layout,
     /// The nodes that `holdfast add` has numbered on from the layout's. A copy of the file may lack the latest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added: Vec<NodeInfo>,
-    /// The nodes that `holdfast remove` has seen go. It only tells `holdfast node` without `--id` what not to start.
+    /// The nodes that `holdfast remove` has seen go. It tells `holdfast node` without `--id` what not to start.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<NodeId>,
 }
@@ -97,22 +101,16 @@ pub enum ClusterFileError {
     Broken(PathBuf, String),
     /// A part of the layout that is fixed for good has been changed by hand.
     #[error(
-        "the layout in the cluster file {0} was edited. The numbers of nodes, homes, replicas and cells, the size of the space, \
-         and which nodes share a machine or a domain are fixed at `holdfast init`. Put the file back; to change those, use \
-         `holdfast add`, or restore a backup into a new cluster"
+        "the layout in the cluster file {0} was edited. The nodes, their addresses and domains, the numbers of homes, replicas \
+         and cells, and the size of the space are fixed. Put the file back; to change those, use \
+         `holdfast add` or `replace`, or restore a backup into a new cluster"
     )]
     Edited(PathBuf),
-    /// It is of a cluster of two nodes whose root this release would place differently.
-    #[error(
-        "the cluster file {0} is from an earlier release, which kept the root of two nodes with two replicas on one node. \
-         This release keeps it on both. Use the release that the cluster runs; to upgrade, take a backup with that, \
-         and restore it into a new cluster"
-    )]
-    LoneRoot(PathBuf),
     /// It has this version, which is not this release's.
     #[error(
         "the cluster file {0} has version {1}, and this program reads version {FILE_VERSION}. \
-         Use the release of Holdfast that the cluster runs"
+         Use the release of Holdfast that the cluster runs. To carry the data over, take a backup with that release, \
+         make a new cluster with this one's `holdfast init`, and restore the backup into it"
     )]
     Version(PathBuf, u32),
 }
@@ -126,9 +124,31 @@ impl ClusterFile {
     /// A new cluster, with an id and a secret of its own.
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
-        let id = ClusterId::seal(rand::random(), &layout, &layout.place_root());
+        let id = ClusterId::seal(rand::random(), &layout);
         let secret = Secret(rand::random());
-        Ok(ClusterFile { version: FILE_VERSION, id, secret, layout, added: Vec::new(), removed: Vec::new() })
+        Ok(ClusterFile {
+            version: FILE_VERSION,
+            id,
+            secret,
+            added_seal: String::new(),
+            layout,
+            added: Vec::new(),
+            removed: Vec::new(),
+        })
+    }
+
+    /// The name of the file that a node keeps outside its directory, once the cluster has been founded.
+    pub fn marker_name(&self, node: NodeId) -> String {
+        format!("holdfast-{}-node{node}.founded", self.id)
+    }
+
+    fn seal_of_added(&self) -> String {
+        if self.added.is_empty() {
+            return String::new();
+        }
+        let mut bytes = self.id.0.to_vec();
+        message::encode(&self.added, &mut bytes);
+        format!("{:016x}", xxh3_64(&bytes))
     }
 
     /// Indexed by node number.
@@ -162,12 +182,7 @@ impl ClusterFile {
         }
         let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
         check_layout(&file.layout).map_err(|why| broken(why.0))?;
-        let root = file.layout.place_root();
-        // Such a cluster's disks hold a root that was founded on one node, which this release would found on both.
-        if root.len() == 2 && file.id.fits(&file.layout, &root[..1]) {
-            return Err(ClusterFileError::LoneRoot(path.into()));
-        }
-        if !file.id.fits(&file.layout, &root) {
+        if !file.id.fits(&file.layout) || file.added_seal != file.seal_of_added() {
             return Err(ClusterFileError::Edited(path.into()));
         }
         for node in &file.added {
@@ -201,8 +216,9 @@ impl ClusterFile {
     ) -> Result<(), ClusterFileError> {
         let mut draft = path.as_os_str().to_owned();
         draft.push(format!(".{}.tmp", process::id()));
+        let sealed = ClusterFile { added_seal: self.seal_of_added(), ..self.clone() };
         let write = || {
-            let text = toml::to_string(self).map_err(io::Error::other)?;
+            let text = toml::to_string(&sealed).map_err(io::Error::other)?;
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
             file.write_all(format!("{HEADING}{text}").as_bytes())?;
             set_readers(&file)?;

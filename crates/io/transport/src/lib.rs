@@ -44,6 +44,6 @@ pub use endpoint::{Endpoint, EndpointError, Event, unique_number};
 pub use excerpts::Excerpt;
 pub use greeting::Refusal;
 pub use pacer::Pacer;
-pub use resolver::local_node;
+pub use resolver::{is_foreign, local_node};
 pub use threads::{spawn_with_stack, spawn_without_signals};
 pub use waker::Waker;

@@ -125,3 +125,9 @@ pub fn local_node(nodes: &[NodeInfo]) -> Option<NodeId> {
 pub fn is_local(address: &str) -> bool {
     look_up(address).is_ok_and(|address| std::net::UdpSocket::bind((address.ip(), 0)).is_ok())
 }
+
+/// Whether the node's address is known to be another machine's, and `HOLDFAST_MACHINE` does not say that it leads here.
+pub fn is_foreign(node: &NodeInfo) -> bool {
+    let is_named = std::env::var("HOLDFAST_MACHINE").is_ok_and(|name| name == node.machine());
+    !is_named && look_up(&node.address).is_ok() && !is_local(&node.address)
+}

@@ -230,6 +230,15 @@ impl<'a> Lab<'a> {
         command
     }
 
+    /// The node must be stopped. It then remembers nothing but what its directory does.
+    pub fn delete_marker(&self, id: usize) -> Result<()> {
+        let name = ClusterFile::load(&self.cluster_file)?.marker_name(id as u32);
+        match fs::remove_file(self.cluster_file.with_file_name(name)) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     pub fn cluster_file(&self) -> &Path {
         &self.cluster_file
     }

@@ -28,6 +28,7 @@ pub fn live_another_history(lab: &mut Lab) -> Result<()> {
     nodes.iter().try_for_each(|&node| lab.start(node))?;
     lab.await_whole(|_| true)?;
     lab.kill(&nodes)?;
+    nodes.iter().try_for_each(|&node| lab.delete_marker(id(node)))?;
     nodes.iter().try_for_each(|&node| Ok(fs::rename(lab.disk(node), former_disk(lab, node))?))
 }
 
@@ -190,6 +191,7 @@ impl Trial<'_, '_> {
             self.lab.kill(&[leaver])?;
             if is_emptied {
                 disk::wipe(&dir)?;
+                self.lab.delete_marker(id(leaver))?;
             }
             let mut start = self.lab.node_command(leaver, id(leaver), &dir, &oldest_file);
             self.lab.spawn(leaver, &mut start)?;
@@ -209,6 +211,10 @@ impl Trial<'_, '_> {
         self.with_outage(None, |trial| {
             trial.lab.kill(&nodes)?;
             nodes.iter().try_for_each(|&node| disk::unmount(&trial.lab.disk(node)))?;
+            // So that only the other nodes remember the cluster, if there are any.
+            if nodes.len() < trial.lab.nodes().len() {
+                nodes.iter().try_for_each(|&node| trial.lab.delete_marker(id(node)))?;
+            }
             trial.restart(&nodes)?;
             trial.hold_blocked(homes)?;
             let status = trial.lab.await_status("answering", |_| true)?;

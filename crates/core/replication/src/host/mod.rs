@@ -33,6 +33,8 @@ pub struct Settings {
     pub node: NodeId,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
+    /// False if the root may have served, whatever the disk and the note say.
+    pub may_found: bool,
     /// The size of one piece of a checkpoint or copy.
     pub chunk_bytes: usize,
     /// Throttles, so that checkpoints and copies do not crowd out commits.
@@ -155,7 +157,8 @@ impl<S> Host<S> {
     }
 
     /// Whether the group may have acknowledged anything, as far as this node knows.
-    pub(crate) fn has_served(&self, group: GroupId) -> bool {
+    pub fn has_served(&self, group: GroupId) -> bool {
         self.view.has_served(group, &self.identity.note, self.health.has_remains)
+            || group == GroupId::Root && !self.settings.may_found
     }
 }

@@ -1,6 +1,8 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 
+use holdfast_wire::layout::NodeInfo;
+
 use crate::ClusterFile;
 
 use super::{Process, cluster, deliver};
@@ -49,7 +51,7 @@ fn a_broken_file_says_what_to_do_and_keeps_the_secret() {
         (text.replace(secret, &secret[..62]), "line 6"),
         (text.replace("homes = 1", "homes = 0"), "homes must be"),
         (text.replace("127.0.0.1:", "127.0.0.1/"), "HOST:PORT"),
-        (text.replace("version = 2", "version = 3\nnovelty = true"), "version 3"),
+        (text.replace("version = 3", "version = 4\nnovelty = true"), "version 4"),
     ] {
         fs::write(&path, broken).unwrap();
         let error = ClusterFile::load(&path).unwrap_err().to_string();
@@ -57,8 +59,8 @@ fn a_broken_file_says_what_to_do_and_keeps_the_secret() {
     }
 }
 
-/// As `init` wrote it while the root of two nodes was on the first alone.
-const LONE_ROOTS_FILE: &str = r#"
+/// As an earlier release's `init` wrote it.
+const EARLIER_FILE: &str = r#"
 version = 2
 id = "c8e74248466a8abeb652f2c2f32433d8"
 secret = "0000000000000000000000000000000000000000000000000000000000000000"
@@ -71,17 +73,30 @@ space_bytes = 1073741824
 "#;
 
 #[test]
-fn a_file_of_an_earlier_release_is_called_edited_only_if_it_was() {
+fn a_file_of_an_earlier_release_says_how_to_carry_the_data_over() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cluster.toml");
-    for (text, reason) in [
-        (LONE_ROOTS_FILE.into(), "from an earlier release"),
-        (LONE_ROOTS_FILE.replace("version = 2", "version = 1"), "has version 1"),
-        (LONE_ROOTS_FILE.replace("homes = 4", "homes = 5"), "was edited"),
-        (LONE_ROOTS_FILE.replace("replicas = 2", "replicas = 1"), "was edited"),
-    ] {
-        fs::write(&path, text).unwrap();
+    for version in 1..=2 {
+        fs::write(&path, EARLIER_FILE.replace("version = 2", &format!("version = {version}"))).unwrap();
         let error = ClusterFile::load(&path).unwrap_err().to_string();
-        assert!(error.contains(reason), "{error}");
+        assert!(
+            error.contains(&format!("has version {version}")) && error.contains("take a backup"),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn a_file_with_an_edited_address_is_refused() {
+    let (folder, mut cluster) = (tempfile::tempdir().unwrap(), cluster(2));
+    let path = folder.path().join("cluster.toml");
+    cluster.added.push(NodeInfo { address: "10.0.0.9:7000".into(), domain: String::new() });
+    cluster.save(&path).unwrap();
+    assert_eq!(ClusterFile::load(&path).unwrap().nodes(), cluster.nodes());
+    let text = fs::read_to_string(&path).unwrap();
+    for (from, to) in [("127.0.0.1:", "127.0.0.2:"), ("10.0.0.9:", "10.0.0.8:"), ("homes = 1", "homes = 2")] {
+        fs::write(&path, text.replace(from, to)).unwrap();
+        let error = ClusterFile::load(&path).unwrap_err().to_string();
+        assert!(error.contains("was edited"), "{error}");
     }
 }

@@ -1,0 +1,207 @@
+//! A cluster file founds one cluster, once, and a node runs only where its data and its address are.
+
+use std::fs;
+
+use holdfast_admin::local::free_addresses;
+use holdfast_testbed::{Cluster, GroupState, Status};
+use holdfast_wire::NodeId;
+
+use crate::*;
+
+/// Waits until the nodes have either found that they cannot go on, or have gone on.
+fn assert_none_is_founded(cluster: &mut Cluster) {
+    let status =
+        cluster.wait_for("a verdict", |it| it.root.leader.is_some() || it.root.state == GroupState::Lost);
+    assert!(status.root.leader.is_none() && status.emptied, "there is a second cluster:\n{status:#}");
+    assert_contains(&status.verdict(), "holdfast init");
+}
+
+#[test]
+fn nodes_whose_volumes_did_not_mount_found_nothing() {
+    let mut cluster = Cluster::start(3, 3);
+    count(&attach(cluster.folder()), 7);
+    cluster.kill_all();
+    let dirs = [0, 1, 2].map(|node| (cluster.dir(node), cluster.dir(node).with_extension("aside")));
+    dirs.iter().for_each(|(dir, aside)| fs::rename(dir, aside).unwrap());
+    cluster.start_all();
+    assert_none_is_founded(&mut cluster);
+
+    (0..3).for_each(|node| cluster.wipe(node));
+    dirs.iter().for_each(|(dir, aside)| fs::rename(aside, dir).unwrap());
+    cluster.start_all();
+    cluster.wait_healthy();
+    assert_eq!(count(&attach(cluster.folder()), 0), 7);
+}
+
+#[test]
+fn a_damaged_marker_still_forbids_a_founding() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.wipe(0);
+    fs::write(cluster.marker(0), "rotten").unwrap();
+    cluster.start_all();
+    assert_none_is_founded(&mut cluster);
+}
+
+fn replace(cluster: &mut Cluster, node: NodeId, heir: NodeId) {
+    let address = free_addresses(1).unwrap().remove(0).address;
+    let order = format!("replace --cluster cluster.toml --id {node} --with {address}");
+    succeeds(cluster.folder(), &format!("{order} --no-wait"));
+    cluster.reload();
+    cluster.start_node(heir);
+    succeeds(cluster.folder(), &format!("{order} --timeout 120"));
+}
+
+/// A file that lists a removed node shows by itself that it has founded a cluster.
+#[test]
+fn emptied_nodes_say_that_a_new_cluster_takes_a_new_file_though_one_was_replaced() {
+    let mut cluster = Cluster::start(3, 3);
+    replace(&mut cluster, 2, 3);
+    for has_markers in [true, false] {
+        (0..4).for_each(|node| cluster.wipe(node));
+        (0..4).filter(|_| !has_markers).for_each(|node| cluster.delete_marker(node));
+        [0, 1, 3].into_iter().for_each(|node| cluster.start_node(node));
+        let status = cluster.wait_for("an answer", |_| true);
+        assert!(status.root.leader.is_none());
+        cluster.wait_for("the advice", |status| status.verdict().contains("holdfast init"));
+    }
+}
+
+#[test]
+fn a_founding_that_could_not_be_recorded_takes_the_operators_word() {
+    let mut cluster = Cluster::create(1, 1, |_| {});
+    let nowhere = cluster.folder().join("missing").display().to_string();
+    cluster.set_node_args(&["--marker-dir", &nowhere]);
+    cluster.start_all();
+    assert_none_is_founded(&mut cluster);
+    assert_contains(&cluster.log(0), "--first-start");
+
+    cluster.set_node_args(&["--marker-dir", &nowhere, "--first-start"]);
+    cluster.start_all();
+    cluster.wait_healthy();
+    count(&attach(cluster.folder()), 7);
+    cluster.set_node_args(&["--marker-dir", &nowhere]);
+    cluster.start_all();
+    cluster.wait_healthy();
+    assert_eq!(count(&attach(cluster.folder()), 0), 7);
+}
+
+/// The unit gives the node a copy of the cluster file in a folder that is read-only, and gone after each stop.
+#[test]
+fn the_systemd_unit_keeps_the_marker_where_it_lasts() {
+    let unit = include_str!("../../../../packaging/holdfast@.service");
+    let value_of = |key| unit.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+    let mut cluster = Cluster::create(1, 1, |_| {});
+    let folder = &cluster.folder().to_owned();
+    let line = value_of("ExecStart=/usr/local/bin/holdfast ");
+    let line = line.replace("%d", "credentials").replace("%S/", "").replace("%i", "0");
+    let start = || {
+        let states = value_of("StateDirectory=").replace("%i", "0");
+        let _ = fs::remove_dir_all(folder.join("credentials"));
+        states.split(' ').chain(["credentials"]).for_each(|it| fs::create_dir_all(folder.join(it)).unwrap());
+        fs::copy(folder.join("cluster.toml"), folder.join("credentials/cluster.toml")).unwrap();
+        Background(command(folder, &line).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let node = start();
+    cluster.wait_healthy();
+    drop(node);
+    fs::remove_dir_all(folder.join("holdfast")).unwrap();
+    let _node = start();
+    assert_none_is_founded(&mut cluster);
+}
+
+#[test]
+fn up_refuses_a_folder_whose_nodes_were_emptied() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.wipe(0);
+    assert_refused(cluster.folder(), "up --dir .", "founds only one cluster");
+}
+
+/// Unlike [`fails`], ends even if the command runs on.
+#[track_caller]
+fn assert_refused(folder: &Path, words: &str, advice: &str) {
+    let mut child = Background(command(folder, words).stderr(Stdio::piped()).spawn().unwrap());
+    eventually("the command is refused", || child.0.try_wait().unwrap().is_some());
+    assert_eq!(child.0.wait().unwrap().code(), Some(1));
+    assert_contains(&std::io::read_to_string(child.0.stderr.take().unwrap()).unwrap(), advice);
+}
+
+#[test]
+fn the_line_with_an_id_and_the_one_without_do_not_miss_each_others_data() {
+    let mut cluster = Cluster::start(1, 1);
+    let folder = &cluster.folder().to_owned();
+    count(&attach(folder), 7);
+    cluster.kill_all();
+    let files = || [folder.clone(), cluster.dir(0)].map(|dir| fs::read_dir(dir).unwrap().count());
+    let before = files();
+    assert_refused(folder, "node --cluster cluster.toml --dir node0", "`--id 0 --dir node0");
+    assert_refused(folder, "node --cluster cluster.toml --id 0 --dir .", "`--id 0 --dir ./node0`");
+    assert_eq!(files(), before);
+    cluster.start_all();
+    cluster.wait_healthy();
+    assert_eq!(count(&attach(folder), 0), 7);
+}
+
+/// It runs in a network of its own, which has no address and leads nowhere.
+#[test]
+fn a_node_does_not_start_at_another_machines_address_unless_told() {
+    let isolated = || {
+        let mut command = Command::new("unshare");
+        tie_to_starter(command.args(["--user", "--map-root-user", "--net"]).env_remove("HOLDFAST_MACHINE"));
+        command
+    };
+    if !isolated().arg("true").status().is_ok_and(|status| status.success()) {
+        return holdfast_testbed::skip("a network namespace");
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    succeeds(folder, "init --nodes 192.0.2.1:7000 --homes 1 --replicas 1 --space 1GiB --out c.toml");
+    let first_words = |machine: Option<&str>| {
+        let mut command = isolated();
+        // With no address at all, the kernel would let it bind to any.
+        command.args([
+            "sh",
+            "-c",
+            "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && exec \"$0\" node --cluster c.toml --id 0 --dir data",
+        ]);
+        command.arg(holdfast_testbed::binary()).envs(machine.map(|it| ("HOLDFAST_MACHINE", it)));
+        let mut node = Background(command.current_dir(folder).stderr(Stdio::piped()).spawn().unwrap());
+        let lines = std::io::BufRead::lines(std::io::BufReader::new(node.0.stderr.take().unwrap()));
+        lines
+            .map(Result::unwrap)
+            .find(|line| line.contains("listening") || line.starts_with("error:"))
+            .unwrap()
+    };
+    assert_contains(&first_words(None), "HOLDFAST_MACHINE");
+    assert!(!folder.join("data").exists());
+    assert_contains(&first_words(Some("192.0.2.1")), "listening");
+}
+
+/// The root's first three members, two of them with directories from before node 3 was added, and all with the first file.
+#[test]
+fn old_directories_do_not_go_on_without_a_node_that_was_added_since() {
+    let mut cluster = Cluster::start(3, 1);
+    let folder = &cluster.folder().to_owned();
+    count(&attach(folder), 1);
+    cluster.kill_all();
+    for name in ["node0", "node1", "node2", "cluster.toml"] {
+        let copy = Command::new("cp").current_dir(folder).args(["-a", name, &format!("{name}.old")]).status();
+        assert!(copy.unwrap().success());
+    }
+    cluster.start_all();
+    cluster.wait_healthy();
+    let third = fs::read(cluster.marker(2)).unwrap();
+    replace(&mut cluster, 2, 3);
+    assert_eq!(count(&attach(folder), 1), 2);
+
+    cluster.kill_all();
+    fs::write(cluster.marker(2), third).unwrap();
+    let _old = [0, 1, 2].map(|node| {
+        let line = format!("node --cluster cluster.toml.old --id {node} --dir node{node}.old");
+        Background(command(folder, &line).stderr(Stdio::null()).spawn().unwrap())
+    });
+    let is_up =
+        |status: &Status| status.nodes[..3].iter().all(|it| it.state == holdfast_testbed::NodeState::Up);
+    cluster.wait_for("the old directories", is_up);
+    let attached = Space::attach(folder.join("cluster.toml.old"));
+    assert!(matches!(attached, Err(Error::Unavailable(_))), "there is a second root");
+}

@@ -1,0 +1,110 @@
+//! The marker beside the cluster file: what a node knows of its cluster even if its directory is empty or old.
+//!
+//! Nodes whose volumes did not mount look just like new ones, and would found a second, empty cluster. So once the cluster is
+//! founded, each keeps a copy of its note outside its directory. The copy also tells an old directory of later nodes and members.
+
+use std::path::PathBuf;
+use std::{fs, io};
+
+use holdfast_wire::Now;
+use holdfast_wire::note::Note;
+
+use crate::note::{RETRY_AFTER, read, write};
+
+pub struct Marker {
+    path: PathBuf,
+    /// What the file holds, or is to.
+    kept: Note,
+    /// Set while the last attempt to write it has failed.
+    retry_at: Option<Now>,
+}
+
+impl Marker {
+    /// Adds what the marker knows to the directory's note.
+    pub fn recall(path: PathBuf, note: &mut Note) -> Marker {
+        let kept = read(&path).unwrap_or_default();
+        if note.learn_from(&kept) {
+            tracing::warn!(marker = %path.display(), "the directory is empty, or older than the marker");
+        }
+        Marker { path, kept, retry_at: None }
+    }
+
+    /// A marker that is damaged still shows that the cluster was founded.
+    pub fn exists(&self) -> bool {
+        self.path.exists()
+    }
+
+    /// Whether a founding could be recorded.
+    pub fn check_writable(&self) -> io::Result<()> {
+        let trial = self.path.with_extension("trial");
+        write(&trial, &self.kept)?;
+        fs::remove_file(trial)
+    }
+
+    /// Waits for the disk, but only when the nodes or the root's members have changed. The node goes on if it fails.
+    pub fn follow(&mut self, note: &Note, now: Now) {
+        // A forced history is one of several that may go on from the founded one, and an emptied node must be free to join any.
+        let is_plain = note.history.is_founded() && note.history.generation() == 0;
+        let has_news = is_plain && self.kept.learn_from(note);
+        if !self.retry_at.map_or(has_news, |due| now >= due) {
+            return;
+        }
+        let result = write(&self.path, &self.kept);
+        if let (Err(error), None) = (&result, self.retry_at) {
+            let marker = self.path.display();
+            tracing::warn!(%error, %marker, "cannot write, and will keep trying. See --marker-dir");
+        }
+        self.retry_at = result.is_err().then_some(now + RETRY_AFTER);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::identity::History;
+    use holdfast_wire::ids::Position;
+
+    use super::*;
+
+    fn note(history: u64, index: u64) -> Note {
+        Note {
+            history: History::default().branch(history),
+            root_changed_at: Position { term: 1, index },
+            root_members: vec![index as u32],
+            ..Note::default()
+        }
+    }
+
+    fn recalled(path: &std::path::Path, mut note: Note) -> Note {
+        Marker::recall(path.into(), &mut note);
+        note
+    }
+
+    #[test]
+    fn it_is_written_at_the_founding_and_never_goes_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("marker");
+        let mut marker = Marker::recall(path.clone(), &mut Note::default());
+        marker.check_writable().unwrap();
+        marker.follow(&Note::default(), Now::ZERO);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+        for written in [note(7, 5), note(7, 3), note(8, 9)] {
+            marker.follow(&written, Now::ZERO);
+            assert_eq!(recalled(&path, Note::default()), note(7, 5));
+        }
+        assert_eq!(recalled(&path, note(7, 3)), note(7, 5));
+        assert_eq!(recalled(&path, note(7, 6)), note(7, 6));
+        assert_eq!(recalled(&path, note(8, 3)), note(8, 3), "a directory keeps its own history");
+    }
+
+    #[test]
+    fn a_write_that_fails_is_tried_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("later/marker");
+        let mut marker = Marker::recall(path.clone(), &mut Note::default());
+        assert!(marker.check_writable().is_err());
+        marker.follow(&note(7, 5), Now::ZERO);
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        marker.follow(&note(7, 5), RETRY_AFTER);
+        assert_eq!(recalled(&path, Note::default()), note(7, 5));
+    }
+}
