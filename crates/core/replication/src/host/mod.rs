@@ -158,7 +158,6 @@ impl<S> Host<S> {
 
     /// Whether the group may have acknowledged anything, as far as this node knows.
     pub fn has_served(&self, group: GroupId) -> bool {
-        self.view.has_served(group, &self.identity.note, self.health.has_remains)
-            || group == GroupId::Root && !self.settings.may_found
+        self.view.has_served(group, &self.identity.note, self.health.has_remains || !self.settings.may_found)
     }
 }

@@ -23,7 +23,7 @@ impl View {
     }
 
     /// Whether the group may have acknowledged anything. A forced root may have forgotten.
-    /// `has_remains`: the node's disk has something that was written and cannot be read.
+    /// `has_remains`: the node's disk has something that was written and cannot be read, or its driver knows of a founding.
     pub fn has_served(&self, group: GroupId, note: &Note, has_remains: bool) -> bool {
         match group {
             GroupId::Root => note.history.is_founded() || has_remains,
