@@ -1,10 +1,12 @@
-//! Random numbers that spread sections over shards and over the heap. No answer depends on them.
+//! Random numbers: those that spread sections over shards and over the heap, on which no answer depends, and those that
+//! tell copies of a process apart.
 //!
 //! `rand::rng()` will not do. Its thread-local is destroyed before a program's exit handlers and its threads' last
 //! destructors run, and those may use sections. This crate's `clippy.toml` keeps it out.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use rand::rngs::{OsRng, SmallRng};
 use rand::{SeedableRng, TryRngCore};
@@ -20,4 +22,12 @@ pub(crate) fn reseed() {
 /// A generator for a few draws.
 pub(crate) fn rng() -> SmallRng {
     SmallRng::seed_from_u64(NEXT_SEED.fetch_add(1, Relaxed))
+}
+
+/// Bits that a copy of this process would not draw, so nothing in its memory goes into them. The kernel reseeds when it is told
+/// that its machine was resumed. Where it is not told, the clock's nanoseconds have to do.
+pub(crate) fn unshared() -> u64 {
+    let nanos =
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_else(|before| before.duration()).as_nanos();
+    holdfast_transport::unique_number() ^ nanos as u64
 }

@@ -23,6 +23,7 @@ use holdfast_wire::prefetch::prefetch_to_write;
 use holdfast_wire::{NodeId, Now};
 
 use crate::bell::Bell;
+use crate::chance::unshared;
 use crate::lock::lock;
 use crate::options::cores;
 use crate::wait::expect_many_sleepers;
@@ -131,6 +132,7 @@ impl Lane {
                 inbox.closed
             };
             let now = self.origin.elapsed();
+            coordinator.stir(unshared());
             coordinator.set_newest_name(endpoint.newest_name());
             submit(&mut submissions, &mut coordinator, now);
             if closed {
@@ -175,6 +177,7 @@ impl Lane {
         endpoint.poll(timeout, |event| {
             let now = *woke_at.get_or_insert_with(|| {
                 lock(&self.inbox.0).asleep = false;
+                coordinator.stir(unshared());
                 self.origin.elapsed()
             });
             match event {
@@ -338,6 +341,10 @@ impl Port for LanePort {
     fn tell(&mut self, note: Note) {
         let urgent = note.is_urgent();
         self.lane.post(Submission::Note(note), urgent);
+    }
+
+    fn random(&self) -> u64 {
+        unshared()
     }
 
     fn claim_bound(&self) -> ClaimBound {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, TryId};
+use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::{
     BatchPart, CallId, CallOutcome, FromExecutor, HomeReply, HomeRequest, Period, ProcedureId, Read, Refusal,
     RequestId, ToExecutor,
@@ -37,6 +37,8 @@ pub trait Port {
     fn call(&mut self, request: Request) -> impl Future<Output = Completion>;
     /// Hands the note to [`Coordinator::tell`](super::Coordinator::tell).
     fn tell(&mut self, note: Note);
+    /// Bits that a [copy](holdfast_wire::copies) of the process would not draw.
+    fn random(&self) -> u64;
 
     /// How long a try may keep other sections waiting.
     fn claim_bound(&self) -> ClaimBound {
@@ -271,9 +273,18 @@ pub(super) enum Query {
     Read(Read),
     Confirm { read_at: Time, at: Time, lines: Vec<Lines> },
     Watch { read_at: Time, at: Time, lines: Vec<Lines> },
-    Outcome(TryId),
+    Outcome(TryId, Whose),
     List(Period, Place),
     Scan { period: Period, pages: Vec<PageNo>, max_bytes: u32 },
+}
+
+/// Which try a question is about, if [copies](holdfast_wire::copies) of a program have used the same id.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Whose {
+    /// This process's, if it has one with the id.
+    Own,
+    /// See [`TryName::salt`].
+    Named(Option<Salt>),
 }
 
 impl Query {
@@ -290,7 +301,7 @@ impl Query {
             Query::Scan { period, pages, max_bytes } => {
                 HomeRequest::Scan { request, period, pages, max_bytes }
             }
-            Query::Outcome(id) => HomeRequest::AskOutcome(request, id),
+            Query::Outcome(id, _) => HomeRequest::AskOutcome(request, id),
         }
     }
 }
@@ -298,6 +309,9 @@ impl Query {
 #[derive(Debug)]
 pub(super) struct Commit {
     pub id: TryId,
+    pub salt: Salt,
+    /// The program has taken the try's name.
+    pub is_named: bool,
     /// A time within every span that the try read; none if it read nothing.
     pub read_at: Option<Time>,
     /// Each participant, and how many bytes of `ops` are its own. The witness is among them.
@@ -419,13 +433,23 @@ pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
 }
 
 /// Asks a try's witness for its outcome, which settles the try if it is open.
+pub async fn outcome_of(port: &mut impl Port, name: TryName) -> Result<Outcome, Failure> {
+    outcome_by(port, name.id, Whose::Named(name.salt), deadline(port)).await
+}
+
+/// [`outcome_of`] this process's own try with the id, or else of whichever has it. An id does not tell copies of a program apart.
 pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure> {
-    outcome_by(port, id, deadline(port)).await
+    outcome_by(port, id, Whose::Own, deadline(port)).await
 }
 
 /// [`outcome`], with a deadline of its own.
-pub(super) async fn outcome_by(port: &mut impl Port, id: TryId, deadline: Now) -> Result<Outcome, Failure> {
-    let questions = vec![Question::new(id.witness, Query::Outcome(id))];
+pub(super) async fn outcome_by(
+    port: &mut impl Port,
+    id: TryId,
+    whose: Whose,
+    deadline: Now,
+) -> Result<Outcome, Failure> {
+    let questions = vec![Question::new(id.witness, Query::Outcome(id, whose))];
     let task = Task::Ask(None, Questions::new(questions));
     let Done::Answers(mut answers) = call(port, deadline, task).await? else {
         unreachable!("questions are answered with answers")

@@ -8,12 +8,15 @@
 //! - Copies that inherit a live epoch are found out by their [`Voice`], and the epoch is fenced.
 //! - Until then they count their tries alike. So each try's key has a [tag](try_tag), and no home takes one copy's try for
 //!   the other's. A witness accepts one try for each id, and tells whoever is in doubt the tag of the one that committed.
+//! - The name that a program has for a try includes a [`Salt`], which the witness keeps with the outcome.
+//! - A link's hedges, or a stranger, can bring one copy the other's answers after all. So what a request is answered by
+//!   includes random bits, which the coordinator is given anew in each round.
 
 use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::ids::TryId;
+use crate::ids::{Salt, Tag, TryId};
 use crate::outcome::Outcome;
 use crate::time::{Now, Time};
 
@@ -63,19 +66,54 @@ impl Voice {
 }
 
 /// Differs between two copies' tries unless their ids, reads and writes are the same, neither copy has made a connection
-/// yet, and their clocks agree to the nanosecond. They are then one try, as if it had been sent before the snapshot.
-pub fn try_tag(id: TryId, ops: &[u8], voice: &Voice, now: Now) -> u32 {
-    let words = [id.witness.into(), id.serial, voice.name, now.as_nanos() as u64].map(u64::to_le_bytes);
-    xxh3_64_with_seed(ops, xxh3_64(words.as_flattened())) as u32
+/// yet, and they agree in their `random` bits and, to the nanosecond, in their clocks. They are then one try, as if it had been sent before the snapshot.
+pub fn try_tag(id: TryId, ops: &[u8], voice: &Voice, now: Now, random: u64) -> Tag {
+    let words =
+        [id.witness.into(), id.serial, voice.name, now.as_nanos() as u64, random].map(u64::to_le_bytes);
+    xxh3_64_with_seed(ops, xxh3_64(words.as_flattened()))
+}
+
+/// What a witness still knows of the try that committed under an id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// Until the id is acknowledged.
+    pub tag: Option<Tag>,
+    /// As long, and as long as the outcome if a program may have a name with it.
+    pub salt: Option<Salt>,
+}
+
+/// What a witness's answer about an id means for the try whose name has this salt.
+pub fn named_outcome(answer: Outcome, evidence: Evidence, salt: Salt) -> Outcome {
+    match (answer, evidence.salt) {
+        (Outcome::Committed, Some(committed)) if committed != salt => Outcome::Aborted,
+        // Most likely another try. But a copy's acknowledgement may have made the witness drop this one's salt.
+        (Outcome::Committed, None) => Outcome::Forgotten,
+        _ => answer,
+    }
 }
 
 /// What a witness's answer about an id means for the try with the tag `own`, whose coordinator has not acknowledged it.
-pub fn own_outcome(answer: Outcome, committed_tag: Option<u32>, own: u32) -> Outcome {
+pub fn own_outcome(answer: Outcome, committed_tag: Option<Tag>, own: Tag) -> Outcome {
     match (answer, committed_tag) {
         _ if planted(Bug::CopiesShareOutcomes) => answer,
         (Outcome::Committed, Some(tag)) if tag != own => Outcome::Aborted,
         // A copy has acknowledged the id. That may have been this very try, sent before the snapshot, or another.
         (Outcome::Committed, None) => Outcome::Forgotten,
         _ => answer,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    /// With 32 bits, some thirty pairs would be alike.
+    #[test]
+    fn half_a_million_copies_that_agree_in_all_but_chance_have_as_many_tags() {
+        let id = TryId { epoch: 1, witness: 0, serial: 0 };
+        let tag = |random| try_tag(id, b"add one", &Voice::default(), Now::ZERO, random);
+        assert_eq!((0..500_000).map(tag).collect::<HashSet<Tag>>().len(), 500_000);
     }
 }

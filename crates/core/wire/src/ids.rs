@@ -17,6 +17,9 @@ pub type Term = u64;
 /// One membership of one compute node, from joining to being fenced. Never 0, never reused.
 pub type Epoch = u64;
 
+/// What tells a try or a call from the one that a [copy](crate::copies) of its program makes in its place.
+pub type Tag = u64;
+
 /// A process at the other end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Peer {
@@ -52,10 +55,10 @@ pub struct TryKey {
     /// Counts the epoch's commits from 1, in the order in which their prepares are sent.
     pub order: u64,
     /// Tells it from the try of a [copy](crate::copies) of its program, which counts alike.
-    pub tag: u32,
+    pub tag: Tag,
 }
 
-/// A try as programs know it: the name to ask its outcome by.
+/// A try's place in its witness's books. A [copy](crate::copies) of its program may give another try the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TryId {
     /// The membership of the compute node that drew the id.
@@ -64,6 +67,19 @@ pub struct TryId {
     pub witness: HomeId,
     /// Counts this epoch's ids at this witness from 0, so that the outcomes pack into a bitmap.
     pub serial: u64,
+}
+
+/// Random bytes that are drawn with a try's id. A [copy](crate::copies) that draws the same id draws others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Salt(pub [u8; 8]);
+
+/// A try as programs know it: the name to ask its outcome by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TryName {
+    /// Whom to ask, and about what.
+    pub id: TryId,
+    /// None if the try was known to have committed before anybody had its name. No other try can commit under that id.
+    pub salt: Option<Salt>,
 }
 
 /// A section's place in line, kept across its tries. Smaller is older. Unique to a section.

@@ -223,7 +223,7 @@ impl AsyncSection {
             run.workspace.decline();
             return SectionId::default();
         }
-        SectionId::new(self.attempt.id(), self.space.id_seal())
+        SectionId::new(self.attempt.name(), self.space.id_seal())
     }
 
     /// Fails the try with `error`, unless it is over already, and returns what it has failed with.

@@ -194,15 +194,15 @@ impl Space {
 
     /// [`Space::outcome`] as a future, for any runtime.
     pub async fn outcome_async(&self, id: SectionId) -> Result<bool> {
-        let id = id.try_id(self.id_seal()).ok_or_else(|| {
+        let name = id.name(self.id_seal()).ok_or_else(|| {
             Error::Invalid(
                 "this is not the id of a section of this cluster; pass all 32 bytes, unchanged".into(),
             )
         })?;
         self.refuse_if_inherited()?;
-        let owner = self.0.lanes().find(|lane| lane.shared.has_had_epoch(id.epoch));
+        let owner = self.0.lanes().find(|lane| lane.shared.has_had_epoch(name.id.epoch));
         let mut port = owner.map_or_else(|| self.0.port(), LanePort::new);
-        match client::outcome(&mut port, id).await.map_err(|failure| self.describe(failure))? {
+        match client::outcome_of(&mut port, name).await.map_err(|failure| self.describe(failure))? {
             Outcome::Committed => Ok(true),
             Outcome::Aborted => Ok(false),
             Outcome::Forgotten => Err(Error::Forgotten),

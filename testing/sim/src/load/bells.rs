@@ -11,7 +11,7 @@ use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{Load, is_closing, join, outcome};
+use super::{Load, is_closing, join, outcome_of};
 use crate::world::Program;
 use crate::{MILLI, Seen};
 
@@ -62,7 +62,7 @@ pub async fn ring(program: Program, load: Load, heard: Rc<Cell<u64>>, mut rng: S
         word = match attempt.commit().await {
             Ok(()) => next,
             // If nobody can tell, only the last word, written outright, is safe.
-            Err(Failure::Unknown) => match outcome(&program, attempt.id()).await {
+            Err(Failure::Unknown) => match outcome_of(&program, attempt.name()).await {
                 Some(Outcome::Committed) => next,
                 Some(Outcome::Aborted) => word,
                 _ => return ring_last(&program, at).await,

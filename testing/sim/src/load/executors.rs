@@ -100,6 +100,10 @@ impl HangingPort {
 }
 
 impl Port for HangingPort {
+    fn random(&self) -> u64 {
+        self.program.random()
+    }
+
     fn now(&self) -> Now {
         self.program.now()
     }

@@ -15,7 +15,7 @@ mod slabs;
 use holdfast_checker::Shape;
 use holdfast_client::{self as client, Failure};
 use holdfast_wire::Peer;
-use holdfast_wire::ids::TryId;
+use holdfast_wire::ids::{TryId, TryName};
 use holdfast_wire::outcome::Outcome;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -161,8 +161,20 @@ pub async fn join(program: &Program) {
 
 /// Asks until there is an answer, or the load is closing.
 pub async fn outcome(program: &Program, id: TryId) -> Option<Outcome> {
+    ask_until_answered(program, async || client::outcome(&mut program.clone(), id).await).await
+}
+
+/// Like [`outcome`], by the try's name, as programs ask.
+pub async fn outcome_of(program: &Program, name: TryName) -> Option<Outcome> {
+    ask_until_answered(program, async || client::outcome_of(&mut program.clone(), name).await).await
+}
+
+async fn ask_until_answered(
+    program: &Program,
+    ask: impl AsyncFn() -> Result<Outcome, Failure>,
+) -> Option<Outcome> {
     loop {
-        match client::outcome(&mut program.clone(), id).await {
+        match ask().await {
             Ok(outcome) => return Some(outcome),
             Err(_) if is_closing(program) => return None,
             Err(_) => program.sleep(10 * MILLI).await,

@@ -2,13 +2,13 @@
 
 use holdfast_checker::{self as checker, Answer, Client, ClientId, Ending, Event, Op, OpenTry, Plan};
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_wire::ids::TryId;
+use holdfast_wire::ids::TryName;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::Extent;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{Load, is_closing, join, note_failure, outcome};
+use super::{Load, is_closing, join, note_failure, outcome_of};
 use crate::world::{Glimpse, Program, Stroke};
 use crate::{Micros, SECOND, Seen, spread};
 
@@ -51,14 +51,14 @@ pub async fn ask_around(program: Program, load: Load, mut rng: SmallRng) {
     }
 }
 
-async fn ask(program: &Program, about: checker::TryId, id: TryId) -> Option<Answer> {
-    let answer = outcome(program, id).await.map(|outcome| match outcome {
+async fn ask(program: &Program, about: checker::TryId, name: TryName) -> Option<Answer> {
+    let answer = outcome_of(program, name).await.map(|outcome| match outcome {
         Outcome::Committed => Answer::Committed,
         Outcome::Aborted => Answer::NotCommitted,
         Outcome::Forgotten => Answer::Forgotten,
     });
     if answer == Some(Answer::Committed) {
-        program.note_committed(id);
+        program.note_committed(name.id);
     }
     let (asker, at) = (program.process, program.true_time());
     program.record(answer.map(|answer| Event::Answer { about, asker, at, answer }));
@@ -101,7 +101,7 @@ impl Worker {
             self.program.record(open.end(ending, self.program.true_time()));
             let strokes = std::mem::take(&mut self.strokes);
             if ending == Ending::Committed {
-                id.into_iter().for_each(|id| self.program.note_committed(id));
+                id.into_iter().for_each(|name: TryName| self.program.note_committed(name.id));
             } else {
                 let glimpse = Glimpse { process: self.program.cache_owner, began, strokes };
                 self.program.books.borrow_mut().glimpses.push(glimpse);
@@ -134,7 +134,7 @@ impl Worker {
         plan: &Plan,
         open: &mut OpenTry,
         attempt: &mut Try<Program>,
-        id: &mut Option<TryId>,
+        id: &mut Option<TryName>,
         dawdling: Micros,
     ) -> Result<(), Failure> {
         let program = &self.program;
@@ -178,7 +178,7 @@ impl Worker {
         }
         program.record(open.committing(program.true_time()));
         if writes {
-            let id = *id.insert(attempt.id());
+            let id = *id.insert(attempt.name());
             if self.rng.random_bool(self.load.questions) {
                 program.books.borrow_mut().ids.push((open.id(), id));
             }

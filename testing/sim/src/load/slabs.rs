@@ -11,7 +11,7 @@ use holdfast_wire::space::PAGE_BYTES;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{Load, is_closing, join, note_failure, outcome};
+use super::{Load, is_closing, join, note_failure, outcome_of};
 use crate::world::Program;
 use crate::{Seen, spread};
 
@@ -104,7 +104,7 @@ pub async fn own(program: Program, load: Load, mut rng: SmallRng) {
             attempt.commit().await
         };
         let committed = match result.await.inspect_err(|&failure| note_failure(&program, failure)) {
-            Err(Failure::Unknown) => match outcome(&program, attempt.id()).await {
+            Err(Failure::Unknown) => match outcome_of(&program, attempt.name()).await {
                 None | Some(Outcome::Forgotten) => return,
                 Some(outcome) => outcome == Outcome::Committed,
             },

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use holdfast_client::{self as client, Failure, Mode, Try};
 use holdfast_wire::Peer;
+use holdfast_wire::ids::TryName;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::RUN_BYTES;
 use rand::Rng;
@@ -64,13 +65,18 @@ impl Mark {
 /// Whether each copy was told that each try committed. None: it was told nothing, or that nobody can tell.
 type Told = Rc<RefCell<BTreeMap<(Mark, u64), Option<bool>>>>;
 
+/// The name of each try, with the writes that it was taken after.
+type Names = Rc<RefCell<Vec<(Mark, TryName)>>>;
+
 pub fn run(world: &mut World, load: Load) {
     let (told, mut nemesis) = (Told::default(), Nemesis::new(load, 2 * SECOND, false));
     assert!(world.run_until(RECOVERY_LIMIT, World::is_whole));
     let copies = world.rng.random_range(1..=3);
     let (its_told, think) = (told.clone(), spread(&mut world.rng, 20 * MILLI, 100 * MILLI));
+    let names = Names::default();
+    let its_names = names.clone();
     let original = world.attach_copyable(copies, THREADS, async move |program, thread| {
-        work(&program, thread, think, &its_told).await;
+        work(&program, thread, think, &its_told, &its_names).await;
     });
     let faults: Vec<Fault> = FAULTS.choose_multiple(&mut world.rng, 2).copied().collect();
     let mut pass = |world: &mut World, longest| {
@@ -110,7 +116,8 @@ pub fn run(world: &mut World, load: Load) {
     demand_epochs_of_their_own(world);
     world.books.borrow_mut().closing = true;
     assert!(world.run_until(RECOVERY_LIMIT, World::is_idle), "no progress\n{}", world.describe());
-    judge(world, told.take());
+    let there = judge(world, told.take());
+    ask_as_supervisor(world, names.take(), &there);
 }
 
 fn demand_epochs_of_their_own(world: &mut World) {
@@ -124,7 +131,7 @@ fn demand_epochs_of_their_own(world: &mut World) {
     assert!(world.run_until(RECOVERY_LIMIT, are_apart), "copies share an epoch, or have none");
 }
 
-async fn work(program: &Program, thread: u64, think: u64, told: &Told) {
+async fn work(program: &Program, thread: u64, think: u64, told: &Told, names: &Names) {
     let mut last_committed: Option<Mark> = None;
     for number in (0..MAX_TRIES).take_while(|_| !program.books.borrow().closing) {
         load::join(program).await;
@@ -141,10 +148,15 @@ async fn work(program: &Program, thread: u64, think: u64, told: &Told) {
             continue;
         }
         told.borrow_mut().insert((mark, program.copy()), None);
-        let id = attempt.id();
-        let committed = match attempt.commit().await {
+        if !number.is_multiple_of(3) {
+            attempt.name();
+        }
+        let result = attempt.commit().await;
+        let name = attempt.name();
+        names.borrow_mut().push((mark, name));
+        let committed = match result {
             Ok(()) => Some(true),
-            Err(Failure::Unknown) => match client::outcome(&mut program.clone(), id).await {
+            Err(Failure::Unknown) => match client::outcome_of(&mut program.clone(), name).await {
                 Ok(Outcome::Committed) => Some(true),
                 Ok(Outcome::Aborted) => Some(false),
                 Ok(Outcome::Forgotten) | Err(_) => None,
@@ -156,7 +168,24 @@ async fn work(program: &Program, thread: u64, think: u64, told: &Told) {
     }
 }
 
-fn judge(world: &mut World, told: BTreeMap<(Mark, u64), Option<bool>>) {
+/// A third program asks about the tries whose writes are one copy's alone.
+fn ask_as_supervisor(world: &mut World, names: Vec<(Mark, TryName)>, there: &BTreeMap<Mark, bool>) {
+    let supervisor = world.attach();
+    let names: BTreeMap<Mark, TryName> =
+        names.into_iter().filter(|(mark, _)| there.contains_key(mark)).collect();
+    let ask = |(mark, name)| {
+        (mark, world.spawn(supervisor, async move |program| load::outcome_of(&program, name).await))
+    };
+    for (mark, job) in Vec::from_iter(names.into_iter().map(ask)) {
+        let (answer, wrong) =
+            (world.finish(job), if there[&mark] { Outcome::Aborted } else { Outcome::Committed });
+        assert_ne!(answer, Some(wrong), "a third program was told so of {mark:?}");
+    }
+}
+
+/// Returns whether each try's writes are there, unless they are common to several copies.
+fn judge(world: &mut World, told: BTreeMap<(Mark, u64), Option<bool>>) -> BTreeMap<Mark, bool> {
+    let mut there = BTreeMap::new();
     let (reader, marks): (Peer, Vec<Mark>) = (world.attach(), told.keys().map(|&(mark, _)| mark).collect());
     let found = world.perform(reader, async move |program| {
         let places: Vec<(u64, usize)> =
@@ -178,5 +207,7 @@ fn judge(world: &mut World, told: BTreeMap<(Mark, u64), Option<bool>>) {
         let is_common = told.range((*mark, 0)..=(*mark, u64::MAX)).count() > 1 || mark.copy != *copy;
         let is_right = committed.is_none_or(|committed| committed == is_there || (is_there && is_common));
         assert!(is_right, "copy {copy} was told {committed:?} of {mark:?}, which reads as {words:?}");
+        there.extend((!is_common).then_some((*mark, is_there)));
     }
+    there
 }

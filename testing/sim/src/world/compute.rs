@@ -67,6 +67,7 @@ impl Compute {
     ) -> (Vec<(Peer, Message)>, Micros) {
         self.mirrors.iter_mut().for_each(|mirror| _ = mirror.round(true_now, clock, inbox.clone()));
         let now = clock.read(true_now);
+        self.coordinator.stir(self.program.copy());
         for input in inbox {
             match input {
                 Input::Packet(from, packet) => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use holdfast_checker::Event;
 use holdfast_client::{ClaimBound, Completion, Mode, Note, Port, Request, Shared, Try};
 use holdfast_wire::Now;
-use holdfast_wire::ids::TryId;
+use holdfast_wire::ids::{TryId, TryName};
 use rustc_hash::FxHashMap;
 
 use crate::{Coverage, Micros, Seen};
@@ -26,7 +26,7 @@ pub struct Books {
     /// The checker's record.
     pub history: Vec<Event>,
     /// Tries that changed something and called commit, or may yet: by the checker's name and the system's.
-    pub ids: Vec<(holdfast_checker::TryId, TryId)>,
+    pub ids: Vec<(holdfast_checker::TryId, TryName)>,
     /// The tries that the oracle judges byte by byte.
     pub scribbles: Vec<super::Scribble>,
     /// The checker's tries that did not commit.
@@ -170,6 +170,11 @@ impl Port for Program {
 
     fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// Mirrors must draw alike until they are copies.
+    fn random(&self) -> u64 {
+        self.copy()
     }
 
     fn claim_bound(&self) -> ClaimBound {

@@ -8,9 +8,9 @@ use std::task::{Context, Waker};
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program, Snapshot};
-use holdfast_sim::{MILLI, SECOND, Setup, World, load};
-use holdfast_wire::ids::TryId;
-use holdfast_wire::message::{HomeReply, HomeRequest, Prepare, RootRequest};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::ids::{TryId, TryName};
+use holdfast_wire::message::{HomeReply, HomeRequest, Prepare, RootReply, RootRequest};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::{Message, Peer};
@@ -161,7 +161,7 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
 /// Two of its threads ask, one just before the witness forgets and one just after, and the answers cross.
 #[test]
 fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
-    fn answer_in(envelope: &Envelope) -> Option<(u64, Outcome)> {
+    fn answer_in(envelope: &Envelope) -> Option<(u128, Outcome)> {
         let Message::FromHome(_, HomeReply::Outcome(request, outcome, ..)) = envelope.message else {
             return None;
         };
@@ -362,6 +362,172 @@ fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
     world.run_for(2 * SECOND);
     assert!(results.borrow()[&number(copy)].is_err());
     assert_eq!([read_words(&mut world, 0), read_words(&mut world, number(copy))], [[1, 1], [0, 0]]);
+}
+
+/// When a program takes a try's name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Taken {
+    BeforeSnapshot,
+    BeforeCommit,
+    AfterCommit,
+}
+
+/// The original commits its words, and the copy fails to. Returns their tries' names.
+fn names_of_two_copies_tries(world: &mut World, taken: Taken, later: Micros) -> (Peer, [TryName; 2]) {
+    let (names, is_ready) = (Rc::new(RefCell::new(BTreeMap::new())), Rc::new(RefCell::new(false)));
+    let (its_names, its_readiness) = (names.clone(), is_ready.clone());
+    let original = world.attach_copyable(1, 1, async move |program, _| {
+        load::join(&program).await;
+        let mut attempt = program.begin(Mode::Writing);
+        get(&mut attempt, X).await.unwrap();
+        let early = (taken == Taken::BeforeSnapshot).then(|| attempt.name());
+        program.sleep(5 * MILLI).await;
+        its_readiness.replace(true);
+        program.sleep(20 * MILLI).await;
+        put(&mut attempt, words_of(program.copy())[0], 1);
+        let early = early.or((taken == Taken::BeforeCommit).then(|| attempt.name()));
+        assert_eq!(attempt.commit().await.is_ok(), program.copy() == 0);
+        assert!(early.is_none_or(|early| early == attempt.name()));
+        its_names.borrow_mut().insert(program.copy(), attempt.name());
+    });
+    assert!(world.run_until(SECOND, |_| *is_ready.borrow()));
+    let snapshot = world.take_snapshot(original);
+    world.run_for(later);
+    world.kill(original, Death::PowerLoss);
+    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    assert!(world.run_until(20 * SECOND, |_| names.borrow().contains_key(&number(copy))));
+    assert_eq!([read_words(world, 0), read_words(world, number(copy))], [[1, 0], [0, 0]]);
+    let names = [0, number(copy)].map(|copy| names.borrow()[&copy]);
+    assert_eq!(names[0].id, names[1].id);
+    (copy, names)
+}
+
+fn ask_about(world: &mut World, asker: Peer, name: TryName) -> Outcome {
+    world.perform(asker, async move |program| load::outcome_of(&program, name).await).unwrap()
+}
+
+#[test]
+fn nobody_is_told_of_one_copys_try_by_the_name_of_the_others() {
+    for taken in [Taken::BeforeCommit, Taken::AfterCommit] {
+        for later in [30 * MILLI, 10 * SECOND] {
+            let (mut world, supervisor, _) = stage();
+            let (copy, [committed, failed]) = names_of_two_copies_tries(&mut world, taken, later);
+            assert_eq!(ask_about(&mut world, supervisor, committed), Outcome::Committed);
+            assert_ne!(ask_about(&mut world, copy, committed), Outcome::Aborted, "{taken:?}, {later}");
+            for asker in [supervisor, copy] {
+                let outcome = ask_about(&mut world, asker, failed);
+                assert_ne!(outcome, Outcome::Committed, "{taken:?}, {later}");
+                assert!(outcome == Outcome::Aborted || taken == Taken::AfterCommit, "{later}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_copy_is_not_told_of_the_others_commit_by_a_name_from_before_the_snapshot() {
+    let (mut world, _, _) = stage();
+    let (copy, [_, name]) = names_of_two_copies_tries(&mut world, Taken::BeforeSnapshot, 30 * MILLI);
+    assert_ne!(ask_about(&mut world, copy, name), Outcome::Committed);
+}
+
+#[test]
+fn nor_is_a_third_program_that_has_the_name_from_that_copy() {
+    holdfast_known::known_issue("id-before-snapshot", "told of the other copy's commit", || {
+        let (mut world, supervisor, _) = stage();
+        let (_, [_, name]) = names_of_two_copies_tries(&mut world, Taken::BeforeSnapshot, 30 * MILLI);
+        assert_ne!(
+            ask_about(&mut world, supervisor, name),
+            Outcome::Committed,
+            "told of the other copy's commit"
+        );
+    });
+}
+
+/// The witness was told that the try had no name.
+#[test]
+fn a_name_that_was_taken_in_doubt_still_serves_others_once_the_doubt_is_over() {
+    for drops_the_future in [false, true] {
+        let (mut world, program, supervisor) = stage();
+        let mut attempt = write_both(&mut world, program);
+        world.intercept(move |envelope| {
+            !drops_the_future
+                && envelope.to == program
+                && matches!(
+                    envelope.message,
+                    Message::FromHome(
+                        _,
+                        HomeReply::Vote(..) | HomeReply::Held { .. } | HomeReply::Outcome(..)
+                    )
+                )
+        });
+        let name = world.perform(program, async move |program| {
+            if drops_the_future {
+                assert!(pin!(attempt.commit()).poll(&mut Context::from_waker(Waker::noop())).is_pending());
+                program.sleep(SECOND).await;
+            } else {
+                assert_eq!(attempt.commit().await, Err(Failure::Unknown));
+            }
+            attempt.name()
+        });
+        world.stop_intercepting();
+        for asker in [supervisor, program, supervisor, program] {
+            assert_eq!(ask_about(&mut world, asker, name), Outcome::Committed);
+            world.run_for(30 * SECOND);
+        }
+    }
+}
+
+/// As when the network gives a link to one copy, and a hedge of it to the other. The copy reads a word of its own, which the
+/// original has just written, and gets the answers to the original's read of another.
+#[test]
+fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
+    for mode in [Mode::Writing, Mode::ReadOnly] {
+        let (mut world, writer, _) = stage();
+        write(&mut world, writer, X, 111);
+        let (read, is_ready) = (Rc::new(RefCell::new(BTreeMap::new())), Rc::new(RefCell::new(false)));
+        let (its_read, its_readiness) = (read.clone(), is_ready.clone());
+        let original = world.attach_copyable(1, 1, async move |program, _| {
+            load::join(&program).await;
+            run(&program, mode, async |attempt: &mut Try<Program>| get(attempt, Z).await).await.unwrap();
+            its_readiness.replace(true);
+            program.sleep(20 * MILLI).await;
+            let word = if program.copy() == 0 { X } else { words_of(0)[0] };
+            let value = get(&mut program.begin(mode), word).await;
+            its_read.borrow_mut().insert(program.copy(), value);
+        });
+        assert!(world.run_until(SECOND, |_| *is_ready.borrow()));
+        let snapshot = world.take_snapshot(original);
+        let is_answer = |envelope: &Envelope| {
+            matches!(
+                envelope.message,
+                Message::FromHome(_, HomeReply::Data { .. }) | Message::FromRoot(RootReply::Stamp { .. })
+            )
+        };
+        let answers = Rc::new(RefCell::new(Vec::new()));
+        let its_answers = answers.clone();
+        world.intercept(move |envelope| {
+            its_answers
+                .borrow_mut()
+                .extend((envelope.to == original && is_answer(envelope)).then(|| envelope.clone()));
+            false
+        });
+        assert!(world.run_until(SECOND, |_| read.borrow().contains_key(&0)));
+        world.kill(original, Death::PowerLoss);
+        write(&mut world, writer, words_of(0)[0], 222);
+
+        world.stop_intercepting();
+        let copy = world.resume_copy(snapshot, 25 * MILLI);
+        let (stamps, data): (Vec<_>, Vec<_>) =
+            answers.take().into_iter().partition(|it| matches!(it.message, Message::FromRoot(_)));
+        assert!(!data.is_empty() && !stamps.is_empty());
+        stamps.into_iter().for_each(|answer| world.deliver(&Envelope { to: copy, ..answer }));
+        if mode == Mode::Writing {
+            data.into_iter().for_each(|answer| world.deliver(&Envelope { to: copy, ..answer }));
+        }
+        assert!(world.run_until(20 * SECOND, |_| read.borrow().contains_key(&number(copy))));
+        let value = read.borrow()[&number(copy)];
+        assert!(matches!(value, Ok(222) | Err(_)), "{mode:?} read {value:?}");
+    }
 }
 
 fn assert_apart(world: &mut World, copies: &[Peer]) {

@@ -182,7 +182,8 @@ fn acknowledgements_for_an_epoch_that_has_not_begun_are_ignored() {
     let (mut world, a, _) = stage();
     write(&mut world, a, X, 1);
     let ended = next_acks(&mut world, a, 30 * SECOND).expect("there is news").ended;
-    let acks = Acks { epoch: world.view().unwrap().next_epoch, expired: ended.clone(), ended };
+    let acks =
+        Acks { epoch: world.view().unwrap().next_epoch, expired: ended.clone(), ended, doubted: [].into() };
     let message = Message::ToHome(0, HomeRequest::Acknowledge(Box::new(acks)));
     world.deliver(&Envelope { from: a, to: Peer::Node(0), message });
     world.run_for(2 * SECOND);

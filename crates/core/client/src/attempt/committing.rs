@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::reading::{MAX_FETCH_BYTES, covering};
 use super::{Mode, State, TOO_LARGE, Try};
 use crate::buffers::write_buffer::{Page, runs};
-use crate::port::{self, Commit, Done, Failure, News, Note, Port, Shares, Task};
+use crate::port::{self, Commit, Done, Failure, News, Note, Port, Shares, Task, Whose};
 
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {
@@ -48,7 +48,7 @@ impl<P: Port> Try<P> {
         let timeout = self.port.timeout().max(self.shared.timers.give_up * 2);
         let failure = loop {
             let deadline = self.port.now().saturating_add(timeout);
-            match port::outcome_by(&mut self.port, id, deadline).await {
+            match port::outcome_by(&mut self.port, id, Whose::Own, deadline).await {
                 Ok(Outcome::Committed) => {
                     self.note_committed();
                     return Ok(());
@@ -67,6 +67,8 @@ impl<P: Port> Try<P> {
     fn note_committed(&mut self) {
         self.shared.tally.count_commit(self.port.now().saturating_sub(self.began));
         self.this.state = State::Committed;
+        // The witness does not keep the salt of a try without a name.
+        self.this.salt.take_if(|_| !self.this.is_named);
         self.this.pinned.clear();
         self.end();
     }
@@ -111,9 +113,8 @@ impl<P: Port> Try<P> {
         if self.history.failed_tries > 0 {
             self.claim_blind_writes().await?;
         }
-        let (slot_map, number) = (&self.this.slot_map, self.this.caller.number);
-        let id =
-            *self.this.id.get_or_insert_with(|| slot_map.new_id(shares[number as usize % shares.len()].0));
+        let witness = shares[self.this.caller.number as usize % shares.len()].0;
+        let id = self.this.id.unwrap_or_else(|| self.draw_id(witness));
         if shares.iter().all(|&(home, _)| home != id.witness) {
             shares.push((id.witness, 0));
         }
@@ -126,6 +127,8 @@ impl<P: Port> Try<P> {
                 self.this.caller,
                 Commit {
                     id,
+                    salt: self.this.salt.expect("it is drawn with the id"),
+                    is_named: self.this.is_named,
                     read_at,
                     shares,
                     ops,

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_wire::ids::{Age, GroupId, HomeId, TryId};
+use holdfast_wire::ids::{Age, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
 use holdfast_wire::prefetch::warm;
@@ -92,6 +92,8 @@ struct Progress {
     caller: Caller,
     state: State,
     id: Option<TryId>,
+    /// Drawn with the id. See [`TryName::salt`].
+    salt: Option<Salt>,
     /// The program has taken the id.
     is_named: bool,
     stamp: Option<Time>,
@@ -164,6 +166,7 @@ impl Progress {
             slot_map,
             state: State::Open,
             id: None,
+            salt: None,
             is_named: false,
             stamp: None,
             reads,
@@ -347,13 +350,20 @@ impl<P: Port> Try<P> {
             return id;
         }
         let touched = self.touched_home().or(self.last_home.filter(|&home| self.shared.is_reachable(home)));
-        let id = self
-            .this
-            .slot_map
-            .new_id(touched.unwrap_or_else(|| self.shared.any_reachable(self.this.caller.number)));
-        (self.this.id, self.this.known) = (Some(id), true);
+        let id = self.draw_id(touched.unwrap_or_else(|| self.shared.any_reachable(self.this.caller.number)));
+        self.this.known = true;
         self.port.tell(Note(News::Named(self.this.caller, id)));
         id
+    }
+
+    /// What anybody may ask the try's outcome by. It takes the [id](Try::id), and is the same each time.
+    pub fn name(&mut self) -> TryName {
+        TryName { id: self.id(), salt: self.this.salt }
+    }
+
+    fn draw_id(&mut self, witness: HomeId) -> TryId {
+        self.this.salt = Some(Salt(self.port.random().to_le_bytes()));
+        *self.this.id.insert(self.this.slot_map.new_id(witness))
     }
 
     fn touched_pages(&self) -> impl Iterator<Item = PageNo> {

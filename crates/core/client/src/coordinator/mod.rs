@@ -160,7 +160,9 @@ impl<T> Coordinator<T> {
         let is_light = self.voting.is_light();
         match note.0 {
             News::Named(caller, id) => self.name(caller, id),
-            News::Unasked(id) | News::Learnt(id) => {
+            News::Unasked(id) => self.outcomes.end_doubt(id, is_light, live, &self.clock, &mut self.router),
+            News::Learnt(id) => {
+                self.outcomes.note_asked(id, live);
                 self.outcomes.end_doubt(id, is_light, live, &self.clock, &mut self.router)
             }
             News::Received(id) => {
@@ -228,6 +230,12 @@ impl<T> Coordinator<T> {
     /// The name that a node gave this process's newest connection. Call before the round's requests.
     pub fn set_newest_name(&mut self, name: u64) {
         self.membership.set_newest_name(name, &self.clock);
+    }
+
+    /// Takes fresh random bits, which keep its requests and tags apart from a [copy](holdfast_wire::copies)'s. Call after
+    /// anything has been taken from the program or the network, and before that is passed on.
+    pub fn stir(&mut self, random: u64) {
+        self.router.outbox.random = random;
     }
 
     /// Runs the timers, and sends what the round's requests have in common.
@@ -519,12 +527,12 @@ impl<T> Coordinator<T> {
                     self.handle_vote(home, key, Vote::Yes(proposal));
                 }
             }
-            HomeReply::Outcome(request, outcome, tag, _) if self.voting.is_settling(request) => {
+            HomeReply::Outcome(request, outcome, evidence, _) if self.voting.is_settling(request) => {
                 let live = self.membership.epoch();
                 let ended = self.voting.handle_outcome(
                     request,
                     outcome,
-                    tag,
+                    evidence.tag,
                     live,
                     &mut self.clock,
                     &mut self.router,
@@ -565,13 +573,14 @@ impl<T> Coordinator<T> {
             self.membership.beat_now(&self.clock);
         }
         let mut ends_doubt = false;
-        if let HomeReply::Outcome(_, outcome, tag, _) = &mut answer
-            && let Some(id) = self.rounds.outcome_asked_for(request)
+        if let HomeReply::Outcome(_, outcome, evidence, _) = &mut answer
+            && let Some((id, whose)) = self.rounds.outcome_asked_for(request)
         {
             let progress = || progress_of(id, &self.tries, &self.waiting, &self.voting);
             // The witness may not have heard of a `force` that this program has.
             let told = self.router.view().vouched_outcome(id.epoch, *outcome);
-            (*outcome, ends_doubt) = self.outcomes.handle_answer(id, told, *tag, progress, &self.clock);
+            (*outcome, ends_doubt) =
+                self.outcomes.handle_answer(id, whose, told, *evidence, progress, &self.clock);
             if *outcome == Outcome::Committed {
                 // The program is about to count on writes that its cache may not have heard of.
                 self.shared.cache.doubt();

@@ -19,18 +19,20 @@ pub struct Outbox {
     pub uplink: Option<Uplink>,
     /// Never reset, so an answer that outlives an epoch matches no later request.
     requests: u64,
+    /// Drawn for this round. A [copy](holdfast_wire::copies) of the process counts alike, but draws other bits.
+    pub random: u64,
 }
 
 impl Outbox {
     pub fn new(uplink: Option<Uplink>) -> Outbox {
-        Outbox { messages: Vec::new(), direct_messages: Vec::new(), uplink, requests: 0 }
+        Outbox { messages: Vec::new(), direct_messages: Vec::new(), uplink, requests: 0, random: 0 }
     }
 
     /// A request id, with room in its low bits for the place of a question.
     #[inline]
     pub fn new_request(&mut self) -> RequestId {
         self.requests += 1;
-        self.requests * MAX_QUESTIONS as u64
+        RequestId::from(self.random) << u64::BITS | RequestId::from(self.requests * MAX_QUESTIONS as u64)
     }
 
     #[inline]

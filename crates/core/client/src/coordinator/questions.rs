@@ -13,7 +13,7 @@ use super::clock::Clock;
 use super::completions::Completions;
 use super::open_tries::OpenTries;
 use super::router::Router;
-use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Questions, Role};
+use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Questions, Role, Whose};
 
 pub struct Rounds<T> {
     /// By the request id of the first question; the others follow on.
@@ -34,7 +34,7 @@ pub struct Round<T> {
     /// When a home last said that one of them waits behind another section.
     queued_at: Option<Now>,
     /// The questions of which a home has said so, by their places in the round.
-    queued: Vec<u64>,
+    queued: Vec<RequestId>,
     deadline: Now,
 }
 
@@ -92,10 +92,10 @@ impl<T> Rounds<T> {
     }
 
     /// The try whose outcome this request asks for, if it is such a question and its round is open.
-    pub fn outcome_asked_for(&self, request: RequestId) -> Option<TryId> {
-        let place = request % MAX_QUESTIONS as u64;
+    pub fn outcome_asked_for(&self, request: RequestId) -> Option<(TryId, Whose)> {
+        let place = request % MAX_QUESTIONS as RequestId;
         match self.rounds.get(&(request - place))?.asked.questions.get(place as usize)?.query {
-            Query::Outcome(id) => Some(id),
+            Query::Outcome(id, whose) => Some((id, whose)),
             _ => None,
         }
     }
@@ -108,7 +108,7 @@ impl<T> Rounds<T> {
         mut answer: HomeReply,
         ends_doubt: bool,
     ) -> Option<Round<T>> {
-        let place = request % MAX_QUESTIONS as u64;
+        let place = request % MAX_QUESTIONS as RequestId;
         let round = self.rounds.get_mut(&(request - place))?;
         if round.unanswered == round.asked.questions.len() {
             round.asked.warm();
@@ -132,7 +132,7 @@ impl<T> Rounds<T> {
 
     /// The home says that the read has a place in line, which keeps others waiting until it is released.
     pub fn handle_in_line(&self, home: HomeId, request: RequestId, tries: &mut OpenTries) {
-        let round = self.rounds.get(&(request - request % MAX_QUESTIONS as u64));
+        let round = self.rounds.get(&(request - request % MAX_QUESTIONS as RequestId));
         if let Some(caller) = round.and_then(|round| round.caller) {
             tries.note_claim(caller.number, home);
         }
@@ -148,7 +148,7 @@ impl<T> Rounds<T> {
         router: &mut Router,
     ) {
         self.handle_in_line(home, request, tries);
-        let place = request % MAX_QUESTIONS as u64;
+        let place = request % MAX_QUESTIONS as RequestId;
         let Some(round) = self.rounds.get_mut(&(request - place)) else { return };
         let question = round.asked.questions.get(place as usize);
         let question = question.filter(|question| question.home == home && question.answer.is_none());
@@ -166,7 +166,7 @@ impl<T> Rounds<T> {
     /// While any of a round's reads is queued, its try holds nothing but its places in line.
     #[inline]
     pub fn give_way(&self, request: RequestId, tries: &mut OpenTries, clock: &Clock, router: &mut Router) {
-        let Some(round) = self.rounds.get(&(request - request % MAX_QUESTIONS as u64)) else { return };
+        let Some(round) = self.rounds.get(&(request - request % MAX_QUESTIONS as RequestId)) else { return };
         let questions = &round.asked.questions;
         if let Some(caller) = round.caller
             && round.queued.iter().any(|&place| questions[place as usize].answer.is_none())

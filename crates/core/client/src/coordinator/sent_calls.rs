@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_wire::copies::{Voice, try_tag};
-use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
+use holdfast_wire::ids::{Epoch, GroupId, HomeId, Tag, TryId};
 use holdfast_wire::message::{
     Call, CallId, CallOutcome, FromCaller, HomeRequest, MAX_ECHO_AGE, POLL_INTERVAL, Poll, Standing, ToCaller,
 };
@@ -239,7 +239,8 @@ impl<T> Account<T> {
         let Unsent { ticket, deadline, call: NewCall { witness, procedure, about, input, reads } } = unsent;
         let id = TryId { epoch: self.epoch, witness, serial: self.next_serial };
         self.next_serial += 1;
-        let tag = try_tag(id, &input, around.voice, around.clock.now()) ^ procedure.0 as u32;
+        let tag = try_tag(id, &input, around.voice, around.clock.now(), around.router.outbox.random)
+            ^ procedure.0 as Tag;
         let call = Call { id: CallId { id, tag }, procedure, about, input, reads };
         around.send(witness, FromCaller::Send { call: call.clone(), echo });
         let outstanding = Outstanding {

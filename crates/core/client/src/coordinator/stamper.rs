@@ -42,6 +42,8 @@ pub struct Stamper {
 
 struct Ask {
     number: u64,
+    /// What the root is told, and answers by. A [copy](holdfast_wire::copies)'s ask has the same number, but not this.
+    token: u64,
     sent_at: Now,
     /// Its stamp will exceed this.
     floor: Time,
@@ -171,8 +173,9 @@ impl Stamper {
         }
         let number = self.next_ask;
         self.next_ask += 1;
-        self.asks.push_back(Ask { number, sent_at: clock.now(), floor, tally: Tally::default() });
-        let request = RootRequest::AskStamp { ask: number, epoch: Some(epoch), above: floor };
+        let token = number ^ router.outbox.random;
+        self.asks.push_back(Ask { number, token, sent_at: clock.now(), floor, tally: Tally::default() });
+        let request = RootRequest::AskStamp { ask: token, epoch: Some(epoch), above: floor };
         router.send_to_root_replicas(&Message::ToRoot(request));
     }
 
@@ -180,12 +183,13 @@ impl Stamper {
     pub fn handle_reply(
         &mut self,
         from: NodeId,
-        number: u64,
+        token: u64,
         mandate: Mandate,
         grant: Option<Grant>,
     ) -> Option<Answer> {
-        let place = self.asks.iter().position(|ask| ask.number == number)?;
+        let place = self.asks.iter().position(|ask| ask.token == token)?;
         let ask = &mut self.asks[place];
+        let number = ask.number;
         let (leader, grant) = ask.tally.count(from, mandate, grant)?;
         let asked_at = ask.sent_at;
         let map_version = grant.map_version;

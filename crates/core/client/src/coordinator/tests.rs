@@ -7,6 +7,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use holdfast_wire::copies::Evidence;
+use holdfast_wire::ids::Tag;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::lease::Lease;
@@ -114,6 +116,10 @@ impl World {
 }
 
 impl Port for Bench {
+    fn random(&self) -> u64 {
+        0
+    }
+
     fn now(&self) -> Now {
         self.0.borrow().now
     }
@@ -478,7 +484,7 @@ const FIRST_ID: TryId = TryId { epoch: 1, witness: 0, serial: 0 };
 
 impl Bench {
     /// Asks about an id, and has the witness say "committed". The program receives that when the result is called.
-    fn hear_committed(&self, id: TryId, tag: Option<u32>) -> impl FnOnce() -> Outcome {
+    fn hear_committed(&self, id: TryId, tag: Option<Tag>) -> impl FnOnce() -> Outcome {
         let mut port = self.clone();
         let mut asking = Box::pin(async move { crate::outcome(&mut port, id).await });
         assert!(asking.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
@@ -487,7 +493,7 @@ impl Bench {
         coordinator.handle_answer(
             id.witness,
             request,
-            HomeReply::Outcome(request, Outcome::Committed, tag, Time::ZERO),
+            HomeReply::Outcome(request, Outcome::Committed, Evidence { tag, salt: None }, Time::ZERO),
         );
         let ((), Completion(result)) = coordinator.drain_completions().next().unwrap();
         move || {
@@ -496,12 +502,12 @@ impl Bench {
         }
     }
 
-    fn told_if_committed(&self, id: TryId, tag: Option<u32>) -> Outcome {
+    fn told_if_committed(&self, id: TryId, tag: Option<Tag>) -> Outcome {
         self.hear_committed(id, tag)()
     }
 
     /// Leaves the try with [`FIRST_ID`] in doubt. Returns its tag.
-    fn doubt_first_try(&self) -> u32 {
+    fn doubt_first_try(&self) -> Tag {
         self.0.borrow_mut().votes = false;
         let mut attempt = self.begin_writing(&[0]);
         assert_eq!(attempt.id(), FIRST_ID);

@@ -103,6 +103,8 @@ impl Sealed {
         let id = map.new_id(shares[caller.number as usize % shares.len()].0);
         let commit = Commit {
             id,
+            salt: Default::default(),
+            is_named: false,
             read_at: None,
             shares,
             ops,

@@ -24,7 +24,7 @@ const RECORD_BYTES: usize = 32;
 pub enum Record {
     /// A batch has committed with the run of the call that has this tag.
     Returned {
-        tag: u32,
+        tag: holdfast_wire::ids::Tag,
         succeeded: bool,
         result: Bytes,
     },

@@ -7,8 +7,9 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::ids::{Epoch, HomeId, TryKey};
-use holdfast_wire::message::{Acks, Mark, Participant, Participants, Settled, decode, encode};
+use holdfast_wire::copies::Evidence;
+use holdfast_wire::ids::{Epoch, HomeId, Salt, Tag, TryKey};
+use holdfast_wire::message::{Acks, Mark, Participant, Participants, Settled, Witness, decode, encode};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Time;
@@ -56,7 +57,7 @@ struct Ledger {
     /// One bit for each serial that is not forgotten, in blocks. No block is all zeros.
     committed: BTreeMap<u64, [u64; 8]>,
     /// Of the commits that are not acknowledged, by serial. A [copy](holdfast_wire::copies) may be in doubt about the same id.
-    tags: BTreeMap<u64, u32>,
+    tags: BTreeMap<u64, (Tag, Salt)>,
     /// Somebody has been told that they did not commit, so no try may be prepared under them.
     closed: BTreeSet<u64>,
     steps_since_end: u32,
@@ -154,6 +155,54 @@ impl Bounds {
     }
 }
 
+/// The salts of the commits that a program may have a name for. Only they tell those from a [copy](holdfast_wire::copies)'s tries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Salts {
+    /// By epoch and block, each with its place in the block, in order. None is empty.
+    blocks: BTreeMap<(Epoch, u64), Vec<(u16, Salt)>>,
+    count: usize,
+}
+
+impl Salts {
+    /// A list has up to twice the room that it needs.
+    fn weight(&self) -> Weight {
+        Weight::of(self.blocks.len(), 100, 12) + Weight::of(self.count, 20, 10)
+    }
+
+    fn locate(epoch: Epoch, serial: u64) -> ((Epoch, u64), u16) {
+        ((epoch, serial / BLOCK_BITS), (serial % BLOCK_BITS) as u16)
+    }
+
+    fn get(&self, epoch: Epoch, serial: u64) -> Option<Salt> {
+        let (block, place) = Salts::locate(epoch, serial);
+        let block = self.blocks.get(&block)?;
+        block.binary_search_by_key(&place, |&(place, _)| place).ok().map(|at| block[at].1)
+    }
+
+    fn insert(&mut self, epoch: Epoch, serial: u64, salt: Salt) {
+        let (block, place) = Salts::locate(epoch, serial);
+        let block = self.blocks.entry(block).or_default();
+        if let Err(at) = block.binary_search_by_key(&place, |&(place, _)| place) {
+            block.insert(at, (place, salt));
+            self.count += 1;
+        }
+    }
+
+    fn forget(&mut self, epoch: Epoch, forgotten: &Serials) {
+        let mut emptied = Vec::new();
+        for (&key, block) in self.blocks.range_mut((epoch, 0)..=(epoch, forgotten.bound() / BLOCK_BITS)) {
+            self.count -= block.len();
+            block.retain(|&(place, _)| !forgotten.contains(key.1 * BLOCK_BITS + u64::from(place)));
+            block.shrink_to_fit();
+            self.count += block.len();
+            emptied.extend(block.is_empty().then_some(key));
+        }
+        for key in emptied {
+            self.blocks.remove(&key);
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
@@ -162,6 +211,8 @@ pub struct Ledgers {
     /// Those whose day is over, but which have tries in doubt. A crash leaves one for good, so they are kept encoded.
     dormant: BTreeMap<Epoch, Box<[u8]>>,
     spent: Bounds,
+    /// Apart from the ledgers, since there may be too many to unpack for each question.
+    salts: Salts,
 }
 
 impl Ledgers {
@@ -169,6 +220,7 @@ impl Ledgers {
         Weight::of(self.by_epoch.len(), 1300, 64)
             + Weight::of(self.resting.len() + self.dormant.len(), 100, 32)
             + self.spent.weight()
+            + self.salts.weight()
     }
 
     /// None: the try has neither committed nor been closed.
@@ -205,15 +257,19 @@ impl Ledgers {
         self.ledger(epoch).commit(serial);
     }
 
-    pub fn keep_tag(&mut self, key: TryKey, serial: u64) {
+    pub fn keep_evidence(&mut self, key: TryKey, Witness { serial, salt, is_named }: Witness) {
         let ledger = self.ledger(key.epoch);
         if !ledger.acknowledged.contains(serial) {
-            ledger.tags.insert(serial, key.tag);
+            ledger.tags.insert(serial, (key.tag, salt));
+        }
+        if is_named && !ledger.forgotten.contains(serial) {
+            self.salts.insert(key.epoch, serial, salt);
         }
     }
 
-    pub fn tag(&self, epoch: Epoch, serial: u64) -> Option<u32> {
-        self.find(epoch)?.tags.get(&serial).copied()
+    pub fn evidence(&self, epoch: Epoch, serial: u64) -> Evidence {
+        let (tag, salt) = self.find(epoch).and_then(|ledger| ledger.tags.get(&serial).copied()).unzip();
+        Evidence { tag, salt: salt.or_else(|| self.salts.get(epoch, serial)) }
     }
 
     pub fn close(&mut self, epoch: Epoch, serial: u64) {
@@ -223,13 +279,20 @@ impl Ledgers {
     pub fn acknowledge(&mut self, acks: &Acks) {
         let ledger = self.ledger(acks.epoch);
         let before = ledger.acknowledged.clone();
+        let doubted = acks.doubted.iter().filter_map(|&serial| Some((serial, ledger.tags.get(&serial)?.1)));
+        let doubted: Vec<(u64, Salt)> = doubted.collect();
         ledger.acknowledged.insert_all(&acks.ended);
         if ledger.acknowledged != before {
             ledger.tags.retain(|&serial, _| !ledger.acknowledged.contains(serial));
             ledger.steps_since_end = ledger.steps_since_end.min(STEPS_TO_FORGET - STEPS_OF_GRACE);
         }
-        if acks.expired != ledger.forgotten {
+        let forgets = acks.expired != ledger.forgotten;
+        if forgets {
             ledger.forget(&acks.expired);
+        }
+        doubted.into_iter().for_each(|(serial, salt)| self.salts.insert(acks.epoch, serial, salt));
+        if forgets {
+            self.salts.forget(acks.epoch, &acks.expired);
         }
     }
 
@@ -251,6 +314,7 @@ impl Ledgers {
             ledger.steps_since_end = ledger.steps_since_end.saturating_add(1);
             if ledger.steps_since_end == STEPS_TO_FORGET + 1 {
                 ledger.forget(&ledger.acknowledged.clone());
+                self.salts.forget(epoch, &ledger.forgotten);
             }
             if ledger.steps_since_end <= STEPS_TO_FORGET {
                 self.resting.insert(epoch, (ledger.steps_since_end, ledger.pack()));
@@ -379,7 +443,12 @@ mod tests {
     fn an_ended_epoch_is_remembered_for_a_day_and_then_forgotten_not_denied() {
         let mut ledgers = Ledgers::default();
         ledgers.commit(2, 7);
-        ledgers.acknowledge(&Acks { epoch: 2, ended: (0..=7).collect(), expired: Serials::default() });
+        ledgers.acknowledge(&Acks {
+            epoch: 2,
+            ended: (0..=7).collect(),
+            expired: Serials::default(),
+            doubted: [].into(),
+        });
         let steps_in_a_day = 24 * 3600 / AGE_STEP.as_secs();
         (0..steps_in_a_day).for_each(|_| ledgers.age(&[1], 3));
         assert_eq!(ledgers.outcome(2, 7), Some(Outcome::Committed));
@@ -387,6 +456,29 @@ mod tests {
         ledgers.close(2, 7);
         assert_eq!(ledgers.outcome(2, 7), Some(Outcome::Forgotten));
         assert_eq!(ledgers.outcome(1, 0), None, "the older epoch is still live");
+    }
+
+    fn witness(serial: u64, is_named: bool) -> Witness {
+        Witness { serial, salt: Salt(serial.to_le_bytes()), is_named }
+    }
+
+    #[test]
+    fn a_salt_lasts_as_long_as_its_outcome_if_its_try_was_named_or_in_doubt() {
+        let mut ledgers = Ledgers::default();
+        for serial in (0..2000).rev() {
+            ledgers.commit(1, serial);
+            ledgers
+                .keep_evidence(TryKey { epoch: 1, order: serial, tag: 0 }, witness(serial, serial % 2 == 0));
+        }
+        let is_kept =
+            |ledgers: &Ledgers, serial| ledgers.evidence(1, serial).salt == Some(witness(serial, true).salt);
+        let kept = |ledgers: &Ledgers| Vec::from_iter((0..2000).filter(|&serial| is_kept(ledgers, serial)));
+        assert_eq!(kept(&ledgers).len(), 2000);
+        let (ended, expired) = (Serials::below(2000), Serials::below(1994));
+        ledgers.acknowledge(&Acks { epoch: 1, ended, expired, doubted: [5, 1997].into() });
+        assert_eq!((kept(&ledgers), ledgers.salts.count), (vec![1994, 1996, 1997, 1998], 4));
+        pass_a_day(&mut ledgers, 2);
+        assert_eq!((kept(&ledgers), ledgers.salts.count, ledgers.salts.blocks.len()), (vec![], 0, 0));
     }
 
     fn pass_a_day(ledgers: &mut Ledgers, next_epoch: Epoch) {
@@ -405,7 +497,7 @@ mod tests {
             .for_each(|serial| ledgers.commit(1, serial));
         ledgers.close(1, closed);
         let ended: Serials = (0..count).filter(|serial| !(committed..=unseen).contains(serial)).collect();
-        ledgers.acknowledge(&Acks { epoch: 1, expired: ended.clone(), ended });
+        ledgers.acknowledge(&Acks { epoch: 1, expired: ended.clone(), ended, doubted: [].into() });
         pass_a_day(&mut ledgers, 2);
         let outcomes =
             [4, committed, closed, unseen, count - 1, count].map(|serial| ledgers.outcome(1, serial));
@@ -413,7 +505,12 @@ mod tests {
         assert_eq!(outcomes, [forgotten, yes, no, None, forgotten, yes]);
         assert_eq!(ledgers.find(1).unwrap().committed.len(), 2);
 
-        ledgers.acknowledge(&Acks { epoch: 1, ended: (0..=count).collect(), expired: Serials::default() });
+        ledgers.acknowledge(&Acks {
+            epoch: 1,
+            ended: (0..=count).collect(),
+            expired: Serials::default(),
+            doubted: [].into(),
+        });
         ledgers.age(&[], 2);
         assert_eq!(ledgers.outcome(1, committed), yes);
         (0..STEPS_OF_GRACE).for_each(|_| ledgers.age(&[], 2));
@@ -427,7 +524,12 @@ mod tests {
         let next_epoch = 20_000;
         (1..next_epoch).for_each(|epoch| ledgers.commit(epoch, 0));
         for epoch in 2..next_epoch {
-            ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: Serials::default() });
+            ledgers.acknowledge(&Acks {
+                epoch,
+                ended: (0..1).collect(),
+                expired: Serials::default(),
+                doubted: [].into(),
+            });
         }
         pass_a_day(&mut ledgers, next_epoch);
         assert_eq!(ledgers.by_epoch.len() + ledgers.resting.len() + ledgers.dormant.len(), 1);
@@ -442,18 +544,24 @@ mod tests {
     fn a_crashed_epoch_is_packed_after_its_day_and_answers_as_before() {
         let mut ledgers = Ledgers::default();
         (0..5).for_each(|serial| ledgers.commit(1, serial));
-        ledgers.keep_tag(TryKey { epoch: 1, order: 5, tag: u32::MAX }, 4);
-        ledgers.acknowledge(&Acks { epoch: 1, ended: (0..4).collect(), expired: Serials::default() });
+        ledgers.keep_evidence(TryKey { epoch: 1, order: 5, tag: Tag::MAX }, witness(4, false));
+        ledgers.acknowledge(&Acks {
+            epoch: 1,
+            ended: (0..4).collect(),
+            expired: Serials::default(),
+            doubted: [].into(),
+        });
         pass_a_day(&mut ledgers, 2);
-        assert!(ledgers.by_epoch.is_empty() && ledgers.dormant[&1].len() < 32);
-        let answers = |ledgers: &Ledgers| ([3, 4, 5].map(|it| ledgers.outcome(1, it)), ledgers.tag(1, 4));
+        assert!(ledgers.by_epoch.is_empty() && ledgers.dormant[&1].len() < 32 + 13);
+        let answers =
+            |ledgers: &Ledgers| ([3, 4, 5].map(|it| ledgers.outcome(1, it)), ledgers.evidence(1, 4).tag);
         let [yes, no, forgotten] = [Outcome::Committed, Outcome::Aborted, Outcome::Forgotten].map(Some);
-        assert_eq!(answers(&ledgers), ([forgotten, yes, None], Some(u32::MAX)));
+        assert_eq!(answers(&ledgers), ([forgotten, yes, None], Some(Tag::MAX)));
         ledgers.close(1, 5);
-        assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(u32::MAX)));
+        assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(Tag::MAX)));
         ledgers.age(&[], 2);
         assert!(ledgers.by_epoch.is_empty() && ledgers.resting.is_empty());
-        assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(u32::MAX)));
+        assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(Tag::MAX)));
     }
 
     #[test]
@@ -527,7 +635,12 @@ mod tests {
 
     fn acknowledge_first(ledgers: &mut Ledgers, epoch: Epoch) {
         ledgers.commit(epoch, 0);
-        ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: (0..1).collect() });
+        ledgers.acknowledge(&Acks {
+            epoch,
+            ended: (0..1).collect(),
+            expired: (0..1).collect(),
+            doubted: [].into(),
+        });
     }
 
     #[test]
@@ -537,7 +650,12 @@ mod tests {
         let long_lived = 2;
         let next_epoch = 20_000;
         (long_lived..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
-        ledgers.acknowledge(&Acks { epoch: with_gap, ended: (1..2).collect(), expired: (1..2).collect() });
+        ledgers.acknowledge(&Acks {
+            epoch: with_gap,
+            ended: (1..2).collect(),
+            expired: (1..2).collect(),
+            doubted: [].into(),
+        });
         ledgers.age(&[long_lived], next_epoch);
         assert_eq!(
             (ledgers.by_epoch.len() + ledgers.resting.len()) as Epoch,
@@ -587,8 +705,9 @@ mod tests {
         ledgers.close(1, 0);
         acknowledge_first(&mut ledgers, 1);
         ledgers.commit(1, 0);
-        ledgers.keep_tag(TryKey { epoch: 1, order: 1, tag: 1 }, 0);
+        ledgers.keep_evidence(TryKey { epoch: 1, order: 1, tag: 1 }, witness(0, true));
         let Ledger { closed, committed, tags, .. } = &ledgers.by_epoch[&1];
         assert!(closed.is_empty() && committed.is_empty() && tags.is_empty());
+        assert!(ledgers.salts.blocks.is_empty());
     }
 }

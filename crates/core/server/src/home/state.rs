@@ -161,7 +161,7 @@ impl Books {
         crate::planted::note_commit(yes.key, time);
         if let Some(witness) = yes.witness {
             self.ledgers.commit(yes.key.epoch, witness.serial);
-            self.ledgers.keep_tag(yes.key, witness.serial);
+            self.ledgers.keep_evidence(yes.key, witness);
         }
         yes.returns.into_iter().for_each(|returned| self.calls.commit(returned));
         self.commits.record(yes.key, time, yes.participants);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ceiling::Promised;
 use crate::channel::Segment;
-use crate::ids::{Age, Epoch, Term, TryId};
+use crate::ids::{Age, Epoch, Tag, Term, TryId};
 use crate::lease::Lease;
 use crate::serials::Serials;
 use crate::space::{Lines, OFFSET_LIMIT};
@@ -31,7 +31,7 @@ pub struct CallId {
     /// Its witness is the home of the busy line.
     pub id: TryId,
     /// Tells it from the call of a copy of its program, which counts alike.
-    pub tag: u32,
+    pub tag: Tag,
 }
 
 /// A call on its way to an executor.

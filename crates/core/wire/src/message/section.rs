@@ -1,5 +1,7 @@
 //! The messages of a section: read, prepare, decide, settle.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -8,7 +10,8 @@ use smallvec::SmallVec;
 use super::caching::{FeedCursor, IdleLines, LinesAhead, Notice, Subscriber, Subscription};
 use super::{BatchPart, FromCaller, FromExecutor, ToCaller, ToExecutor};
 use crate::ceiling::Promised;
-use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
+use crate::copies::Evidence;
+use crate::ids::{Age, Epoch, HomeId, Salt, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
 use crate::outcome::Outcome;
 use crate::serials::Serials;
@@ -16,7 +19,8 @@ use crate::space::{Extent, LineMask, Lines, PageNo, Place};
 use crate::time::{Reading, Span, Time};
 
 /// Chosen by the asker, never reused in its incarnation, and echoed in the reply.
-pub type RequestId = u64;
+/// Its upper half is random, so that [copies](crate::copies) of a program do not share it.
+pub type RequestId = u128;
 /// The most bytes that one [`Read`] may ask for.
 pub const MAX_READ_BYTES: usize = 1 << 20;
 
@@ -240,9 +244,9 @@ pub enum HomeReply {
         /// How many voters make a majority of the home.
         quorum: u8,
     },
-    /// With the [tag](TryKey::tag) of the try that committed under the id, unless that has been acknowledged, and
+    /// With what is still known of the try that committed under the id, and
     /// a time that no commit here has passed so far. It promises nothing about later ones.
-    Outcome(RequestId, Outcome, Option<u32>, Time),
+    Outcome(RequestId, Outcome, Evidence, Time),
     /// The slots that the home answers for `at` the stamp, and their runs, each with a bit for each page. In the
     /// `vague` ones, a page that is not listed may have been zeroed.
     Listing {
@@ -472,9 +476,13 @@ pub struct Prepare {
 pub struct Witness {
     /// [`TryId::serial`].
     pub serial: u64,
+    /// Drawn with the id.
+    pub salt: Salt,
+    /// The program has taken the try's name, so the salt must be kept as long as the outcome.
+    pub is_named: bool,
 }
 
-/// What a witness may forget of an epoch's tries. Both sets only grow, so these may be lost, repeated or reordered.
+/// What a witness may forget of an epoch's tries. The first two sets only grow, so these may be lost, repeated or reordered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acks {
     /// The epoch whose serials these are.
@@ -484,6 +492,9 @@ pub struct Acks {
     pub ended: Serials,
     /// Those among them of which this has been true for over two minutes. They may be forgotten now.
     pub expired: Serials,
+    /// Those among the `ended` that the program was in doubt about. It may have taken their names after their prepares, so their
+    /// salts must be kept too.
+    pub doubted: BTreeSet<u64>,
 }
 
 /// A participant's answer to a [`Prepare`].

@@ -15,7 +15,7 @@ mod staging;
 mod voting;
 mod waiting;
 
-use holdfast_wire::ids::{TryId, TryKey};
+use holdfast_wire::ids::{Tag, TryId, TryKey};
 use holdfast_wire::time::{Now, Time};
 
 pub use self::voting::Voting;
@@ -53,5 +53,5 @@ pub struct Ended<T> {
     pub result: Result<Done, Failure>,
     /// Its tag, if the witness must keep its outcome: that is unknown, or a [copy](holdfast_wire::copies) of this program has
     /// committed under its id.
-    pub doubt: Option<u32>,
+    pub doubt: Option<Tag>,
 }

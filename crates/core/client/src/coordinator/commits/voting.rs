@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, own_outcome, try_tag};
-use holdfast_wire::ids::{Epoch, HomeId, NodeId, Term, TryId, TryKey};
+use holdfast_wire::ids::{Epoch, HomeId, NodeId, Tag, Term, TryId, TryKey};
 use holdfast_wire::message::{
     Decision, HomeRequest, Participant, Participants, Prepare, Refusal, RequestId, SETTLE_DELAY_STEP,
     Subscription, Witness,
@@ -115,14 +115,14 @@ impl<T> Voting<T> {
     }
 
     /// The tag of the try with this id, if its prepares are out.
-    pub fn tag_of(&self, id: TryId) -> Option<u32> {
+    pub fn tag_of(&self, id: TryId) -> Option<Tag> {
         self.sent.iter().find(|(_, sent)| sent.id == id).map(|(key, _)| key.tag)
     }
 
     /// The first phase: sends each participant its share.
     pub fn prepare(&mut self, ready: Ready<T>, voice: &Voice, clock: &Clock, router: &mut Router) -> TryKey {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
-        let Commit { id, read_at, shares, ops, map_version, batch, kept } = commit;
+        let Commit { id, salt, is_named, read_at, shares, ops, map_version, batch, kept } = commit;
         let result_bytes: usize = batch.iter().flat_map(|part| &part.returns).map(|it| it.result.len()).sum();
         // An executor has seen to it that its batches are quick, and could not spare the round trip.
         let is_large = ops.len() >= LARGE_BYTES && shares.len() > 1 && batch.is_empty();
@@ -136,7 +136,11 @@ impl<T> Voting<T> {
             "a try without its witness cannot be settled"
         );
 
-        let tag = if planted(Bug::CopiesShareKeys) { 0 } else { try_tag(id, &ops, voice, clock.now()) };
+        let tag = if planted(Bug::CopiesShareKeys) {
+            0
+        } else {
+            try_tag(id, &ops, voice, clock.now(), router.outbox.random)
+        };
         let key = self.next_key(caller.epoch, tag);
         let participants: Participants =
             shares.iter().map(|&(home, _)| Participant { home, term: router.term(home) }).collect();
@@ -161,7 +165,7 @@ impl<T> Voting<T> {
                 echo: router.reading(home).filter(|_| echoes),
                 read_at,
                 age: caller.age,
-                witness: (home == id.witness).then_some(Witness { serial: id.serial }),
+                witness: (home == id.witness).then_some(Witness { serial: id.serial, salt, is_named }),
                 direct,
                 settle_delay: size_mib + lag_steps,
                 lag_steps,
@@ -214,7 +218,7 @@ impl<T> Voting<T> {
         (!lines.is_empty()).then(|| Box::new(Subscription { subscriber: subscriber(), lines }))
     }
 
-    fn next_key(&mut self, epoch: Epoch, tag: u32) -> TryKey {
+    fn next_key(&mut self, epoch: Epoch, tag: Tag) -> TryKey {
         let last = self.last_key;
         let order = if last.epoch == epoch { last.order + 1 } else { 1 };
         self.last_key = TryKey { epoch, order, tag };
@@ -306,7 +310,7 @@ impl<T> Voting<T> {
         &mut self,
         request: RequestId,
         answer: Outcome,
-        tag: Option<u32>,
+        tag: Option<Tag>,
         live: Option<Epoch>,
         clock: &mut Clock,
         router: &mut Router,

@@ -4,7 +4,7 @@
 //! until the coordinator acknowledges that the program has it. A try that ends as unknown stays unacknowledged, across
 //! fences too, until the program has asked and been answered. It is a gap in a [`Serials`], and holds back no other try.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
@@ -42,6 +42,8 @@ struct Account {
     marks: VecDeque<(Now, Serials)>,
     /// What `ended` was at least [`KEEP_OUTCOMES_FOR`] ago.
     expired: Serials,
+    /// See [`Acks::doubted`]. Kept until the witness may forget them.
+    doubted: BTreeSet<u64>,
     has_changed_since_mark: bool,
     /// How many tries have ended since the witness was last told.
     untold: usize,
@@ -87,6 +89,12 @@ impl Accounts {
         }
     }
 
+    pub fn note_doubted(&mut self, id: TryId, live: Option<Epoch>) {
+        if let Some(account) = self.account(id, live) {
+            account.doubted.insert(id.serial);
+        }
+    }
+
     pub fn acknowledge(&mut self, id: TryId, live: Option<Epoch>, clock: &Clock, router: &mut Router) {
         let Some(account) = self.account(id, live) else { return };
         account.ended.insert(id.serial);
@@ -128,6 +136,7 @@ impl Accounts {
         self.accounts.retain(|&(epoch, witness), account| {
             let is_live = live == Some(epoch);
             let is_recent = account.mark(awake, if is_live { root_heard_at } else { awake });
+            account.doubted.retain(|&serial| !(is_live && account.expired.contains(serial)));
             due.extend(is_recent.then_some((epoch, witness)));
             is_recent || is_live || !account.ended.gaps().is_empty()
         });
@@ -155,7 +164,7 @@ impl Accounts {
             Serials::default()
         };
         assert!(expired.bound() <= account.ended.bound(), "a witness would forget a try that has not ended");
-        let acks = Acks { epoch, ended: account.ended.clone(), expired };
+        let acks = Acks { epoch, ended: account.ended.clone(), expired, doubted: account.doubted.clone() };
         router.send(witness, HomeRequest::Acknowledge(Box::new(acks)), clock);
     }
 

@@ -14,8 +14,8 @@ mod losses;
 use std::sync::Arc;
 
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::copies::own_outcome;
-use holdfast_wire::ids::{Epoch, TryId};
+use holdfast_wire::copies::{Evidence, named_outcome, own_outcome};
+use holdfast_wire::ids::{Epoch, Tag, TryId};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
@@ -26,14 +26,14 @@ use super::clock::Clock;
 use super::commits::Ended;
 use super::router::Router;
 use crate::Shared;
-use crate::port::Failure;
+use crate::port::{Failure, Whose};
 
 pub struct Outcomes {
     accounts: Accounts,
     /// The commits whose results have not reached their tries. None of them is acknowledged.
     unreceived: FxHashMap<TryId, Unreceived>,
     /// The tags of the tries that are in doubt, or whose ids a copy of this program has committed under. None of them is acknowledged.
-    doubted: FxHashMap<TryId, u32>,
+    doubted: FxHashMap<TryId, Tag>,
     drawn: Drawn,
     successes: Successes,
     losses: Losses,
@@ -56,7 +56,7 @@ pub enum Progress {
     /// Open, or waiting to be sent.
     Unsent,
     /// Its prepares are out, with this tag.
-    Sent(u32),
+    Sent(Tag),
     /// Neither: it has ended, or the coordinator has not heard of it.
     Unknown,
 }
@@ -141,6 +141,13 @@ impl Outcomes {
         }
     }
 
+    /// The program has asked about the try. If it was in doubt, it may have taken the name after the witness was told that it had not.
+    pub fn note_asked(&mut self, id: TryId, live: Option<Epoch>) {
+        if self.doubted.contains_key(&id) || self.unreceived.contains_key(&id) {
+            self.accounts.note_doubted(id, live);
+        }
+    }
+
     /// The program has learnt this try's outcome, or can never ask.
     pub fn end_doubt(
         &mut self,
@@ -176,21 +183,31 @@ impl Outcomes {
     pub fn handle_answer(
         &mut self,
         id: TryId,
+        whose: Whose,
         told: Outcome,
-        tag: Option<u32>,
+        evidence: Evidence,
         progress: impl FnOnce() -> Progress,
         clock: &Clock,
     ) -> (Outcome, bool) {
-        let outcome = self.outcome_here(id, told, tag, progress);
+        let here = self.outcome_here(id, told, evidence.tag, progress);
+        let outcome = match whose {
+            Whose::Own => here,
+            Whose::Named(None) => told,
+            Whose::Named(Some(salt)) => match named_outcome(told, evidence, salt) {
+                // The name is the other copy's, or was taken before the two parted and stands for both their tries.
+                Outcome::Committed if here != Outcome::Committed => Outcome::Forgotten,
+                outcome => outcome,
+            },
+        };
         let is_own = self.may_be_own(id);
-        if is_own && outcome == Outcome::Committed {
+        if is_own && here == Outcome::Committed {
             // The tag goes when the doubt ends, and the program may ask again.
             self.note_success(id, clock);
         }
         // If a copy of the program has used the id, later answers must be put right as well. "Forgotten" does not rule
         // that out, and may have overtaken the answer to an earlier question. And an answer about an id that is yet to
         // be drawn says nothing of the try that will have it.
-        let ends_doubt = is_own && outcome == told && told != Outcome::Forgotten;
+        let ends_doubt = is_own && here == told && outcome == told && told != Outcome::Forgotten;
         (outcome, ends_doubt)
     }
 
@@ -200,7 +217,7 @@ impl Outcomes {
         &self,
         id: TryId,
         answer: Outcome,
-        tag: Option<u32>,
+        tag: Option<Tag>,
         progress: impl FnOnce() -> Progress,
     ) -> Outcome {
         if answer != Outcome::Committed || !self.may_be_own(id) {

@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::ids::{Epoch, HomeId, Peer, TryKey};
+use holdfast_wire::ids::{Epoch, HomeId, Peer, Tag, TryKey};
 use holdfast_wire::message::{
     BatchPart, Call, CallId, CallOutcome, Event, FromCaller, Poll, Refusal, Return, SessionId, Standing,
     ToCaller,
@@ -61,7 +61,7 @@ fn is_busy(about: u64, busy: &BusyLines) -> bool {
 }
 
 /// What it means for the call `asked` that the one with `tag` has committed under its id.
-fn returned(asked: CallId, tag: u32, succeeded: bool, result: &Bytes, is_busy: bool) -> CallOutcome {
+fn returned(asked: CallId, tag: Tag, succeeded: bool, result: &Bytes, is_busy: bool) -> CallOutcome {
     if tag != asked.tag && !planted(Bug::CopiesShareResults) {
         return CallOutcome::Taken;
     }

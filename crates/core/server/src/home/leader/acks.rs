@@ -28,6 +28,7 @@ impl UnloggedAcks {
         };
         known.ended.insert_all(&acks.ended);
         known.expired.insert_all(&acks.expired);
+        known.doubted.extend(acks.doubted);
     }
 
     pub fn take_due(&mut self, cx: &Host) -> Vec<Command> {
@@ -57,7 +58,7 @@ mod tests {
     use super::*;
 
     fn acks(ended: Serials, expired: Serials) -> Acks {
-        Acks { epoch: 1, ended, expired }
+        Acks { epoch: 1, ended, expired, doubted: [].into() }
     }
 
     #[test]

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_planted::{Bug, planted};
+use holdfast_wire::copies::Evidence;
 use holdfast_wire::ids::{Epoch, HomeId, TryId, TryKey};
 use holdfast_wire::message::{Decision, HomeReply, Prepare};
 use holdfast_wire::outcome::Outcome;
@@ -93,9 +94,9 @@ impl Witness {
             let serial = witness.serial;
             self.witnessed.remove(&(epoch, serial));
             if decision != Decision::Abort {
-                self.answer_askers(epoch, serial, Some(Outcome::Committed), Some(key.tag), cx);
+                self.answer_askers(epoch, serial, Some(Outcome::Committed), evidence_of(key, state), cx);
             } else if planted(Bug::AbortLeavesIdOpen) {
-                self.answer_askers(epoch, serial, Some(Outcome::Aborted), None, cx);
+                self.answer_askers(epoch, serial, Some(Outcome::Aborted), Evidence::default(), cx);
             } else if self.askers.contains_key(&(epoch, serial)) {
                 log.push(Command::Close { epoch, serial });
             }
@@ -105,7 +106,13 @@ impl Witness {
     /// A [`Command::Close`] is applied.
     pub fn note_closed(&mut self, epoch: Epoch, serial: u64, state: &State, cx: &mut Host) {
         let ledgers = &state.books.ledgers;
-        self.answer_askers(epoch, serial, ledgers.outcome(epoch, serial), ledgers.tag(epoch, serial), cx);
+        self.answer_askers(
+            epoch,
+            serial,
+            ledgers.outcome(epoch, serial),
+            ledgers.evidence(epoch, serial),
+            cx,
+        );
     }
 
     /// The epoch of each witnessed try whose decision is not applied.
@@ -138,14 +145,14 @@ impl Witness {
         };
         let ledgers = &state.books.ledgers;
         let answer = match key.filter(has_committed) {
-            Some(key) => Some((Outcome::Committed, Some(key.tag))),
-            None => ledgers.outcome(epoch, serial).map(|outcome| (outcome, ledgers.tag(epoch, serial))),
+            Some(&key) => Some((Outcome::Committed, evidence_of(key, state))),
+            None => ledgers.outcome(epoch, serial).map(|outcome| (outcome, ledgers.evidence(epoch, serial))),
         };
         let open =
             key.and_then(|&key| tries.get(key).map(|open| (key, open.settling.is_none() && !open.decided)));
-        if let (None, Some((outcome, tag))) = (open, answer) {
+        if let (None, Some((outcome, evidence))) = (open, answer) {
             let outcome = cx.view.vouched_outcome(epoch, outcome);
-            reply(self.home, asker.0, HomeReply::Outcome(asker.1, outcome, tag, self.latest_commit), cx);
+            reply(self.home, asker.0, HomeReply::Outcome(asker.1, outcome, evidence, self.latest_commit), cx);
             return None;
         }
         if open.is_none() && epoch >= cx.view.next_epoch {
@@ -170,13 +177,19 @@ impl Witness {
         epoch: Epoch,
         serial: u64,
         outcome: Option<Outcome>,
-        tag: Option<u32>,
+        evidence: Evidence,
         cx: &mut Host,
     ) {
         let Some(outcome) = outcome else { return };
         let outcome = cx.view.vouched_outcome(epoch, outcome);
         for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
-            reply(self.home, peer, HomeReply::Outcome(request, outcome, tag, self.latest_commit), cx);
+            reply(self.home, peer, HomeReply::Outcome(request, outcome, evidence, self.latest_commit), cx);
         }
     }
+}
+
+/// Of a try that is still prepared.
+fn evidence_of(key: TryKey, state: &State) -> Evidence {
+    let witness = state.prepared.get(&key).and_then(|prepared| prepared.yes.witness);
+    Evidence { tag: Some(key.tag), salt: witness.map(|witness| witness.salt) }
 }

@@ -253,7 +253,7 @@ fn nothing_stays_of_a_read_that_was_answered_or_given_up() {
 fn only_so_many_requests_wait() {
     let mut bench = Bench::serving();
     bench.leader.tries.locks_mut().lock(write_access(), CUT);
-    let most = MAX_WAITING_REQUESTS as u64;
+    let most = MAX_WAITING_REQUESTS as u128;
     for id in 0..=most {
         bench.leader.handle_read((READER, id), confirm(START, LATER), &bench.state, &mut bench.cx);
     }
