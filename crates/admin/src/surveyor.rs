@@ -59,7 +59,7 @@ impl Surveyor {
     pub fn new(cluster: &ClusterFile) -> Result<Surveyor, EndpointError> {
         let view = View::knowing(&cluster.layout, &cluster.added);
         Ok(Surveyor {
-            endpoint: Endpoint::dial_only(cluster)?,
+            endpoint: Endpoint::for_command(cluster)?,
             layout: cluster.layout.clone(),
             first_view: view.clone(),
             view,

@@ -34,6 +34,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         history: Default::default(),
         process: Default::default(),
         registered_at: None,
+        is_command: false,
     };
     for body in whole.0 {
         if let Ok(theirs) = ours.read_other(&body) {

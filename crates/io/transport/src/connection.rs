@@ -23,6 +23,9 @@ use crate::{Counters, Refusal, socket};
 /// No network that a cluster can work on is this slow.
 const CRAWL_BYTES_PER_S: u64 = 1 << 20;
 
+/// Less of an unfinished message does not keep a link from counting as [mute](crate::receipts).
+const HEADWAY_BYTES: usize = 4 << 10;
+
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -129,6 +132,8 @@ pub struct Connection {
     tls: Tls,
     /// The start of a record.
     unopened: Vec<u8>,
+    /// Read since it last [made headway](Connection::makes_headway).
+    trickled_bytes: usize,
     /// Sealed, and not yet taken by the kernel.
     unsent: Vec<u8>,
     /// Reading may yield something.
@@ -157,6 +162,7 @@ impl Connection {
             splitter: Splitter::default(),
             tls: Tls::Silent,
             unopened: Vec::new(),
+            trickled_bytes: 0,
             unsent: Vec::new(),
             readable: false,
             hung_up: false,
@@ -224,6 +230,7 @@ impl Connection {
         self.readable = end == buffer.len() || self.hung_up;
         counters.packets_received += 1;
         counters.bytes_received += (end - kept) as u64;
+        self.trickled_bytes += end - kept;
 
         if let Tls::Secure(records) = &mut self.tls {
             buffer[..kept].copy_from_slice(&self.unopened);
@@ -241,6 +248,16 @@ impl Connection {
         }
         self.tls = Tls::Handshake(handshake);
         Ok(Received::Nothing)
+    }
+
+    /// Call once after each read of plain text: whether it leaves no message unfinished, or adds up to more than a trickle.
+    pub fn makes_headway(&mut self) -> bool {
+        let is_whole = self.unopened.is_empty() && self.splitter.is_between_frames();
+        let makes_headway = is_whole || self.trickled_bytes >= HEADWAY_BYTES;
+        if makes_headway {
+            self.trickled_bytes = 0;
+        }
+        makes_headway
     }
 
     /// Queues the listener's first frame: the wire version, and nothing that could differ between two copies of it.

@@ -58,6 +58,11 @@ pub struct Splitter {
 }
 
 impl Splitter {
+    /// Whether it holds no part of a frame.
+    pub fn is_between_frames(&self) -> bool {
+        self.partial.is_empty()
+    }
+
     /// Passes the body of each frame that `bytes` completes to `deliver`.
     pub fn feed<E: From<FrameError>>(
         &mut self,

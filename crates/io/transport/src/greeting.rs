@@ -26,6 +26,8 @@ pub struct Hello {
     pub registered_at: Option<u64>,
     /// From a node: what the root will register it as.
     pub process: Option<ProcessId>,
+    /// From the operator's command, for which a node keeps some places.
+    pub is_command: bool,
 }
 
 /// A moment in a process's life, by which to tell a new dial from one that its maker has given up.

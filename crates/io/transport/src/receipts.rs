@@ -5,6 +5,8 @@
 //!
 //! So the end that accepted a link always has the last word. If it has read something and has no message to send, it sends a *receipt*: an
 //! empty [excerpt](crate::excerpts). Whatever the dialler writes thus brings some bytes back, or else the link is *mute*. A busy link needs no receipts.
+//!
+//! A link that crawls is no better. So at both ends a few bytes count as read only once their message is whole.
 
 use std::time::{Duration, Instant};
 

@@ -13,6 +13,9 @@ const BACKLOG: i32 = 4096;
 /// Finds the idle connections whose other end has vanished.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(20)).with_interval(Duration::from_secs(2));
+/// For a dial that waits for a greeting. It has nothing in flight, so only a probe finds that the other machine was reset.
+const KEEPALIVE_OF_DIAL: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(1)).with_interval(Duration::from_secs(1));
 /// From Linux 6.15. The default, 200 ms, makes two losses in a row look like a dead leader.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 /// Just above the 40 ms for which the other end may delay an acknowledgement.
@@ -42,10 +45,16 @@ pub fn any(address: SocketAddr) -> SocketAddr {
 /// Starts to connect.
 pub fn dial(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = open(address)?;
+    let _ = socket.set_tcp_keepalive(&KEEPALIVE_OF_DIAL);
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),
     }
+}
+
+/// A link's own traffic shows whether its other end is there.
+pub fn probe_seldom(stream: &TcpStream) {
+    let _ = SockRef::from(stream).set_tcp_keepalive(&KEEPALIVE);
 }
 
 /// An accepted socket inherits all of these from the listener.

@@ -18,6 +18,7 @@ use mio::{Interest, Registry};
 
 use super::{Endpoint, EndpointError, Key, LISTENER};
 use crate::connection::{Failure, Stage};
+use crate::greeting::Hello;
 use crate::{resolver, socket};
 
 /// Or a quarter of the files that the process may open, if that is less.
@@ -122,11 +123,18 @@ impl Endpoint {
         Ok(())
     }
 
-    /// A third of the connections is kept for the other nodes, and for newcomers to say who they are.
-    pub(super) fn has_room_for_link(&self, peer: Peer) -> bool {
+    pub(super) fn has_room_for_link(&self, hello: &Hello) -> bool {
+        matches!(hello.from, Peer::Node(_))
+            || self.is_linked(hello.from)
+            || self.has_place_for_compute(hello.is_command)
+    }
+
+    /// A third of the connections is kept from programs: for commands, for the other nodes, and for newcomers to say who they are.
+    pub(super) fn has_place_for_compute(&self, is_command: bool) -> bool {
         let Some(door) = &self.door else { return true };
-        let most = door.max_connections * 2 / 3;
-        if matches!(peer, Peer::Node(_)) || self.connections.len() <= most || self.is_linked(peer) {
+        let for_commands = if is_command { door.max_connections.div_ceil(24) } else { 0 };
+        let most = door.max_connections * 2 / 3 + for_commands;
+        if self.connections.len() <= most {
             return true;
         }
         let computes = self.routes.iter().filter(|(peer, _)| matches!(peer, Peer::Compute(_)));
@@ -156,6 +164,11 @@ impl Endpoint {
 
 #[cfg(test)]
 impl Endpoint {
+    /// As under a low limit on open files.
+    pub(crate) fn set_max_connections(&mut self, most: usize) {
+        self.door.as_mut().expect("it listens").max_connections = most;
+    }
+
     /// The listener and every connection, for a test to put faults on.
     pub(crate) fn sockets(&self) -> impl Iterator<Item = socket2::SockRef<'_>> {
         let connections = self.connections.iter().map(|(_, connection)| (&connection.stream).into());

@@ -20,7 +20,8 @@ const MAX_ATTEMPTS: usize = 6;
 /// After a refused or broken attempt. Also spaces out the reports that a node is down.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const RETRY_DENIED_AFTER: Duration = Duration::from_millis(500);
-/// Long, since a paused or swamped node answers as soon as it can, and starting over would not help.
+/// Long, since a paused or swamped node answers as soon as it can, and starting over would not help. A machine that
+/// was reset meanwhile is found by the socket's probes.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// While a node does not connect, its outbox is emptied this often.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);

@@ -24,7 +24,7 @@ impl Endpoint {
         if cluster.nodes().get(node as usize).is_none_or(|info| resolver::is_local(&info.address)) {
             return false;
         }
-        let Ok(mut endpoint) = Endpoint::dial_only(cluster) else { return false };
+        let Ok(mut endpoint) = Endpoint::for_command(cluster) else { return false };
         let peer = Peer::Node(node);
         let began = Instant::now();
         endpoint.send(peer, &Message::AskStatus { with_view: false });

@@ -84,7 +84,7 @@ impl Endpoint {
                 if let Some(name) = hello.hedge_for {
                     return self.accept_hedge(key, hello.from, name);
                 }
-                if !self.has_room_for_link(hello.from) {
+                if !self.has_room_for_link(&hello) {
                     self.connections[key].say(&Verdict::Full);
                     return Err(Refusal::Full.into());
                 }
@@ -166,6 +166,7 @@ impl Endpoint {
             self.end_link(peer);
         }
         self.connections[key].stage = Stage::Link(peer, mark);
+        socket::probe_seldom(&self.connections[key].stream);
         self.counters.links_made += 1;
         let route = self.routes.entry(peer).or_default();
         route.link = Some(key);
@@ -232,7 +233,7 @@ impl Endpoint {
         self.check_due.get_or_insert_with(|| Instant::now() + CHECK_INTERVAL);
     }
 
-    /// Bytes have come on a connection that was at this stage.
+    /// A connection that was at this stage has [made headway](Connection::makes_headway).
     pub(super) fn note_reading(&mut self, stage: Stage) {
         let (Stage::Link(peer, _) | Stage::Hedge(peer, Hedge::Dialled | Hedge::Accepted)) = stage else {
             return;

@@ -190,9 +190,16 @@ impl Endpoint {
         Ok(endpoint)
     }
 
-    /// The endpoint of a compute node or a command. Nodes can answer it only while it has a link to them.
+    /// The endpoint of a compute node. Nodes can answer it only while it has a link to them.
     pub fn dial_only(cluster: &ClusterFile) -> Result<Endpoint, EndpointError> {
         Endpoint::new(cluster, Peer::Compute(unique_number()))
+    }
+
+    /// Like [`Endpoint::dial_only`], for the operator's commands. A node that is full of compute nodes still has room for some.
+    pub fn for_command(cluster: &ClusterFile) -> Result<Endpoint, EndpointError> {
+        let mut endpoint = Endpoint::dial_only(cluster)?;
+        endpoint.hello.is_command = true;
+        Ok(endpoint)
     }
 
     fn new(cluster: &ClusterFile, me: Peer) -> Result<Endpoint, EndpointError> {
@@ -212,6 +219,7 @@ impl Endpoint {
                 history: History::default(),
                 registered_at: None,
                 process: None,
+                is_command: false,
             },
             registrations: Vec::new(),
             credentials: Credentials::new(&cluster.secret),
@@ -513,7 +521,9 @@ impl Endpoint {
                         self.heard.push(node);
                     }
                     self.connections[key].splitter = splitter;
-                    self.note_reading(stage);
+                    if self.connections[key].makes_headway() {
+                        self.note_reading(stage);
+                    }
                     handled
                 }
             };

@@ -1,8 +1,10 @@
 //! Cuts and packet loss, made by a filter on the receiving sockets.
 
+use std::net::TcpListener;
 use std::process::{Command, Output};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use holdfast_wire::Peer;
 use socket2::{Domain, SockFilter, Socket, Type};
@@ -112,6 +114,39 @@ fn a_connection_that_alone_is_dead_is_replaced_without_a_death_report() {
     run([&mut low, &mut high], |[low, _]| low.endpoint.counters().links_made == 2);
     deliver(&mut low, &mut high);
     deliver(&mut high, &mut low);
+}
+
+/// The node hangs, and its machine is reset, which closes no connection.
+#[test]
+fn a_dial_that_waits_for_a_greeting_finds_that_the_machine_was_reset() {
+    if ran_in_namespace() {
+        return;
+    }
+    let cluster = cluster(1);
+    let hung = TcpListener::bind(&cluster.layout.nodes[0].address).unwrap();
+    let mut compute = Process::compute(&cluster);
+    compute.endpoint.send(Peer::Node(0), &numbered(1, 1));
+    run([&mut compute], |[compute]| compute.endpoint.counters().bytes_sent > 0);
+    // Only now, so that the hello has been acknowledged, and the kernel has nothing to repeat.
+    run_for([&mut compute], Duration::from_millis(100));
+    let socket = compute.endpoint.sockets().next().unwrap().try_clone().unwrap();
+    lose_at(&socket, 100);
+    drop(hung);
+    thread::sleep(Duration::from_millis(50));
+    lose_at(&socket, 0);
+    assert!(socket.peer_addr().is_ok(), "the reset was to go unheard");
+
+    // The program is not polled meanwhile, so none of its own timers can help.
+    let deadline = Instant::now() + Duration::from_secs(9);
+    while socket.peer_addr().is_ok() {
+        assert!(Instant::now() < deadline, "it would wait out the greeting's timeout");
+        thread::sleep(Duration::from_millis(10));
+    }
+    let mut node = Process::node(&cluster, 0);
+    run([&mut node, &mut compute], |[node, compute]| {
+        compute.endpoint.send(Peer::Node(0), &numbered(1, 1));
+        !node.heard.is_empty()
+    });
 }
 
 #[test]

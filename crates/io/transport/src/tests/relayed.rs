@@ -17,14 +17,29 @@ const NODE: Peer = Peer::Node(0);
 const TO_NODE: usize = 0;
 const FROM_NODE: usize = 1;
 
-/// For each direction of the relay's first connection: whether its bytes are held back.
-type Valves = [Arc<AtomicBool>; 2];
+#[derive(Default)]
+struct Valve {
+    /// Its bytes are held back.
+    is_shut: AtomicBool,
+    /// They pass one at a time, too often for the link to be mute.
+    drips: AtomicBool,
+}
 
-fn pump(mut from: TcpStream, mut to: TcpStream, is_shut: &AtomicBool) {
+/// For each direction of the relay's first connection.
+type Valves = [Arc<Valve>; 2];
+
+fn pump(mut from: TcpStream, mut to: TcpStream, Valve { is_shut, drips }: &Valve) {
     let mut bytes = [0; 4096];
-    while let Ok(len @ 1..) = from.read(&mut bytes) {
-        if !is_shut.load(Relaxed) && to.write_all(&bytes[..len]).is_err() {
-            break;
+    to.set_nodelay(true).unwrap();
+    'open: while let Ok(len @ 1..) = from.read(&mut bytes) {
+        let drips = drips.load(Relaxed);
+        for piece in bytes[..len].chunks(if drips { 1 } else { len }) {
+            if !is_shut.load(Relaxed) && to.write_all(piece).is_err() {
+                break 'open;
+            }
+            if drips {
+                thread::sleep(Duration::from_millis(50));
+            }
         }
     }
     if !is_shut.load(Relaxed) {
@@ -56,18 +71,22 @@ fn relayed_pair(start: fn(&ClusterFile) -> Process) -> (Process, Process, Valves
     (node, dialler, valves)
 }
 
-/// The dialler asks again and again, as a coordinator does, until it has an answer.
 fn is_answered_with_a_mute(direction: usize, start: fn(&ClusterFile) -> Process) {
-    let (mut node, mut dialler, valves) = relayed_pair(start);
-    valves[direction].store(true, Relaxed);
+    let (node, dialler, valves) = relayed_pair(start);
+    valves[direction].is_shut.store(true, Relaxed);
+    ask_until_answered(node, dialler, 1);
+}
+
+/// The dialler asks again and again, as a coordinator does, until it has an answer.
+fn ask_until_answered(mut node: Process, mut dialler: Process, len: usize) {
     run([&mut node, &mut dialler], |[node, dialler]| {
-        dialler.endpoint.send(NODE, &numbered(1, 1));
+        dialler.endpoint.send(NODE, &numbered(1, len));
         for event in node.heard.drain(..) {
             if let Event::Message(from, message) = event {
                 node.endpoint.send(from, &message);
             }
         }
-        dialler.heard.contains(&Event::Message(NODE, numbered(1, 1)))
+        dialler.heard.contains(&Event::Message(NODE, numbered(1, len)))
     });
 }
 
@@ -84,6 +103,16 @@ fn so_is_one_that_takes_no_questions() {
 #[test]
 fn so_is_one_between_two_nodes() {
     is_answered_with_a_mute(FROM_NODE, |cluster| Process::node(cluster, 1));
+}
+
+/// The message would take minutes.
+#[test]
+fn so_is_one_that_crawls_either_way() {
+    for direction in [TO_NODE, FROM_NODE] {
+        let (node, dialler, valves) = relayed_pair(Process::compute);
+        valves[direction].drips.store(true, Relaxed);
+        ask_until_answered(node, dialler, 3000);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use holdfast_wire::Peer;
 
 use super::{Process, cluster, deliver, numbered, run};
-use crate::{ClusterFile, Event, Refusal};
+use crate::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
 
 fn connect(cluster: &ClusterFile) -> TcpStream {
     let stream = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();
@@ -78,4 +78,25 @@ fn a_flood_of_idle_connections_is_bounded_and_keeps_nobody_out() {
     node.heard.clear();
     deliver(&mut early, &mut node);
     assert_eq!(early.endpoint.counters().links_made, 1);
+}
+
+#[test]
+fn a_node_that_is_full_of_programs_keeps_a_few_places_for_commands() {
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    node.endpoint.set_max_connections(48);
+    let mut linked = Vec::new();
+    let mut admit_until_full = |start: fn(&ClusterFile) -> Result<Endpoint, EndpointError>| loop {
+        let mut newcomer = Process { endpoint: start(&cluster).unwrap(), heard: Vec::new() };
+        newcomer.endpoint.send(Peer::Node(0), &numbered(0, 1));
+        run([&mut node, &mut newcomer], |[_, it]| {
+            it.endpoint.is_linked(Peer::Node(0)) || !it.heard.is_empty()
+        });
+        if newcomer.heard == [Event::Denied(0, Refusal::Full)] {
+            return linked.len();
+        }
+        linked.push(newcomer);
+    };
+    assert_eq!(admit_until_full(Endpoint::dial_only), 32);
+    assert_eq!(admit_until_full(Endpoint::for_command), 34);
 }

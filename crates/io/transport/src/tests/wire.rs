@@ -68,6 +68,7 @@ fn say_hello(
             history: Default::default(),
             registered_at: None,
             process: None,
+            is_command: false,
         },
     );
     Ok(stream)
@@ -183,6 +184,22 @@ fn a_dialler_that_trusts_us_but_lacks_the_secret_is_told_nothing() {
             config.client_auth_cert_resolver = identity;
             assert_hung_up(receive::<u32>(&mut connect_with(cluster, Arc::new(config.clone()))));
         }
+    });
+}
+
+/// There is one key, so a node cannot tell a program that holds the cluster file from a node.
+#[test]
+fn a_program_cannot_pass_for_a_node() {
+    let cluster = cluster(2);
+    let mut node = Process::node(&cluster, 0);
+    let verdict = thread::scope(|scope| {
+        let program =
+            scope.spawn(|| receive::<Verdict>(&mut say_hello(&cluster, WIRE_VERSION, Peer::Node(1), None)?));
+        run([&mut node], |_| program.is_finished());
+        program.join().unwrap()
+    });
+    holdfast_known::known_issue("one-key-no-roles", "it was taken for node 1", || {
+        assert!(!matches!(verdict, Ok(Verdict::Welcome(_))), "it was taken for node 1");
     });
 }
 
