@@ -20,6 +20,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use holdfast_server::node::TooLittleMemory;
 use holdfast_transport::{ClusterFileError, EndpointError};
 use holdfast_wire::NodeId;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -66,6 +67,14 @@ pub enum Error {
         /// What is wrong with it.
         cause: holdfast_storage::Error,
     },
+    /// The directory holds more than the node's memory limit allows.
+    #[error(
+        "the data in this node's directory needs up to {} MiB of memory, and its limit is {} MiB. Nothing is lost: start it with that \
+         much, and raise --memory-limit if that is set",
+        .0.needed_bytes.div_ceil(1 << 20),
+        .0.limit_bytes >> 20
+    )]
+    Memory(TooLittleMemory),
     /// A node with this number answers at this address, on another machine.
     #[error("node {0} is running already, at {1}, which is not this machine. Check --id")]
     RunsElsewhere(NodeId, String),

@@ -102,7 +102,7 @@ impl Server {
         let storage = RealDisk::open(&dir)
             .and_then(|disk| Storage::open(disk, identity, limits, &mut restore))
             .map_err(|cause| Error::Storage { dir: dir.clone(), cause })?;
-        let node = restore.finish(origin.elapsed());
+        let node = restore.finish(origin.elapsed()).map_err(Error::Memory)?;
 
         let mut endpoint = Endpoint::listen(&cluster, id)?;
         endpoint.set_history(&node.note().history);

@@ -11,6 +11,8 @@ use holdfast_wire::time::Now;
 /// Ended epochs grow older in logged steps, so that a failover delays their forgetting by one step at most.
 pub(crate) const AGE_STEP: Duration = Duration::from_secs(600);
 
+const USUAL_BUDGET_BYTES: usize = 256 << 20;
+
 /// What a node is told at its start. [`Config::new`] has the values for production; tests shrink them to reach rare paths.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -73,7 +75,7 @@ impl Config {
             may_found: true,
             seed,
             memory_limit_bytes: u64::MAX,
-            memory_budget_bytes: 256 << 20,
+            memory_budget_bytes: USUAL_BUDGET_BYTES,
             chunk_bytes: 256 << 10,
             pages_per_step: 8192,
             checkpoint_bytes_per_s: 400 << 20,
@@ -89,6 +91,13 @@ impl Config {
             held_commits: 256,
             age_step: AGE_STEP,
         }
+    }
+
+    /// A limit that has so much for the data. A budget of half the limit is the default one, and would grow with it.
+    pub(crate) fn memory_needed_for(&self, data_bytes: u64) -> u64 {
+        let budget_bytes = self.memory_budget_bytes as u64;
+        let grown_bytes = data_bytes.min(USUAL_BUDGET_BYTES as u64).max(budget_bytes);
+        data_bytes + if budget_bytes == self.memory_limit_bytes / 2 { grown_bytes } else { budget_bytes }
     }
 
     /// Sets the memory limit, and the budget with the bounds that are parts of it. By default that is no more than half of the limit.

@@ -51,6 +51,11 @@ pub(crate) fn new_host(config: Config) -> Host {
     Host::new(settings, timers, budget_bytes / 16, note, view, shared)
 }
 
+/// Each replica's share of the memory for the log.
+pub(crate) fn log_budget_bytes(config: &Config, replicas: usize) -> usize {
+    config.memory_budget_bytes / 4 / replicas
+}
+
 /// How much of its log a follower applies at a time.
 pub(crate) fn task_bytes(cx: &Host) -> usize {
     (cx.settings.chunk_bytes * 2).min(cx.budget.log_bytes / 4).max(1)

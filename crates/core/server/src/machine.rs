@@ -136,6 +136,11 @@ impl StateMachine for Machine {
         }
     }
 
+    #[inline]
+    fn take_peak_pages(&mut self, is_awaited: bool) -> u64 {
+        self.as_home().map_or(0, |home| home.state.take_peak_pages(is_awaited))
+    }
+
     fn open_stream(&mut self, stream: StreamId) {
         if let Machine::Home(home) = self {
             home.state.get().pages.open_stream(stream, None);

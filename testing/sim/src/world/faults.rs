@@ -1,6 +1,6 @@
 //! What can be done to a process: starting, killing, pausing, cutting off, and setting its clock.
 
-use holdfast_server::node::Restore;
+use holdfast_server::node::{Restore, TooLittleMemory};
 use holdfast_storage::Storage;
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::status::Standing;
@@ -28,6 +28,11 @@ pub enum Death {
 impl World {
     /// Starts a node that is down, from whatever its disk holds.
     pub fn start(&mut self, id: NodeId) {
+        self.try_start(id).unwrap_or_else(|lack| panic!("n{id} cannot start: {lack:?}"));
+    }
+
+    /// The same, for a node that may have too little memory. It then stays down.
+    pub fn try_start(&mut self, id: NodeId) -> Result<(), TooLittleMemory> {
         assert!(!self.is_up(Peer::Node(id)), "node {id} is up already");
         self.say(format_args!("*** n{id} starts"));
         self.machines[id as usize].process = Process::new(&self.setup, &mut self.rng);
@@ -36,10 +41,12 @@ impl World {
         let identity = self.identity(id);
         let (machine, mut restore) = (&mut self.machines[id as usize], Restore::new(config));
         let storage = Storage::open(machine.drive.disk.clone(), identity, self.setup.storage, &mut restore);
-        machine.drive.storage = Some(storage.unwrap_or_else(|error| panic!("n{id} cannot start: {error}")));
-        machine.node = Some(restore.finish(machine.process.clock.read(self.now)));
+        let storage = storage.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"));
+        machine.node = Some(restore.finish(machine.process.clock.read(self.now))?);
+        machine.drive.storage = Some(storage);
         self.begin_chore(id, Chore::Tend);
         self.wake(Peer::Node(id), self.now);
+        Ok(())
     }
 
     /// A machine whose node is down already can still lose power.

@@ -167,6 +167,7 @@ fn raft(kind: &str, term: Term, log: Position) -> RaftMessage {
         reject: None,
         context: Default::default(),
         all_hold: 0,
+        peak_pages: 0,
         compare: None,
     };
     (0..).map(of_kind).find(|it| raft_kind(it) == kind).unwrap()

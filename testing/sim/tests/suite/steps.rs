@@ -325,7 +325,8 @@ fn a_node_whose_number_a_forced_root_has_given_to_another_does_not_register() {
 fn node_told_of(note: &Note, change: impl FnOnce(&mut View, ProcessId)) -> Node {
     let layout = Setup::new(3, 1, 3).layout;
     let mut view = View::initial(&layout);
-    let mut node = Restore::new(Config { note: note.clone(), ..Config::new(0, layout, 1) }).finish(Now::ZERO);
+    let mut node =
+        Restore::new(Config { note: note.clone(), ..Config::new(0, layout, 1) }).finish(Now::ZERO).unwrap();
     view.version = 5;
     change(&mut view, node.process());
     node.handle_message(Now::ZERO, Peer::Node(1), Message::FromRoot(RootReply::Hearsay(Box::new(view))));

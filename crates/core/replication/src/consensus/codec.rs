@@ -108,6 +108,7 @@ pub fn outgoing(message: eraftpb::Message) -> Option<Outgoing> {
         reject: message.reject.then_some(message.reject_hint),
         context: message.context,
         all_hold: 0,
+        peak_pages: 0,
         compare: None,
     };
     Some(Outgoing { to, kind: KINDS[number].0, message })

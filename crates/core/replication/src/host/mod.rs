@@ -24,7 +24,7 @@ pub use self::disk_queue::DiskQueue;
 pub use self::health::{Health, Impairment};
 pub use self::identity::{Ending, Identity};
 pub use self::outbox::Outbox;
-pub use self::room::{Bulk, Room, Shortage, Taker};
+pub use self::room::{Bulk, PAGE_MEMORY_BYTES, Room, Shortage, Taker};
 
 /// The part of a node's configuration that replication needs.
 #[derive(Clone, Debug)]

@@ -21,16 +21,18 @@ use holdfast_wire::time::Now;
 use super::Host;
 
 /// With its place in the tables, and its share of the log that is kept for followers.
-const PAGE_MEMORY_BYTES: u64 = PAGE_BYTES as u64 * 13 / 10;
+pub const PAGE_MEMORY_BYTES: u64 = PAGE_BYTES as u64 * 13 / 10;
 /// With its header, and what helps to salvage it.
 const PAGE_DISK_BYTES: u64 = PAGE_BYTES as u64 + 40;
 /// No try can write to this many pages.
 const PLENTY_PAGES: u64 = 1 << 24;
+/// A start may pass through this fraction of the limit in pages that have since been freed. So small frees cost no checkpoint.
+const TOLERATED_FREED_ONE_IN: u64 = 16;
 
 /// What a replica's state takes now.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Bulk {
-    /// Those that hold bytes.
+    /// Those that hold bytes. What was salvaged of damaged files counts too.
     pub pages: u64,
     /// What else it keeps for good, in memory.
     pub books_memory_bytes: u64,
@@ -38,12 +40,14 @@ pub struct Bulk {
     pub books_disk_bytes: u64,
     /// What a checkpoint would take besides, for tries that are under way.
     pub passing_disk_bytes: u64,
+    /// Its files are damaged. They keep their room until a new checkpoint replaces them, and nothing is logged until then.
+    pub is_damaged: bool,
 }
 
 /// Why a write is not taken on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
-    /// Room is on its way: a share of it has been asked for, or the log is being trimmed.
+    /// Room is on its way: a share of it has been asked for, or a checkpoint is being written.
     Passing,
     /// The data does not fit.
     Lasting,
@@ -82,6 +86,11 @@ impl Need {
         self.bulk.pages.max(self.claim.pages)
     }
 
+    /// What a start would take beyond its present size.
+    fn freed_pages(&self) -> u64 {
+        self.peak_pages.saturating_sub(self.pages())
+    }
+
     fn disk_bytes(&self) -> u64 {
         self.pages() * PAGE_DISK_BYTES + self.bulk.books_disk_bytes
     }
@@ -92,6 +101,7 @@ impl Need {
 struct Totals {
     pages: u64,
     wanted_pages: u64,
+    freed_pages: u64,
     books_memory_bytes: u64,
     footprint: Footprint,
 }
@@ -112,6 +122,8 @@ pub struct Room {
     wanted: Option<(u64, Now)>,
     /// A leader's write was turned away, and no other is taken until there is all that room.
     is_closed: bool,
+    /// Since the last base, a group has had to wait for pages that another has freed.
+    awaits_freed: bool,
 }
 
 impl Room {
@@ -125,6 +137,7 @@ impl Room {
             has_new_base: false,
             wanted: None,
             is_closed: false,
+            awaits_freed: false,
         }
     }
 
@@ -152,9 +165,13 @@ impl Room {
         self.sum_up();
     }
 
-    /// While the group's log is replayed.
-    pub(crate) fn note_replayed(&mut self, group: GroupId, pages: u64) {
-        self.needs.entry(group).or_default().note_pages(pages);
+    /// The group has held so many pages, or is about to.
+    #[inline]
+    pub(crate) fn note_peak(&mut self, group: GroupId, pages: u64) {
+        let need = self.needs.entry(group).or_default();
+        let freed_before = need.freed_pages();
+        need.note_pages(pages);
+        self.totals.freed_pages += need.freed_pages() - freed_before;
     }
 
     pub(crate) fn note_checkpoint_begun(&mut self, group: GroupId, pages: u64) {
@@ -165,17 +182,33 @@ impl Room {
     pub(crate) fn note_base(&mut self, group: GroupId) {
         self.needs.entry(group).and_modify(|need| need.peak_pages = need.next_peak_pages.take().unwrap_or(0));
         self.has_new_base = true;
+        self.awaits_freed = false;
+        self.sum_up();
     }
 
     /// A start loads all the checkpoints, each from another time. So room that one group has freed is not safely another's until the
     /// first is written again. That is done once it is cheap beside what was freed, or as soon as the peaks together would not fit.
     fn shrunken(&self, least_pages: u64) -> Option<GroupId> {
-        let freed = |need: &Need| need.peak_pages.saturating_sub(need.pages());
-        let (&group, need) = self.needs.iter().max_by_key(|(_, need)| freed(need))?;
-        let most_pages = self.data_memory_bytes / PAGE_MEMORY_BYTES;
-        let all_freed: u64 = self.needs.values().map(freed).sum();
-        let is_in_the_way = self.totals.pages + all_freed > most_pages && all_freed > most_pages / 16;
-        (is_in_the_way || freed(need) > need.pages().max(least_pages)).then_some(group)
+        let whole = self.needs.iter().filter(|(_, need)| !need.bulk.is_damaged && need.freed_pages() > 0);
+        let (&group, need) = whole.max_by_key(|(_, need)| need.freed_pages())?;
+        (self.needs_freed_pages() || need.freed_pages() > need.pages().max(least_pages)).then_some(group)
+    }
+
+    /// Whether growth waits, or soon will, for the checkpoint of a group that has shrunk.
+    pub(crate) fn needs_freed_pages(&self) -> bool {
+        let Totals { freed_pages, wanted_pages, .. } = self.totals;
+        let is_tight = self.awaits_freed || freed_pages + wanted_pages > self.free_memory_pages();
+        is_tight && freed_pages > self.most_pages() / TOLERATED_FREED_ONE_IN
+    }
+
+    fn most_pages(&self) -> u64 {
+        self.data_memory_bytes / PAGE_MEMORY_BYTES
+    }
+
+    /// How much of the free memory a group cannot have until the others' checkpoints are [written again](Room::shrunken).
+    fn withheld_pages(&self, from: &Need) -> u64 {
+        let by_others = self.totals.freed_pages - from.freed_pages();
+        by_others.saturating_sub(self.most_pages() / TOLERATED_FREED_ONE_IN)
     }
 
     fn sum_up(&mut self) {
@@ -183,6 +216,7 @@ impl Room {
         for need in self.needs.values() {
             self.totals.pages += need.pages();
             self.totals.wanted_pages += need.claim.wanted_pages;
+            self.totals.freed_pages += need.freed_pages();
             self.totals.books_memory_bytes += need.bulk.books_memory_bytes;
             self.totals.footprint = self.totals.footprint.with(need.disk_bytes());
         }
@@ -237,15 +271,35 @@ impl Room {
         on_disk.unwrap_or(u64::MAX).min(self.free_memory_pages())
     }
 
-    fn free_memory_pages(&self) -> u64 {
+    pub(crate) fn free_memory_pages(&self) -> u64 {
         let for_pages = self.data_memory_bytes.saturating_sub(self.totals.books_memory_bytes);
         (for_pages / PAGE_MEMORY_BYTES).saturating_sub(self.totals.pages)
     }
 
     /// Quotas are given out a round trip ahead, so the pages that were promised can go somewhat past the limit.
     fn memory_holds(&self, more_pages: u64) -> bool {
-        let most_pages = self.data_memory_bytes / PAGE_MEMORY_BYTES;
-        self.totals.pages + more_pages <= most_pages + most_pages / 8
+        self.totals.pages + more_pages <= self.most_pages() + self.most_pages() / 8
+    }
+
+    /// Whether the group may come to so many pages, now and in a start. Returns by how many it would grow.
+    fn check_memory(&mut self, group: GroupId, pages: u64, taker: Taker) -> Result<u64, Shortage> {
+        let more_pages = pages.saturating_sub(self.needs.entry(group).or_default().pages());
+        if more_pages == 0 {
+            return Ok(0);
+        }
+        let fits = match taker {
+            Taker::Learner => more_pages <= self.free_memory_pages(),
+            Taker::Writer | Taker::Essential => self.memory_holds(more_pages),
+        };
+        if !fits {
+            return Err(Shortage::Lasting);
+        }
+        let withheld_pages = self.withheld_pages(&self.needs[&group]);
+        if withheld_pages > 0 && !self.memory_holds(more_pages + withheld_pages) {
+            self.awaits_freed = true;
+            return Err(Shortage::Passing);
+        }
+        Ok(more_pages)
     }
 
     /// By how much the footprint of the data on this disk may grow.
@@ -304,9 +358,12 @@ impl<S> Host<S> {
         let share = free_pages / replicas;
         let all_wanted = room.totals.wanted_pages;
         let most = free_pages.saturating_sub(all_wanted - need.claim.wanted_pages).max(share);
-        let ready = free_pages
+        // A failed disk writes no checkpoint, so nobody waits for one there. The replica stays behind instead.
+        let withheld_pages = if self.health.disk_low { 0 } else { room.withheld_pages(need) };
+        let at_once = free_pages.min(room.free_memory_pages().saturating_sub(withheld_pages));
+        let ready = at_once
             .checked_sub(all_wanted)
-            .map_or(share, |rest| need.claim.wanted_pages + rest / replicas);
+            .map_or(at_once / replicas, |rest| need.claim.wanted_pages + rest / replicas);
         (share < PLENTY_PAGES)
             .then(|| Quota { most_pages: need.pages() + most, ready_pages: need.pages() + ready })
     }
@@ -345,16 +402,8 @@ impl<S> Host<S> {
         entry_bytes: u64,
         taker: Taker,
     ) -> Result<(), Shortage> {
-        let more_pages = claim.pages.saturating_sub(self.room.needs.entry(group).or_default().pages());
-        let room = &self.room;
-        let fits_memory = match taker {
-            Taker::Learner => more_pages <= room.free_memory_pages(),
-            Taker::Writer | Taker::Essential => more_pages == 0 || room.memory_holds(more_pages),
-        };
-        if !fits_memory {
-            return Err(Shortage::Lasting);
-        }
-        if let Some(disk) = room.disk {
+        let more_pages = self.room.check_memory(group, claim.pages, taker)?;
+        if let Some(disk) = self.room.disk {
             self.check_disk(group, more_pages, entry_bytes, taker, &disk)?;
         }
         self.room.taken_bytes += entry_bytes;
@@ -427,13 +476,23 @@ impl<S> Host<S> {
     pub(crate) fn follow_claim(&mut self, group: GroupId, note: RoomNote, entry_bytes: u64) -> bool {
         let RoomNote::Claim { claim, to_learner } = note else { return true };
         let taker = if to_learner { Taker::Learner } else { Taker::Essential };
-        let mut taken = self.take_room(group, claim, entry_bytes, taker);
-        // The claim fits, and the log is not what is in its way. That leaves tries which only further entries will decide.
-        if taken == Err(Shortage::Passing) && self.room.disk.is_some_and(|disk| disk.is_trimmed) {
-            let known = self.room.needs[&group].claim;
-            taken = self.take_room(group, known, entry_bytes, taker);
-        }
+        let taken = self.room.check_memory(group, claim.pages, taker).and_then(|_| {
+            match self.take_room(group, claim, entry_bytes, taker) {
+                // The claim fits, and the log is not what is in its way. That leaves tries which only further entries will decide.
+                Err(Shortage::Passing) if self.room.disk.is_some_and(|disk| disk.is_trimmed) => {
+                    self.take_room(group, self.room.needs[&group].claim, entry_bytes, taker)
+                }
+                taken => taken,
+            }
+        });
         self.room.needs.entry(group).or_default().is_unhoused = taken == Err(Shortage::Lasting);
         taken.is_ok()
+    }
+
+    /// Takes room for entries that lead through so many pages, though the group has since shrunk.
+    pub(crate) fn pass_through(&mut self, group: GroupId, pages: u64) -> Result<(), Shortage> {
+        self.room.check_memory(group, pages, Taker::Essential)?;
+        self.room.note_peak(group, pages);
+        Ok(())
     }
 }

@@ -64,7 +64,7 @@ impl Checkpoint {
     /// A burst slows its node down, and with it every section that touches the node. So it takes the time that it has.
     fn bytes_per_s<S>(&self, cx: &Host<S>) -> u64 {
         let most = cx.settings.checkpoint_bytes_per_s;
-        if self.is_urgent || cx.health.disk_low {
+        if self.is_urgent || cx.health.disk_low || cx.room.needs_freed_pages() {
             return most;
         }
         let log_bytes_per_s =

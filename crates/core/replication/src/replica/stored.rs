@@ -17,7 +17,8 @@ use crate::machine::StateMachine;
 /// What a [`Replica`](super::Replica) starts from: its base, and the records that follow it on the disk.
 pub struct Stored<M> {
     pub(super) group: GroupId,
-    pub(super) machine: M,
+    /// As of the entries that are committed so far.
+    pub machine: M,
     pub(super) log: Log,
     pub(super) applied: u64,
     pub(super) members: Members,
@@ -54,9 +55,12 @@ impl<M: StateMachine> Stored<M> {
         group: GroupId,
         remains: Remains,
         salvaged: Option<(Stored<M>, BTreeSet<PageNo>)>,
-        cx: &Host<M::Shared>,
+        cx: &mut Host<M::Shared>,
     ) -> Stored<M> {
-        let draft = salvaged.map(|(Stored { machine, log, applied, members, .. }, lost)| {
+        let draft = salvaged.map(|(Stored { mut machine, log, applied, members, .. }, lost)| {
+            if !M::policy(group).is_small {
+                cx.room.note_peak(group, machine.take_peak_pages(true));
+            }
             let at = log.position(applied).expect("the applied entry is kept");
             Draft { machine, at, members, lost }
         });
@@ -134,7 +138,6 @@ impl<M: StateMachine> Stored<M> {
         if commit > self.log.last().index {
             return false;
         }
-        cx.room.note_replayed(self.group, self.machine.pages());
         for entry in self.log.after(self.applied).take_while(|entry| entry.at.index <= commit) {
             if entry.reconfigures {
                 self.members = membership::decode(&entry.data);

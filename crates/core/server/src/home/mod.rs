@@ -35,6 +35,7 @@ use holdfast_wire::time::Now;
 
 use self::leader::Leader;
 use self::ownership::Ownership;
+pub(crate) use self::pages::Ration;
 pub use self::shared_state::BackgroundTask;
 use self::shared_state::SharedState;
 use self::state::{Command, State};

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -41,6 +41,7 @@ struct Backlog {
     entries: Mutex<VecDeque<Bytes>>,
     entry_bytes: AtomicUsize,
     bulk: Mutex<Bulk>,
+    peak_pages: AtomicU64,
     is_contradicted: AtomicBool,
     has_chores: AtomicBool,
     requests: Mutex<BTreeMap<StreamId, ChunkRequest>>,
@@ -95,6 +96,7 @@ impl Backlog {
             apply_entries(state, entries.iter());
             self.entry_bytes.fetch_sub(entries.iter().map(Bytes::len).sum(), Relaxed);
             *lock(&self.bulk) = state.bulk();
+            self.peak_pages.fetch_max(state.pages.take_peak(), Relaxed);
             self.is_contradicted.store(state.is_contradicted, Relaxed);
             self.has_chores.store(state.pages.has_chores(), Relaxed);
         }
@@ -133,6 +135,14 @@ impl SharedState {
     /// How many pages hold bytes, perhaps before the last few entries.
     pub fn pages(&self) -> u64 {
         self.own.as_ref().map_or_else(|| lock(&self.backlog.bulk).pages, |state| state.pages.count())
+    }
+
+    /// The most pages that it has held since the last call. This may lag too, unless it `is_awaited`.
+    #[inline]
+    pub fn take_peak_pages(&mut self, is_awaited: bool) -> u64 {
+        let state = if is_awaited { Some(self.get()) } else { self.own.as_deref_mut() };
+        let own = state.map_or(0, |state| state.pages.take_peak());
+        own.max(self.backlog.peak_pages.swap(0, Relaxed))
     }
 
     /// Like [`SharedState::pages`], it may lag. So the entries that are not in it are taken for tries that stay undecided.

@@ -4,20 +4,35 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use holdfast_replication::LooseEntries;
+use holdfast_replication::host::PAGE_MEMORY_BYTES;
 use holdfast_wire::disk::{Entry, Record, Remains, Replay};
 use holdfast_wire::identity::Kinship;
 use holdfast_wire::ids::{GroupId, Position};
-use holdfast_wire::space::PageNo;
+use holdfast_wire::space::{PAGE_BYTES, PageNo};
 use holdfast_wire::time::Now;
 
 use super::Node;
 use crate::config::Config;
-use crate::host::{Host, new_host};
+use crate::home::Ration;
+use crate::host::{Host, log_budget_bytes, new_host};
 use crate::machine::{Replica, Stored};
+
+/// What a page takes with its records, and with none of the margin that the sizing rule adds.
+const BARE_PAGE_BYTES: u64 = PAGE_BYTES as u64 + 128;
+
+/// The data on a node's disk does not fit in its memory limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TooLittleMemory {
+    /// The limit that it was given.
+    pub limit_bytes: u64,
+    /// A limit that would do, by the sizing rule.
+    pub needed_bytes: u64,
+}
 
 /// A node that is reading its disk. With an empty disk, call [`Restore::finish`] at once.
 pub struct Restore {
     cx: Host,
+    ration: Ration,
     groups: BTreeMap<GroupId, Stored>,
     /// The groups of which nothing that was read is of use.
     spoilt: BTreeSet<GroupId>,
@@ -29,8 +44,11 @@ pub struct Restore {
 impl Restore {
     /// Starts with no replicas. The driver then replays the disk into it.
     pub fn new(config: Config) -> Restore {
+        // A start needs no old versions and no unflushed batches. So it goes on wherever the node could have been running.
+        let for_pages = config.memory_limit_bytes.saturating_sub(config.memory_budget_bytes as u64 / 2);
         Restore {
             cx: new_host(config),
+            ration: Ration::new(for_pages / BARE_PAGE_BYTES),
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
@@ -40,7 +58,13 @@ impl Restore {
     }
 
     /// Starts a replica for each group that was found. One whose copy is unusable is repaired from its peers.
-    pub fn finish(mut self, now: Now) -> Node {
+    pub fn finish(mut self, now: Now) -> Result<Node, TooLittleMemory> {
+        self.groups.values_mut().for_each(|stored| set_ration(stored, None));
+        if let Some(pages) = self.ration.needed_pages() {
+            let config = &self.cx.shared.config;
+            let needed_bytes = config.memory_needed_for(pages * PAGE_MEMORY_BYTES);
+            return Err(TooLittleMemory { limit_bytes: config.memory_limit_bytes, needed_bytes });
+        }
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
         for group in self.spoilt {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
@@ -53,7 +77,14 @@ impl Restore {
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
-        Node::new(self.cx, replicas, now)
+        Ok(Node::new(self.cx, replicas, now))
+    }
+}
+
+/// The entries so far are applied first.
+fn set_ration(stored: &mut Stored, ration: Option<Ration>) {
+    if let Some(home) = stored.machine.as_home() {
+        home.state.get().pages.ration = ration;
     }
 }
 
@@ -78,7 +109,12 @@ impl Replay for Restore {
         let group = record.group();
         let fits = match (record, self.groups.get_mut(&group)) {
             (Record::Base { at, members, .. }, _) => {
-                self.groups.insert(group, Stored::from_base(group, at, *members, &self.cx));
+                let mut stored = Stored::from_base(group, at, *members, &self.cx);
+                set_ration(&mut stored, Some(self.ration.clone()));
+                self.groups.insert(group, stored);
+                // Storage hands over all bases before any entry.
+                let share_bytes = log_budget_bytes(&self.cx.shared.config, self.groups.len());
+                self.cx.budget.log_bytes = self.cx.budget.log_bytes.min(share_bytes);
                 true
             }
             (Record::Entry { entry, .. }, Some(stored)) => {
@@ -131,7 +167,8 @@ impl Replay for Restore {
         tracing::warn!(%group, has_checkpoint, lost_pages = lost.len(), "the disk's copy is damaged, and is kept until it is repaired");
         self.cx.health.has_remains |= remains.outline.last.index > 0;
         self.groups.get(&group).inspect(|stored| recall_history(stored, &mut self.cx));
-        let salvaged = self.groups.remove(&group).map(|stored| (stored, lost));
-        self.groups.insert(group, Stored::set_aside(group, remains, salvaged, &self.cx));
+        let mut salvaged = self.groups.remove(&group).map(|stored| (stored, lost));
+        salvaged.iter_mut().for_each(|(stored, _)| set_ration(stored, None));
+        self.groups.insert(group, Stored::set_aside(group, remains, salvaged, &mut self.cx));
     }
 }

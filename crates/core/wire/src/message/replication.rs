@@ -80,6 +80,11 @@ pub enum ReplicaBody {
         /// As in the `Copy` that this answers.
         copy: u64,
     },
+    /// The follower has no room for the [peak](RaftMessage::peak_pages) of an append, and needs a copy instead.
+    PeakRefused {
+        /// The index that the append's entries follow.
+        after: u64,
+    },
     /// Between a replica whose disk is damaged and its peers. It needs no leader.
     Repair(RepairMessage),
 }
@@ -104,6 +109,8 @@ pub struct RaftMessage {
     pub context: Bytes,
     /// From the leader: every follower has the log up to here, so none needs it kept.
     pub all_hold: u64,
+    /// In an append: the most pages that the leader's state has had since `log`.
+    pub peak_pages: u64,
     /// Rides along, since it is not worth a packet.
     pub compare: Option<Box<CompareMessage>>,
 }

@@ -65,12 +65,19 @@ impl<M: StateMachine> CopyReceiver<M> {
         self.inbound.as_ref().map_or(0, pages)
     }
 
-    /// `old` is the state that the copy is to replace.
-    pub fn handle_part(&mut self, core: &Core, old: &M, from: NodeId, part: Part, cx: &mut Host<M::Shared>) {
+    /// `old_pages` are those that the copy is to replace.
+    pub fn handle_part(
+        &mut self,
+        core: &Core,
+        old_pages: u64,
+        from: NodeId,
+        part: Part,
+        cx: &mut Host<M::Shared>,
+    ) {
         let is_current = |inbound: &Inbound<M>| inbound.copy == part.copy;
         if part.number == 0 && !self.inbound.as_ref().is_some_and(is_current) {
             self.abandon(core, cx);
-            self.begin(core, old, from, &part, cx);
+            self.begin(core, old_pages, from, &part, cx);
         }
         let Some(inbound) = self.inbound.as_mut().filter(|inbound| is_current(inbound)) else {
             return core.send(from, ReplicaBody::CopyRefused { copy: part.copy }, cx);
@@ -92,12 +99,12 @@ impl<M: StateMachine> CopyReceiver<M> {
         }
     }
 
-    fn begin(&mut self, core: &Core, old: &M, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
+    fn begin(&mut self, core: &Core, old_pages: u64, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
         // A small group must not wait behind a large one that needs one copy after another.
         if !core.policy.is_small && *cx.budget.receiving.get_or_insert(core.group) != core.group {
             return;
         }
-        let fits_beside = old.pages() as usize * PAGE_BYTES <= cx.budget.doubled_bytes;
+        let fits_beside = old_pages as usize * PAGE_BYTES <= cx.budget.doubled_bytes;
         tracing::info!(group = %core.group, from, "receiving a copy");
         self.inbound = Some(Inbound {
             from,

@@ -7,7 +7,8 @@
 //! pages with its books, as a second draft. Whichever draft is behind applies entries until both stand at the same one.
 //!
 //! **Everything.** If an entry is gone from all logs, because peers have trimmed it, or if the checkpoint is beyond salvage, a
-//! peer's whole state takes the draft's place, with that peer's lost pages.
+//! peer's whole state takes the draft's place, with that peer's lost pages. If memory cannot hold both, the draft goes first. The
+//! files still have it, so the node starts again if that state does not come after all.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -43,6 +44,8 @@ pub(crate) struct Mending<M> {
     gone: Option<u64>,
     /// Once set, it stays. Mending goes on, since more may turn up.
     pub(super) has_done_what_it_can: bool,
+    /// The disk's draft was dropped, to make room for a peer's state.
+    has_made_room: bool,
 }
 
 struct Source {
@@ -84,11 +87,17 @@ impl<M: StateMachine> Mending<M> {
             retry_at: Now::ZERO,
             gone: None,
             has_done_what_it_can: false,
+            has_made_room: false,
         }
     }
 
     pub fn term(&self) -> Term {
         self.term
+    }
+
+    pub(super) fn pages(&self) -> u64 {
+        let fetched = self.fetch.iter().map(|fetch| &fetch.draft);
+        self.draft.iter().chain(fetched).map(|draft| draft.machine.pages()).sum()
     }
 
     pub(super) fn last(&self) -> Option<Position> {
@@ -299,7 +308,11 @@ impl<M: StateMachine> Mending<M> {
     }
 
     /// Nothing that has been offered is of use.
-    fn rest(&mut self, cx: &Host<M::Shared>) {
+    fn rest(&mut self, cx: &mut Host<M::Shared>) {
+        if self.has_made_room && self.draft.is_none() && !self.is_led() {
+            cx.health.must_reread_disk = true;
+            return;
+        }
         self.has_done_what_it_can |= self.lacks_nothing() || self.is_led() || self.has_heard_all(cx);
         if cx.clock.now >= self.retry_at {
             self.retry_at = cx.clock.now + cx.timers.probation;
@@ -331,6 +344,12 @@ impl<M: StateMachine> Mending<M> {
             return None;
         }
         let (source, only) = self.source_of_pages(cx).or_else(|| self.source_of_all(cx))?;
+        let is_in_the_way = |draft: &mut Draft<M>| draft.machine.pages() > cx.room.free_memory_pages();
+        if only.is_empty() && self.draft.take_if(is_in_the_way).is_some() {
+            tracing::info!(group = %self.group, "dropping what was salvaged, to make room for a peer's state");
+            self.tail.clear();
+            self.has_made_room = true;
+        }
         let draft = Draft::empty(self.group, cx);
         Some(Fetch {
             source,

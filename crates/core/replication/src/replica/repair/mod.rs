@@ -82,6 +82,10 @@ impl<M: StateMachine> Repair<M> {
         self.damage.is_some()
     }
 
+    pub fn salvaged_pages(&self) -> u64 {
+        if let Some(Damage::Mending(mending)) = &self.damage { mending.pages() } else { 0 }
+    }
+
     /// Until a good copy is durable.
     pub fn is_damaged(&self, durability: &Durability) -> bool {
         self.damage.is_some() || !durability.has_flushed(self.healed_batch)

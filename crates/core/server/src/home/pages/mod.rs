@@ -12,6 +12,7 @@
 //!
 //! Walks, like those of the [`streams`], keep only a [`Place`] in the [`table`].
 
+mod ration;
 mod streams;
 mod table;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use holdfast_wire::space::{
 };
 use holdfast_wire::time::Time;
 
+pub use self::ration::Ration;
 use self::streams::Stream;
 use self::table::Table;
 pub use self::zeroing::Stretch;
@@ -79,6 +81,8 @@ pub struct Pages {
     /// No history has an undo record with a higher number. Each leader numbers on from here, so none takes a former one's for its own.
     pub last_undo: u64,
     pub graveyard: Graveyard,
+    /// Set while the node starts.
+    pub ration: Option<Ration>,
 }
 
 impl Drop for Pages {
@@ -101,12 +105,18 @@ impl Pages {
             dropping_histories: None,
             last_undo: 0,
             graveyard: Graveyard::default(),
+            ration: None,
         }
     }
 
     /// How many take up memory. After a large free, that falls for a while.
     pub fn count(&self) -> u64 {
         self.table.held.len()
+    }
+
+    /// The highest [count](Pages::count) since the last call.
+    pub fn take_peak(&mut self) -> u64 {
+        std::mem::replace(&mut self.table.peak, self.table.held.len())
     }
 
     /// Those that were zeroed, and are not swept yet.
@@ -232,6 +242,11 @@ impl Pages {
         time: Time,
         look: impl FnOnce(&mut Page),
     ) {
+        if let Some(ration) = &mut self.ration
+            && !ration.allows(number, self.table.get(number).is_some_and(Page::is_held), !bytes.is_empty())
+        {
+            return;
+        }
         self.table.change(number, self.absent.written_at, |page| {
             look(page);
             // Adds are decided out of order.

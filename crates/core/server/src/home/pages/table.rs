@@ -58,6 +58,8 @@ pub struct Table {
     pub held: PlaceSet,
     /// All the other records.
     pub emptied: PlaceSet,
+    /// The most that were held at once, since it was last reset.
+    pub peak: u64,
     slot_count: usize,
 }
 
@@ -107,6 +109,7 @@ impl Table {
             from.remove(place);
         }
         to.insert(place);
+        self.peak = self.peak.max(self.held.len());
     }
 
     /// Drops the record of a page that holds no bytes.

@@ -3,6 +3,8 @@
 //! A list can miss a table, so these tests use none. They weigh whole processes: what one frees when it is killed is all that it
 //! had on the heap. Each outage is run twice under the same load, once three times as long, and nobody may weigh more for that.
 
+mod starts;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
@@ -17,17 +19,27 @@ use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
 struct Scales;
 
 thread_local!(static HELD_BYTES: Cell<isize> = const { Cell::new(0) });
+// The same for the blocks of a page's size, and the most that there have been. The simulated disks are on the heap too, and have few.
+thread_local!(static HELD_PAGES: Cell<isize> = const { Cell::new(0) });
+thread_local!(static PEAK_PAGES: Cell<isize> = const { Cell::new(0) });
+
+fn pages_in(layout: Layout) -> isize {
+    (PAGE_BYTES..PAGE_BYTES + 16).contains(&layout.size()).into()
+}
 
 // SAFETY: it only passes each call on to the system's allocator.
 unsafe impl GlobalAlloc for Scales {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         HELD_BYTES.set(HELD_BYTES.get() + layout.size() as isize);
+        HELD_PAGES.set(HELD_PAGES.get() + pages_in(layout));
+        PEAK_PAGES.set(PEAK_PAGES.get().max(HELD_PAGES.get()));
         // SAFETY: the caller's promises are the same.
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         HELD_BYTES.set(HELD_BYTES.get() - layout.size() as isize);
+        HELD_PAGES.set(HELD_PAGES.get() - pages_in(layout));
         // SAFETY: likewise.
         unsafe { System.dealloc(pointer, layout) }
     }

@@ -1,0 +1,58 @@
+//! The pages that a starting node may load.
+//!
+//! What a disk holds shows only as it is replayed, and one entry can write to a gigabyte of new pages. So each page is counted before
+//! it is allocated. Past the limit, writes to further pages are dropped and only counted. That state is wrong and is never used, but
+//! the node lives to say how much it needs.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use holdfast_wire::space::PageNo;
+use rustc_hash::FxHashMap;
+
+/// Each of the node's homes has a clone.
+#[derive(Clone, Debug)]
+pub struct Ration {
+    node: Arc<Counts>,
+    /// A bit for each page of this home that found no room.
+    dropped: FxHashMap<u64, u64>,
+}
+
+/// Only the starting thread changes them.
+#[derive(Debug)]
+struct Counts {
+    most: u64,
+    held: AtomicU64,
+    dropped: AtomicU64,
+}
+
+impl Ration {
+    pub fn new(most_pages: u64) -> Ration {
+        let node = Arc::new(Counts { most: most_pages, held: AtomicU64::new(0), dropped: AtomicU64::new(0) });
+        Ration { node, dropped: FxHashMap::default() }
+    }
+
+    /// Whether a write may be made, after which the page `is_held`.
+    pub fn allows(&mut self, page: PageNo, was_held: bool, is_held: bool) -> bool {
+        let Counts { most, held, dropped } = &*self.node;
+        match (was_held, is_held) {
+            (true, false) => _ = held.fetch_sub(1, Relaxed),
+            (false, true) if held.load(Relaxed) < *most => _ = held.fetch_add(1, Relaxed),
+            (false, true) => {
+                let (bits, bit) = (self.dropped.entry(page / 64).or_default(), 1 << (page % 64));
+                dropped.fetch_add(u64::from(*bits & bit == 0), Relaxed);
+                *bits |= bit;
+                return false;
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// If it was exceeded, a ration that would do. That may be more than is needed, since a dropped page is never seen to be freed.
+    pub fn needed_pages(&self) -> Option<u64> {
+        let dropped = self.node.dropped.load(Relaxed);
+        (dropped > 0).then(|| self.node.most + dropped)
+    }
+}
