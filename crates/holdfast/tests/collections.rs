@@ -202,3 +202,20 @@ fn misuse_is_an_error_that_fails_the_try() {
     });
     assert_eq!(run(&space, |section| array.to_vec(section)), [1, 2, 3]);
 }
+
+#[test]
+fn keys_that_were_chosen_to_collide_make_a_map_no_deeper() {
+    /// Sixteen buckets, and then eight at each depth, by the first table's hash.
+    fn collides(key: &u64) -> bool {
+        let hash = |depth| xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), depth);
+        hash(0) % 16 == 0 && (1..=5).all(|depth| hash(depth) % 8 == 0)
+    }
+    let (_cluster, space) = start();
+    // One more than a bucket holds.
+    let keys: Vec<u64> = (0..).filter(collides).take(16).collect();
+    let map = run(&space, |section| Map::<u64, u64>::create(section, 0));
+    run(&space, |section| keys.iter().try_for_each(|key| map.insert(section, key, key).map(drop)));
+    // By chance, all sixteen meet again once in 8^15 times.
+    assert_eq!(allocated(&space).len(), 2, "one table should have told the keys apart");
+    assert!(keys.iter().all(|key| run(&space, |section| map.get(section, key)) == Some(*key)));
+}

@@ -10,7 +10,7 @@ pub(super) const HEADER_BYTES: usize = size_of::<Header>();
 crate::plain! {
     pub(super) struct Header {
         pub count: u32,
-        /// In a queue's index: how many index blocks lie between this one and the leaves.
+        /// In a queue's index: how many index blocks lie between this one and the leaves. In a map: the salt of `table`.
         pub height: u32,
         /// In a map: the table that took this bucket's entries, or 0.
         pub table: u64,

@@ -9,7 +9,7 @@ use crate::{Addr, AsyncSection, Error, Result};
 /// The largest key, and the largest value, of a map or a queue. Store a pointer to anything larger.
 pub const MAX_ITEM_BYTES: usize = 1024;
 /// The layout in docs/guides/collections.md.
-const LAYOUT_VERSION: u32 = 1;
+const LAYOUT_VERSION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {

@@ -4,12 +4,17 @@
 //! that overflows hands its entries to a table of its own, where they are hashed afresh. So nothing is ever
 //! resized, no word counts the entries, and two sections conflict only if they meet in a bucket. A map
 //! within its expected size answers in one round trip, and takes one more for each eightfold beyond.
+//!
+//! Each of those further tables has a random salt, so that nobody can choose keys that keep meeting.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use std::hash::Hasher;
+
+use rand::Rng;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{Block, HEADER_BYTES};
 use super::handle::{Contents, Handle, Kind, damaged};
-use crate::{Addr, AsyncSection, Result};
+use crate::{Addr, AsyncSection, Result, chance};
 
 /// The buckets of every table but the first.
 const FANOUT: u64 = 8;
@@ -46,14 +51,13 @@ pub async fn get(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &m
 /// Stores `value`. If the key was there, says so and leaves the old value in `value`. A body that runs again would store
 /// that, so give this a copy of what the program passed.
 pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
-    let Place { mut bucket, mut depth, index } = find(section, map, key, value.len()).await?;
+    let Place { mut bucket, index } = find(section, map, key, value.len()).await?;
     match index {
         Some(index) => bucket.entry_mut(index)[key.len()..].swap_with_slice(value),
         None => bucket.insert(bucket.len(), key, value),
     }
     while bucket.overflows() {
-        depth += 1;
-        bucket = split(section, map, bucket, depth).await?;
+        bucket = split(section, map, bucket).await?;
     }
     bucket.store(section)?;
     Ok(index.is_some())
@@ -79,21 +83,23 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
     section.time_each_step();
     let bucket_bytes = bucket_bytes(map);
     let mut contents = Contents::default();
-    let mut tables = vec![*map];
-    for depth in 0..MAX_DEPTH {
-        let range = |table: &Handle| (table.addr(), (table.count as usize).saturating_mul(bucket_bytes));
+    let mut tables = vec![Table::first(map)];
+    for _ in 0..MAX_DEPTH {
+        let range = |Table { buckets, .. }: &Table| {
+            (buckets.addr(), (buckets.count as usize).saturating_mul(bucket_bytes))
+        };
         section.prefetch(&tables.iter().map(range).collect::<Vec<_>>()).await?;
         for table in std::mem::take(&mut tables) {
-            contents.allocations.push(table.addr());
-            for addr in (0..table.count).map(|index| table.unit(index, bucket_bytes)) {
+            contents.allocations.push(table.buckets.addr());
+            for addr in (0..table.buckets.count).map(|index| table.buckets.unit(index, bucket_bytes)) {
                 let bucket = Block::load(section, addr, bucket_bytes, map.entry_bytes()).await?;
                 for entry in bucket.entries() {
-                    if bucket_of(&table, depth, &entry[..map.key_bytes as usize]) != addr {
+                    if table.bucket_of(&entry[..map.key_bytes as usize]) != addr {
                         return Err(damaged(addr, "holds a key that belongs elsewhere"));
                     }
                     contents.entries.extend_from_slice(entry);
                 }
-                tables.extend((bucket.table != 0).then(|| table_at(map, bucket.table)));
+                tables.extend((bucket.table != 0).then(|| Table::behind(map, &bucket)));
             }
         }
         if tables.is_empty() {
@@ -111,39 +117,40 @@ pub async fn destroy(section: &mut AsyncSection, map: &Handle) -> Result<()> {
 /// The bucket where a key is, or would go.
 struct Place {
     bucket: Block,
-    depth: u64,
     index: Option<usize>,
 }
 
 async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes: usize) -> Result<Place> {
     map.expect(Kind::Map)?;
     map.expect_sizes(key.len(), value_bytes)?;
-    let mut table = *map;
-    for depth in 0..MAX_DEPTH {
-        let addr = bucket_of(&table, depth, key);
+    let mut table = Table::first(map);
+    for _ in 0..MAX_DEPTH {
+        let addr = table.bucket_of(key);
         let bucket = Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await?;
         if bucket.table == 0 {
             let index = bucket.entries().position(|entry| entry.starts_with(key));
-            return Ok(Place { bucket, depth, index });
+            return Ok(Place { bucket, index });
         }
-        table = table_at(map, bucket.table);
+        table = Table::behind(map, &bucket);
     }
     Err(damaged(map.addr(), "leads into a cycle"))
 }
 
-/// Spreads an overflowing bucket over a new table at `depth`. Returns the fullest new bucket unstored, since
+/// Spreads an overflowing bucket over a new table. Returns the fullest new bucket unstored, since
 /// it may overflow in turn.
-async fn split(section: &mut AsyncSection, map: &Handle, mut full: Block, depth: u64) -> Result<Block> {
+async fn split(section: &mut AsyncSection, map: &Handle, mut full: Block) -> Result<Block> {
     let bucket_bytes = bucket_bytes(map);
-    let table = table_at(map, section.alloc(FANOUT as usize * bucket_bytes, full.addr).await?.0);
-    let fresh = |index| Block::fresh(table.unit(index, bucket_bytes), bucket_bytes, map.entry_bytes());
+    full.table = section.alloc(FANOUT as usize * bucket_bytes, full.addr).await?.0;
+    full.height = chance::rng().random();
+    let table = Table::behind(map, &full);
+    let fresh =
+        |index| Block::fresh(table.buckets.unit(index, bucket_bytes), bucket_bytes, map.entry_bytes());
     let mut buckets: Vec<Block> = (0..FANOUT).map(fresh).collect();
     for entry in full.split_off(0).chunks_exact(map.entry_bytes()) {
         let (key, value) = entry.split_at(map.key_bytes as usize);
-        let bucket = &mut buckets[index_of(&table, depth, key) as usize];
+        let bucket = &mut buckets[table.index_of(key) as usize];
         bucket.insert(bucket.len(), key, value);
     }
-    full.table = table.addr;
     full.store(section)?;
     buckets.sort_by_key(Block::len);
     let fullest = buckets.pop().expect("a table has buckets");
@@ -153,19 +160,39 @@ async fn split(section: &mut AsyncSection, map: &Handle, mut full: Block, depth:
     Ok(fullest)
 }
 
-fn table_at(map: &Handle, addr: u64) -> Handle {
-    let mut table = *map;
-    table.addr = addr;
-    table.count = FANOUT;
-    table
+struct Table {
+    buckets: Handle,
+    /// The first table has none. Keys that all meet there only make the map as deep as if that table had one bucket.
+    salt: Option<u32>,
 }
 
-fn index_of(table: &Handle, depth: u64, key: &[u8]) -> u64 {
-    xxh3_64_with_seed(key, depth) % table.count
-}
+impl Table {
+    fn first(map: &Handle) -> Table {
+        Table { buckets: *map, salt: None }
+    }
 
-fn bucket_of(table: &Handle, depth: u64, key: &[u8]) -> Addr {
-    table.unit(index_of(table, depth, key), bucket_bytes(table))
+    /// The one that took this bucket's entries.
+    fn behind(map: &Handle, bucket: &Block) -> Table {
+        let mut buckets = *map;
+        buckets.addr = bucket.table;
+        buckets.count = FANOUT;
+        Table { buckets, salt: Some(bucket.height) }
+    }
+
+    fn index_of(&self, key: &[u8]) -> u64 {
+        // XXH3 is not made to withstand chosen keys, even with a seed.
+        #[allow(deprecated, reason = "its successor has no key, and may change its algorithm")]
+        let salted = |salt: u32| {
+            let mut hash = std::hash::SipHasher::new_with_keys(salt.into(), self.buckets.addr);
+            hash.write(key);
+            hash.finish()
+        };
+        self.salt.map_or_else(|| xxh3_64(key), salted) % self.buckets.count
+    }
+
+    fn bucket_of(&self, key: &[u8]) -> Addr {
+        self.buckets.unit(self.index_of(key), bucket_bytes(&self.buckets))
+    }
 }
 
 /// Whole lines, so that neighbouring buckets never conflict.
