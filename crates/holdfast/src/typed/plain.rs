@@ -104,6 +104,13 @@ impl<T: Plain, const N: usize> Plain for [T; N] {
 /// holdfast::plain! { #[cfg(any())] struct Job { weight: u64 } }
 /// ```
 ///
+/// ```compile_fail
+/// #[derive(Clone, Copy)]
+/// #[repr(C)]
+/// union Job { weight: u64, label: &'static u8 }
+/// holdfast::plain! { #[cfg(any())] struct Job { weight: u64 } }
+/// ```
+///
 /// Nor is the check of padding left to a macro that the program may have replaced:
 ///
 /// ```compile_fail,E0080
@@ -130,6 +137,8 @@ macro_rules! plain {
         const _: fn($name) = |value| {
             $(let _: *const $type = &raw const value.$field;)+
             let $name { $($field: _),+ } = value;
+            // A union of which one field is listed would pass that, but takes no `..`.
+            let $name { .. } = value;
         };
         // Second: each of them begins where the last one ends.
         const _: () = ::core::assert!(
