@@ -24,7 +24,7 @@ pub struct AsyncSection {
     pub(super) in_executor: Option<Box<InExecutor>>,
     /// It is a call's, so it never leaves a commit in doubt.
     pub(super) is_call: bool,
-    /// A procedure has it, and may not end it.
+    /// A body or a procedure has it, and may not end it.
     pub(super) is_lent: bool,
     /// What the try failed with, if that came from above the protocol.
     error: Option<Error>,
@@ -84,7 +84,9 @@ impl AsyncSection {
 
     fn refuse_if_lent(&mut self, what: &str) -> Result<()> {
         if self.is_lent {
-            return Err(self.fail(Error::Invalid(format!("a procedure cannot {what}; it must only return"))));
+            return Err(self.fail(Error::Invalid(format!(
+                "a body of `run` or a procedure cannot {what}; it must only return"
+            ))));
         }
         Ok(())
     }
@@ -231,7 +233,12 @@ impl AsyncSection {
         if let Err(earlier) = self.check() {
             return earlier;
         }
-        let error = if self.is_lent && error == Error::Unknown { in_place_of_unknown() } else { error };
+        let error = if self.is_lent && (self.is_call || self.in_executor.is_some()) && error == Error::Unknown
+        {
+            in_place_of_unknown()
+        } else {
+            error
+        };
         let failure = if error.is_retryable() { Failure::Conflict(None) } else { Failure::Invalid("") };
         match &mut self.in_executor {
             Some(run) => run.workspace.fail(failure),
@@ -307,7 +314,9 @@ impl AsyncSection {
         mut body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
         loop {
+            self.is_lent = true;
             let result = body(&mut self).await;
+            self.is_lent = false;
             if self.finish(result.is_ok()).await? {
                 return result;
             }

@@ -264,7 +264,8 @@ impl Space {
     /// Runs `body` and commits, retrying after conflicts and fences, so that `Ok` means exactly once.
     ///
     /// If the body returns an error its writes are dropped, and the error comes back only if what the body read was
-    /// current; otherwise the body runs again. The timeout bounds each step, not the whole.
+    /// current; otherwise the body runs again. The timeout bounds each step, not the whole. A body that commits, retries or
+    /// finishes its section fails the try as [`Error::Invalid`].
     pub fn run<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
         self.begin()?.run(body)
     }

@@ -122,7 +122,9 @@ impl Section {
         mut body: impl FnMut(&mut Section) -> Result<T, E>,
     ) -> Result<T, E> {
         loop {
+            self.0.is_lent = true;
             let result = body(&mut self);
+            self.0.is_lent = false;
             if self.finish(result.is_ok())? {
                 return result;
             }

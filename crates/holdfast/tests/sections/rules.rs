@@ -226,3 +226,29 @@ fn futures_move_between_threads_and_may_be_dropped() {
     thread::spawn(|| block_on(rest)).join().unwrap().unwrap();
     assert_eq!(current(&space, at(0)), 3);
 }
+
+#[test]
+fn a_body_cannot_commit_behind_runs_back() {
+    let (_cluster, space) = start();
+    let endings: [fn(&mut Section) -> Result<()>; 4] = [
+        Section::commit,
+        Section::retry,
+        |section| section.finish(true).map(drop),
+        |section| block_on(section.as_async().commit()),
+    ];
+    let is_refusal =
+        |result| matches!(result, Err(Error::Invalid(words)) if words.contains("must only return"));
+    for end in endings {
+        let result = space
+            .run(|section| put(section, at(0), 1).and_then(|()| end(section)).and(Err(Error::Cancelled)));
+        assert_eq!(current(&space, at(0)), 0, "`run` returned {result:?}, and yet the write was saved");
+        assert!(is_refusal(result));
+        // Nor can the body hide the refusal.
+        assert!(is_refusal(space.run(|section| put(section, at(0), 1).map(|()| _ = end(section)))));
+    }
+    assert!(is_refusal(block_on(space.run_async(async |section| {
+        section.add(at(0), 1)?;
+        section.commit().await
+    }))));
+    assert_eq!(current(&space, at(0)), 0);
+}
