@@ -137,12 +137,18 @@ hf_status hf_run(hf_space *space, unsigned flags,
 /* One turn of hf_run, for a body that is not a function. Give it what the body would return. If
  * it sets *again, the next try has begun; otherwise it returns what hf_run would. */
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
+/* Nonzero while this thread is in a body of hf_run or in a procedure. A section that begins there is
+ * no part of that one, so interfaces whose sections nest refuse to begin. */
+int hf_is_in_body(void);
 
-/* A procedure is a body that can run in any process that has defined it under the same name, with
- * the same output_len, in the same build of the program. It must get all that it needs from `input`
- * and the space, and have no effect but through `section` and `output`: it may run many times, also
- * on a thread of the library's, until hf_detach returns. It returns as hf_run's body does. Input and
- * output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
+/* A procedure is a body that can run in any process that has defined the same function under the
+ * same name, with the same output_len, and had the same builds of the executable and of all libraries
+ * loaded then. Code that was made at run time runs only in its own process, as does any beside a
+ * library with no build id. A procedure must get all that it needs from `input` and the space, and
+ * have no effect but through `section` and `output`: it may run many times, also on a thread of the
+ * library's, until hf_detach returns. It sees that process's `arg` and variables. Whoever holds the
+ * cluster file can send it any input. It returns as hf_run's body does. Input and output may each
+ * have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
  * If it returns an HF_CONFLICT of its own on the library's thread, the call runs in its caller's. */
 typedef hf_status (*hf_procedure)(hf_section *section, const void *input, size_t input_len,
                                   void *output, void *arg);
@@ -163,11 +169,10 @@ hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, s
  * hf_prefetch need not wait. */
 hf_status hf_call(hf_space *space, const char *name, hf_addr about, const void *input,
                   size_t input_len, void *output);
-/* Nonzero if no run for another's call counts once the program has called exit or returned from
- * main. That is so if the executable itself links to this library. Otherwise a procedure must not
- * use what exit handlers destroy, unless hf_detach comes first; C++ lambdas then run only in their
- * callers. The same rule binds a thread other than the main one that exits through err or error,
- * since the C library does not go through exit's public name there. */
+/* Nonzero if the library hears of an exit before any exit handler runs, which is so if the executable
+ * itself links to it. An exit then waits, for 10 s at most, for the run of another's call that is
+ * under way; that run does not count, and no other begins. Otherwise this process executes no calls,
+ * and its own run in their threads, at the pace of hf_run. */
 int hf_hears_of_exit(void);
 
 #ifdef __cplusplus

@@ -11,12 +11,15 @@
 #include <cstring>
 #include <exception>
 #include <initializer_list>
+#include <map>
 #include <memory>
+#include <new>
 #include <optional>
 #include <stdexcept>
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "holdfast.h"
 #include "holdfast/procedures.hpp"
@@ -125,59 +128,193 @@ union Copy {
   T value;
 };
 
-// The section that `->` and `*` use on this thread.
-inline thread_local hf_section *current = nullptr;
+// A section's reads and writes, and the copies of objects that `->` works on.
+//
+// A try has one copy of each object, which lasts to its end. So all expressions and references that reach the object see each
+// other's changes. A change is written to the section at the end of its expression, and one through a kept reference before
+// anything else touches those bytes, or else before the commit.
+class Copies {
+ public:
+  struct Object {
+    hf_addr addr;
+    std::size_t len, alignment;
+    // Twice `len`: what the program sees, and then what the section had when the two last agreed.
+    unsigned char *bytes;
+    // How many expressions are using it.
+    unsigned loans = 0;
 
-inline hf_section *current_section() {
+    Object(hf_addr addr, std::size_t len, std::size_t alignment)
+        : addr(addr), len(len), alignment(alignment), bytes(static_cast<unsigned char *>(::operator new(2 * len, std::align_val_t{alignment}))) {
+      std::memset(bytes, 0, 2 * len);
+    }
+    Object(const Object &) = delete;
+    ~Object() { ::operator delete(bytes, std::align_val_t{alignment}); }
+    hf_addr end() const { return addr + len; }
+    unsigned char *now(hf_addr at) const { return bytes + (at - addr); }
+    unsigned char *before(hf_addr at) const { return now(at) + len; }
+    bool has_changed(hf_addr from, hf_addr to) const { return std::memcmp(now(from), before(from), to - from) != 0; }
+  };
+
+  explicit Copies(hf_section *section) : section_(section) {}
+
+  void read(hf_addr addr, void *into, std::size_t len) {
+    write_back(addr, len);
+    check(hf_read(section_, addr, into, len));
+  }
+  void write(hf_addr addr, const void *from, std::size_t len) {
+    change(addr, len, [&] { return hf_write(section_, addr, from, len); });
+  }
+  void add(hf_addr addr, std::int64_t delta) {
+    change(addr, sizeof delta, [&] { return hf_add(section_, addr, delta); });
+  }
+  void free(hf_addr addr) {
+    each_within(addr, 1, [&](Object &object, hf_addr, hf_addr) { write_back(object, object.addr, object.end()); });
+    check(hf_free(section_, addr));
+  }
+
+  // The copy that has these bytes, up to date.
+  Object &lend(hf_addr addr, std::size_t len, std::size_t alignment) {
+    Object *found = nullptr;
+    each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) {
+      write_back(object, from, to);
+      if (to - from == len && reinterpret_cast<std::uintptr_t>(object.now(addr)) % alignment == 0) found = &object;
+    });
+    if (found) check(refresh(*found, addr, addr + len));
+    Object &object = found ? *found : make(addr, len, alignment);
+    ++object.loans;
+    return object;
+  }
+  void take_back(Object &object, hf_addr addr, std::size_t len) noexcept {
+    --object.loans;
+    write_back(object, addr, addr + len);
+  }
+
+  // Call before a commit.
+  void write_all_back() {
+    for (const auto &[addr, object] : by_addr_) write_back(*object, addr, object->end());
+    for (const auto &[addr, object] : replaced_) {
+      if (!object->has_changed(addr, object->end())) continue;
+      throw Invalid("a reference from `->` was written through after a holdfast::Ptr to a larger or overlapping object had been "
+                    "followed; follow the pointer again");
+    }
+  }
+
+  // Call when a try has ended.
+  void clear() noexcept {
+    replaced_.clear();
+    for (auto next = by_addr_.begin(); next != by_addr_.end();) {
+      Object &object = *next->second;
+      // Its expression is not over yet, and must not bring this try's changes into the next.
+      std::memcpy(object.before(object.addr), object.now(object.addr), object.len);
+      next = object.loans > 0 ? std::next(next) : by_addr_.erase(next);
+    }
+  }
+
+ private:
+  // Visits each copy that has some of the range, with that part of it.
+  template <class Visit>
+  void each_within(hf_addr addr, std::size_t len, Visit visit) {
+    auto next = by_addr_.upper_bound(addr);
+    if (next != by_addr_.begin() && std::prev(next)->second->end() > addr) --next;
+    for (; next != by_addr_.end() && next->first < addr + len; ++next) {
+      Object &object = *next->second;
+      visit(object, std::max(addr, object.addr), std::min(addr + len, object.end()));
+    }
+  }
+
+  // It takes the place of the copies that it overlaps. They cannot move into it, since the program may have references to them.
+  Object &make(hf_addr addr, std::size_t len, std::size_t alignment) {
+    std::vector<hf_addr> overlapped;
+    each_within(addr, len, [&](Object &object, hf_addr, hf_addr) {
+      if (object.loans > 0) {
+        throw Invalid("an expression followed a holdfast::Ptr to an object, and then one to a larger or overlapping object; follow "
+                      "the larger one first, or use two statements");
+      }
+      write_back(object, object.addr, object.end());
+      overlapped.push_back(object.addr);
+    });
+    auto made = std::make_unique<Object>(addr, len, std::max(alignment, alignof(std::max_align_t)));
+    check(refresh(*made, addr, addr + len));
+    for (const hf_addr old : overlapped) {
+      longest_replaced_ = std::max(longest_replaced_, by_addr_[old]->len);
+      replaced_.insert(by_addr_.extract(old));
+    }
+    return *by_addr_.emplace(addr, std::move(made)).first->second;
+  }
+
+  template <class Change>
+  void change(hf_addr addr, std::size_t len, Change change) {
+    write_back(addr, len);
+    check(change());
+    each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) { check(refresh(object, from, to)); });
+    refresh_replaced(addr, addr + len);
+  }
+
+  hf_status refresh(Object &object, hf_addr from, hf_addr to) noexcept {
+    const hf_status status = hf_read(section_, from, object.now(from), to - from);
+    std::memcpy(object.before(from), object.now(from), to - from);
+    return status;
+  }
+
+  // References to them may still be read.
+  void refresh_replaced(hf_addr start, hf_addr end) noexcept {
+    for (auto next = replaced_.lower_bound(start - longest_replaced_); next != replaced_.end() && next->first < end; ++next) {
+      Object &object = *next->second;
+      const hf_addr from = std::max(start, object.addr), to = std::min(end, object.end());
+      if (from < to && !object.has_changed(from, to)) refresh(object, from, to);
+    }
+  }
+
+  void write_back(hf_addr addr, std::size_t len) noexcept {
+    each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) { write_back(object, from, to); });
+  }
+
+  // A write that fails also fails the try, and so is not lost by being ignored here.
+  void write_back(Object &object, hf_addr from, hf_addr to) noexcept {
+    if (!object.has_changed(from, to)) return;
+    for (hf_addr start = from, end; start < to; start = end + 1) {
+      for (end = start; end < to && *object.now(end) != *object.before(end);) ++end;
+      if (end > start) hf_write(section_, start, object.now(start), end - start);
+    }
+    std::memcpy(object.before(from), object.now(from), to - from);
+    refresh_replaced(from, to);
+  }
+
+  hf_section *const section_;
+  // No two of these overlap.
+  std::map<hf_addr, std::unique_ptr<Object>> by_addr_;
+  std::multimap<hf_addr, std::unique_ptr<Object>> replaced_;
+  std::size_t longest_replaced_ = 0;
+};
+
+// Those of the section that `->` and `*` use on this thread. A program's libraries must all see the same.
+__attribute__((visibility("default"))) inline thread_local Copies *current = nullptr;
+
+inline Copies &current_copies() {
   if (!current) throw Invalid("a holdfast::Ptr was followed outside Space::run, and with no holdfast::Using");
-  return current;
+  return *current;
 }
 
 template <class T>
-T load(hf_section *section, hf_addr addr) {
+T load(Copies &copies, hf_addr addr) {
   Copy<T> copy;
-  check(hf_read(section, addr, copy.bytes, sizeof(T)));
+  copies.read(addr, copy.bytes, sizeof(T));
   return copy.value;
 }
 
-// What `pointer->` works on: a copy of the object, whose changes are written at the end of the expression.
+// What `pointer->` gives, for the length of its expression.
 template <class T>
 class Loan {
  public:
-  explicit Loan(hf_addr addr) : section_(current_section()), addr_(addr) {
-    check(hf_read(section_, addr, now_.bytes, sizeof(T)));
-    std::memcpy(before_, now_.bytes, sizeof(T));
-  }
+  explicit Loan(hf_addr addr) : copies_(current_copies()), object_(copies_.lend(addr, sizeof(Copy<T>), alignof(T))), addr_(addr) {}
   Loan(const Loan &) = delete;
-  // Only changed bits, so two loans of one object in one expression keep each other's changes to different
-  // fields. A write that fails also fails the try, and so is not lost by being ignored here.
-  ~Loan() {
-    for (std::size_t from = 0, to; from < sizeof(T); from = to + 1) {
-      for (to = from; to < sizeof(T) && before_[to] != now_.bytes[to];) ++to;
-      if (to > from) write_back(from, to);
-    }
-  }
-  T *operator->() { return &now_.value; }
+  ~Loan() { copies_.take_back(object_, addr_, sizeof(T)); }
+  T *operator->() { return reinterpret_cast<T *>(object_.now(addr_)); }
 
  private:
-  // Bit-fields share bytes, so the bits that we left alone come from the space, where another loan may have changed them.
-  void write_back(std::size_t from, std::size_t to) {
-    unsigned char part[64];
-    for (std::size_t len; from < to; from += len) {
-      len = std::min(to - from, sizeof part);
-      if (hf_read(section_, addr_ + from, part, len) != HF_OK) return;
-      for (std::size_t nth = 0; nth < len; ++nth) {
-        const unsigned char now = now_.bytes[from + nth], changed = now ^ before_[from + nth];
-        part[nth] = static_cast<unsigned char>((part[nth] & ~changed) | (now & changed));
-      }
-      hf_write(section_, addr_ + from, part, len);
-    }
-  }
-
-  hf_section *section_;
+  Copies &copies_;
+  Copies::Object &object_;
   hf_addr addr_;
-  Copy<T> now_;
-  unsigned char before_[sizeof(T)];
 };
 
 // What `*pointer` gives: converts to a T, and can be assigned one.
@@ -186,9 +323,9 @@ class Ref {
  public:
   explicit Ref(hf_addr addr) : addr_(addr) {}
   Ref(const Ref &) = delete;
-  operator T() && { return load<T>(current_section(), addr_); }
-  void operator=(const T &value) && { check(hf_write(current_section(), addr_, &value, sizeof(Copy<T>))); }
-  void operator=(Ref &&other) && { std::move(*this) = load<T>(current_section(), other.addr_); }
+  operator T() && { return load<T>(current_copies(), addr_); }
+  void operator=(const T &value) && { current_copies().write(addr_, &value, sizeof(Copy<T>)); }
+  void operator=(Ref &&other) && { std::move(*this) = load<T>(current_copies(), other.addr_); }
 
  private:
   hf_addr addr_;
@@ -200,9 +337,8 @@ class Ref {
 
 // The address of a T in the space. It is eight plain bytes, so it can be stored there too.
 //
-// Inside Space::run, `p->field`, `*p` and `p[i]` read and write through the running section. `p->` works on a
-// copy until the end of the expression, so keep no reference to a field, and change a field once at most in
-// one expression.
+// Inside Space::run, `p->field`, `*p` and `p[i]` read and write through the running section. `p->` works on the
+// try's one copy of the object, so a reference to a field is good until the try ends.
 template <class T>
 class Ptr {
  public:
@@ -309,29 +445,40 @@ class Space {
 // A failure-atomic section. Leaving its scope drops whatever was not committed.
 class Section {
  public:
-  explicit Section(const Space &space, Mode mode = Mode::writing) {
+  explicit Section(const Space &space, Mode mode = Mode::writing) : Section() {
     check(hf_begin(space.handle(), static_cast<unsigned>(mode), &handle_));
+    copies_ = std::make_unique<detail::Copies>(handle_);
   }
-  Section(Section &&other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
-  Section &operator=(Section other) noexcept { return std::swap(handle_, other.handle_), *this; }
-  ~Section() { hf_end(handle_); }
+  Section(Section &&other) noexcept : Section() { swap(other); }
+  Section &operator=(Section other) noexcept { return swap(other), *this; }
+  ~Section() {
+    if (!is_librarys_) hf_end(handle_);
+  }
 
   hf_section *handle() const noexcept { return handle_; }
   hf_section_id id() const { return hf_id(handle_); }
-  void commit() { check(hf_commit(owned()), handle_); }
-  void retry() { check(hf_retry(owned())); }
+  void commit() {
+    hf_section *const handle = owned();
+    copies().write_all_back();
+    check(hf_commit(handle), handle);
+  }
+  void retry() {
+    hf_section *const handle = owned();
+    copies().clear();
+    check(hf_retry(handle));
+  }
 
-  void read(hf_addr addr, void *into, std::size_t len) { check(hf_read(handle_, addr, into, len)); }
-  void write(hf_addr addr, const void *from, std::size_t len) { check(hf_write(handle_, addr, from, len)); }
+  void read(hf_addr addr, void *into, std::size_t len) { copies().read(addr, into, len); }
+  void write(hf_addr addr, const void *from, std::size_t len) { copies().write(addr, from, len); }
   void prefetch(std::initializer_list<hf_range> ranges) { prefetch(ranges.begin(), ranges.size()); }
   void prefetch(const hf_range *ranges, std::size_t count) { check(hf_prefetch(handle_, ranges, count)); }
 
   template <class T>
-  T load(Ptr<T> from) { return detail::load<T>(handle_, from.addr()); }
+  T load(Ptr<T> from) { return detail::load<T>(copies(), from.addr()); }
   template <class T>
   void store(Ptr<T> to, const detail::Same<T> &value) { write(to.addr(), &value, sizeof(detail::Copy<T>)); }
   // Adds never conflict with each other.
-  void add(Ptr<std::int64_t> to, std::int64_t delta) { check(hf_add(handle_, to.addr(), delta)); }
+  void add(Ptr<std::int64_t> to, std::int64_t delta) { copies().add(to.addr(), delta); }
 
   // `count` objects whose bytes are zero, on the home of `near` if they are small.
   template <class T>
@@ -350,7 +497,7 @@ class Section {
   // Like `delete`, this does nothing to a null pointer.
   template <class T>
   void free(Ptr<T> block) {
-    if (block) check(hf_free(handle_, block.addr()));
+    if (block) copies().free(block.addr());
   }
 
   // Null if it was never set.
@@ -377,10 +524,24 @@ class Section {
 
  private:
   friend class Space;
+  friend class Using;
   template <class Body>
   friend class detail::Call;
 
-  explicit Section(hf_section *lent) noexcept : handle_(lent), lent_(true) {}
+  Section() = default;
+  explicit Section(hf_section *lent) : handle_(lent), copies_(std::make_unique<detail::Copies>(lent)), lent_(true), is_librarys_(true) {}
+
+  void swap(Section &other) noexcept {
+    std::swap(handle_, other.handle_);
+    std::swap(copies_, other.copies_);
+    std::swap(lent_, other.lent_);
+    std::swap(is_librarys_, other.is_librarys_);
+  }
+
+  detail::Copies &copies() const {
+    if (!copies_) throw Invalid("this holdfast::Section has been moved from");
+    return *copies_;
+  }
 
   hf_section *owned() const {
     if (lent_) throw Invalid("Space::run and Space::call commit and retry their sections; a body must only return or throw");
@@ -388,18 +549,21 @@ class Section {
   }
 
   hf_section *handle_ = nullptr;
-  bool lent_ = false;
+  // Apart, since a Using outlasts a move.
+  std::unique_ptr<detail::Copies> copies_;
+  // To a body, and for a call's body by the library, which also ends it.
+  bool lent_ = false, is_librarys_ = false;
 };
 
 // While this lives, `->`, `*` and `[]` on this thread go through `section`. Space::run makes one itself.
 class Using {
  public:
-  explicit Using(Section &section) : outer_(std::exchange(detail::current, section.handle())) {}
+  explicit Using(Section &section) : outer_(std::exchange(detail::current, &section.copies())) {}
   Using(const Using &) = delete;
   ~Using() { detail::current = outer_; }
 
  private:
-  hf_section *outer_;
+  detail::Copies *outer_;
 };
 
 template <class Body>
@@ -412,8 +576,10 @@ auto Space::run(Body &&body, Mode mode) const {
       hf_status ended = HF_OK;
       std::exception_ptr thrown;
       try {
+        section.copies().clear();
         Using scope(section);
         body(section);
+        section.copies().write_all_back();
       } catch (const Error &error) {
         ended = error.status() == HF_OK ? HF_CANCELLED : error.status();
         thrown = std::current_exception();
@@ -472,8 +638,8 @@ class Call {
   hf_status run(hf_section *handle) {
     ended_ = HF_OK;
     thrown_ = nullptr;
-    Section section(handle);
     try {
+      Section section(handle);
       Using scope(section);
       if constexpr (std::is_void_v<Value>) {
         body_(section);
@@ -481,6 +647,7 @@ class Call {
       } else {
         ::new (static_cast<void *>(result_.bytes)) Value(body_(section));
       }
+      section.copies().write_all_back();
     } catch (const Error &error) {
       // An Unknown that the body threw is not about this call.
       const bool is_ours = error.status() != HF_OK && error.status() != HF_UNKNOWN;
@@ -490,8 +657,6 @@ class Call {
       ended_ = HF_CANCELLED;
       thrown_ = std::current_exception();
     }
-    // The library ends it.
-    section.handle_ = nullptr;
     return ended_;
   }
 

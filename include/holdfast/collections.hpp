@@ -42,10 +42,10 @@ class Array {
   void set(Section& section, uint64_t index, const T& value) const { write(section, index, &value, 1); }
 
   void read(Section& section, uint64_t start, T* into, size_t count) const {
-    check(hf_read(section.handle(), locate(section, start, count), into, count * sizeof(T)));
+    section.read(locate(section, start, count), into, count * sizeof(T));
   }
   void write(Section& section, uint64_t start, const T* from, size_t count) const {
-    check(hf_write(section.handle(), locate(section, start, count), from, count * sizeof(T)));
+    section.write(locate(section, start, count), from, count * sizeof(T));
   }
 
   void destroy(Section& section) const { check(hf_array_destroy(section.handle(), &handle_)); }

@@ -27,10 +27,10 @@ void holdfast_plain_run(void (*body)(void *), void *argument, Mode mode);
 void holdfast_plain_call(void (*body)(void *), void *argument, hf_status (*send)(hf_space *, void *argument), const bool *is_from_executor);
 bool holdfast_plain_is_calling() noexcept;
 hf_status holdfast_plain_run_own_call(hf_section *section) noexcept;
-// One run of another thread's call. The body may write its result, and leaves no other trace in this process. If the run
-// may count, `reply` has the last word, while what the body allocated is still there.
-hf_status holdfast_plain_execute(hf_section *section, void (*body)(void *), void *argument, void *result, std::size_t result_len,
-                                 hf_status (*reply)(void *argument)) noexcept;
+// One run of another thread's call. Of this process's older memory the body may write only `call`, and read only that, `closure`
+// and constants. If the run may count, `reply` has the last word, while what the body allocated is still there.
+hf_status holdfast_plain_execute(hf_section *section, void (*body)(void *), void *call, std::size_t call_len, const void *closure,
+                                 std::size_t closure_len, hf_status (*reply)(void *call)) noexcept;
 void *holdfast_plain_allocate(std::size_t len, const void *near) noexcept;
 void holdfast_plain_deallocate(void *block) noexcept;
 void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept;
@@ -76,7 +76,9 @@ void set_root(const char *name, T *to) {
 // effects on this process and throws Unavailable, Unknown, NoSpace, Invalid or std::bad_alloc. An exception from the
 // body drops its writes to the space, and comes out only if what it read was current.
 //
-// Inside another section it becomes a part of that one. An exception then drops only this part's writes.
+// Inside another section with plain pointers it becomes a part of that one. An exception then drops only this part's writes.
+// Inside Space::run, Space::call, hf_run, a procedure or a holdfast::Using, it throws Invalid. So it does if the body leaves a
+// pointer to the process's own memory in the space.
 template <class Body>
 auto atomically(Body body, Mode mode = Mode::writing) {
   using Value = std::decay_t<decltype(body())>;
@@ -116,7 +118,7 @@ struct Call {
     holdfast::detail::Room<Body> body;
     std::memcpy(body.bytes, input, sizeof(Body));
     Call call{std::addressof(body.value()), nullptr, output};
-    return holdfast_plain_execute(section, run, &call, &call.result, sizeof call.result, [](void *self) {
+    return holdfast_plain_execute(section, run, &call, sizeof call, body.bytes, sizeof(Body), [](void *self) {
       Call &call = *static_cast<Call *>(self);
       return holdfast::detail::reply_with<Value>(call.result, call.output);
     });
@@ -134,11 +136,10 @@ struct Call {
 }  // namespace detail
 
 // Like `atomically`, for data that many threads fight over at `about`. While that is busy, the body is sent to the one
-// process in which such calls gather. So it must get all that it needs from what it captures by value and from the
-// space: a global variable is that process's. It never throws Unknown. Inside a section it becomes a part of that one.
+// process in which such calls gather. It never throws Unknown. It nests as `atomically` does.
 //
-// A call runs in this thread, at the pace of `atomically`, if its body throws, sleeps or changes the process's older
-// memory, or if it captures or returns a pointer into the process.
+// A call runs in this thread, at the pace of `atomically`, if its body throws or sleeps, if it uses any of the process's
+// older memory but its captures and constants, or if it captures or returns a pointer into the process.
 template <class Body>
 auto call(const void *about, const Body &body) {
   using Call = detail::Call<Body>;

@@ -236,10 +236,10 @@ constexpr bool check_callable() {
 // What a procedure returns in an executor to send its call back to the caller.
 inline constexpr hf_status declined = HF_CONFLICT;
 
-// An executor runs only a closure that was sent, and only if it would know when its static objects are being destroyed.
+// An executor runs only a closure that was sent.
 template <class Body>
 bool may_execute(std::size_t input_len) {
-  return input_len == sizeof(Body) && hf_hears_of_exit();
+  return input_len == sizeof(Body);
 }
 
 // Ends a run that has succeeded in an executor.

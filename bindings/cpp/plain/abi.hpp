@@ -51,11 +51,17 @@ void holdfast_plain_store1(void *to, std::uint8_t value) noexcept;
 void holdfast_plain_store2(void *to, std::uint16_t value) noexcept;
 void holdfast_plain_store4(void *to, std::uint32_t value) noexcept;
 void holdfast_plain_store8(void *to, std::uint64_t value) noexcept;
+void holdfast_plain_store_pointer(void *to, const void *pointer) noexcept;
 // For bit-fields: `first_bit` is below 8, and `bits` at most 128.
 __uint128_t holdfast_plain_load_bits(const void *from, std::size_t first_bit, std::size_t bits) noexcept;
 void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits, __uint128_t value) noexcept;
 // The ranges may overlap.
 void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept;
+// The same for a type that has pointers. `rows` says where, and may have any alignment.
+struct holdfast_plain_pointer_row {
+  std::size_t offset, stride, count;
+};
+void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept;
 void holdfast_plain_clear(void *to, std::size_t len) noexcept;
 // Comes before a call that makes its result in place, and before a HOLDFAST_PURE constructor or destructor.
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept;

@@ -4,6 +4,7 @@ use std::ffi::{c_char, c_void};
 
 use holdfast::{Addr, RawProcedure, Section};
 
+use crate::exits::hf_hears_of_exit;
 use crate::handle::{Handle, SectionHandle, SpaceHandle, array, buffer, lend, null, string};
 use crate::section::result_of_body;
 use crate::status::{Status, report};
@@ -44,7 +45,12 @@ pub unsafe extern "C" fn hf_define(
             result_of_body(section, status)
         };
         let code = procedure as usize;
-        space.define_raw(name, RawProcedure { body: Box::new(body), output_len, code, state: Some(arg) })
+        // An executor's thread would go on running it while exit handlers destroy what it uses.
+        let stays_in_caller = hf_hears_of_exit() == 0;
+        space.define_raw(
+            name,
+            RawProcedure { body: Box::new(body), output_len, code, stays_in_caller, state: Some(arg) },
+        )
     })
 }
 

@@ -3,7 +3,7 @@
 //! A forked child has copies of its parent's handles but none of the threads behind them, so using one would
 //! hang. Each handle records the process that made it, and is refused anywhere else.
 
-use std::cell::UnsafeCell;
+use std::cell::{Cell, UnsafeCell};
 use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 
@@ -43,10 +43,22 @@ impl OpenSection {
     }
 }
 
+thread_local! {
+    static IS_LENDING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread is inside [`lend`].
+pub fn is_lending() -> bool {
+    IS_LENDING.get()
+}
+
 /// Gives `work` a handle to the section, which is good until it returns.
 pub fn lend<T>(section: &mut Section, work: impl FnOnce(*mut SectionHandle) -> T) -> T {
     let mut handle = Handle { process: Process::current(), value: OpenSection::Lent(section) };
-    work(&raw mut handle)
+    let was_lending = IS_LENDING.replace(true);
+    let result = work(&raw mut handle);
+    IS_LENDING.set(was_lending);
+    result
 }
 
 impl<T> Handle<T> {

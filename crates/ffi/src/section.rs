@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use crate::cancellation::uncancellable;
 use crate::handle::{
-    Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, lend, null, with_section,
-    with_section_briefly,
+    Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, is_lending, lend, null,
+    with_section, with_section_briefly,
 };
 use crate::status::{Status, report};
 
@@ -223,4 +223,9 @@ pub unsafe extern "C" fn hf_run(
             }
         }
     })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn hf_is_in_body() -> c_int {
+    is_lending().into()
 }

@@ -1,74 +1,35 @@
 //! Telling whether two processes run the same code.
 //!
-//! A call may run in any process that has defined its procedure, so two builds of a program must not be taken for one.
+//! A call may run in any process that has defined its procedure, so two functions, or two builds of anything that they may call,
+//! must not be taken for one.
 
-use std::ffi::{CStr, CString, OsStr, c_int, c_void};
-use std::mem::MaybeUninit;
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::{c_int, c_void};
 
 use xxhash_rust::xxh3::Xxh3;
 
 const NOTE_HEADER_BYTES: usize = 12;
 const NT_GNU_BUILD_ID: u32 = 3;
-const RTLD_DL_SYMENT: c_int = 1;
-const SHN_UNDEF: u16 = 0;
 
 struct Search {
-    code: Vec<usize>,
+    code: usize,
     is_first: bool,
+    has_found_code: bool,
+    has_unknown_module: bool,
     hash: Xxh3,
 }
 
-/// A hash of the builds of the executable, and of the shared library that holds the address `code`, if one does.
-pub(crate) fn build_of(code: usize) -> u128 {
-    let code = stubs_name(code).map_or_else(|| vec![code], definitions_of);
-    let mut search = Search { code, is_first: true, hash: Xxh3::new() };
+/// A hash of the builds of the executable and of all loaded libraries, in the loader's order, and of the place of the address `code`
+/// among them. There is none if the code was made at run time, or if some library's build cannot be told.
+pub(crate) fn identify(code: usize) -> Option<u128> {
+    let mut search =
+        Search { code, is_first: true, has_found_code: false, has_unknown_module: false, hash: Xxh3::new() };
     // SAFETY: `visit` takes its last argument for a `Search`, which outlives the call.
     unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
-    search.hash.digest128()
-}
-
-/// In an executable with fixed addresses, the address of a library's function is that of a stub which jumps there.
-/// Returns the function's name, if `code` is such a stub.
-fn stubs_name(code: usize) -> Option<&'static CStr> {
-    let mut place = MaybeUninit::<libc::Dl_info>::zeroed();
-    let mut symbol = std::ptr::null_mut();
-    // SAFETY: any address may be asked about. The place is valid as zeroes, and the symbol stays null if there is none.
-    let (place, symbol) = unsafe {
-        libc::dladdr1(code as *const c_void, place.as_mut_ptr(), &raw mut symbol, RTLD_DL_SYMENT);
-        (place.assume_init(), symbol.cast::<libc::Elf64_Sym>().as_ref()?)
-    };
-    // SAFETY: the name is in the executable's table of symbols, which stays mapped.
-    (symbol.st_shndx == SHN_UNDEF).then(|| unsafe { CStr::from_ptr(place.dli_sname) })
-}
-
-/// The addresses that the loaded libraries have for a name. A stub leads to one of them.
-fn definitions_of(name: &CStr) -> Vec<usize> {
-    let mut libraries: Vec<CString> = Vec::new();
-    // SAFETY: `list_library` takes its last argument for such a list, which outlives the call.
-    unsafe { libc::dl_iterate_phdr(Some(list_library), (&raw mut libraries).cast()) };
-    // SAFETY: both names are C strings. Nothing is loaded, and the handle is used only while it is open.
-    let look_up = |library: &CString| unsafe {
-        let handle = libc::dlopen(library.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-        if handle.is_null() {
-            return None;
-        }
-        let function = libc::dlsym(handle, name.as_ptr());
-        libc::dlclose(handle);
-        (!function.is_null()).then(|| function.addr())
-    };
-    libraries.iter().filter_map(look_up).collect()
-}
-
-unsafe extern "C" fn list_library(module: *mut libc::dl_phdr_info, _size: usize, list: *mut c_void) -> c_int {
-    // SAFETY: the loader passes a live description, whose name is a C string, and `definitions_of` its list.
-    let (name, list) = unsafe { (CStr::from_ptr((*module).dlpi_name), &mut *list.cast::<Vec<CString>>()) };
-    list.push(name.into());
-    0
+    (search.has_found_code && !search.has_unknown_module).then(|| search.hash.digest128())
 }
 
 unsafe extern "C" fn visit(module: *mut libc::dl_phdr_info, _size: usize, search: *mut c_void) -> c_int {
-    // SAFETY: the loader passes a live description, and `build_of` its search.
+    // SAFETY: the loader passes a live description, and `identify` its search.
     let (module, search) = unsafe { (&*module, &mut *search.cast::<Search>()) };
     // SAFETY: the description says where the module's program headers are, and how many.
     let headers = unsafe { std::slice::from_raw_parts(module.dlpi_phdr, module.dlpi_phnum.into()) };
@@ -78,23 +39,31 @@ unsafe extern "C" fn visit(module: *mut libc::dl_phdr_info, _size: usize, search
         |header| unsafe { std::slice::from_raw_parts(start(header) as *const u8, header.p_filesz as usize) };
     let segments = || headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
     let is_executable = std::mem::take(&mut search.is_first);
-    let holds = |code| segments().any(|it| (start(it)..start(it) + it.p_memsz as usize).contains(code));
-    let has_code = search.code.iter().any(holds);
-    if !is_executable && !has_code {
+    let holds =
+        |address| segments().any(|it| (start(it)..start(it) + it.p_memsz as usize).contains(&address));
+    // The kernel's own library only makes system calls, and would keep machines with different kernels apart.
+    // SAFETY: `getauxval` has no conditions.
+    if holds(unsafe { libc::getauxval(libc::AT_SYSINFO_EHDR) } as usize) {
         return 0;
+    }
+    if holds(search.code) {
+        search.hash.update(&search.code.wrapping_sub(module.dlpi_addr as usize).to_le_bytes());
+        search.has_found_code = true;
     }
     let mut notes = headers.iter().filter(|header| header.p_type == libc::PT_NOTE);
     if let Some(id) = notes.find_map(|header| find_build_id(bytes(header), header.p_align.max(4) as usize)) {
         search.hash.update(id);
         return 0;
     }
-    // It was linked without an id. A library's file may have been replaced since it was loaded, so its memory counts too.
-    // That alone would not do: constants that hold pointers lie in a segment which the loader has changed.
+    // It was linked without an id. Its memory does not tell all, since the loader and the program have changed parts of it. A
+    // library's file may have been replaced since it was loaded, but the kernel keeps the executable's.
+    match is_executable.then(|| std::fs::read("/proc/self/exe")) {
+        Some(Ok(file)) => search.hash.update(&file),
+        _ => search.has_unknown_module = true,
+    }
+    // That file is the loader's, if the program was started through it.
     let constant = segments().filter(|header| header.p_flags & (libc::PF_R | libc::PF_W) == libc::PF_R);
-    constant.for_each(|header| search.hash.update(bytes(header)));
-    // SAFETY: a module's name is a C string.
-    let file = if is_executable { c"/proc/self/exe" } else { unsafe { CStr::from_ptr(module.dlpi_name) } };
-    search.hash.update(&std::fs::read(OsStr::from_bytes(file.to_bytes())).unwrap_or_default());
+    constant.filter(|_| is_executable).for_each(|header| search.hash.update(bytes(header)));
     0
 }
 
@@ -117,12 +86,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn code_in_a_shared_library_has_another_build_than_the_executables() {
-        let own = build_of(build_of as *const () as usize);
-        assert_eq!(own, build_of(find_build_id as *const () as usize));
+    fn each_function_has_an_id_of_its_own_and_code_in_no_module_has_none() {
+        let own = identify(identify as *const () as usize).unwrap();
+        assert_eq!(own, identify(identify as *const () as usize).unwrap());
+        assert_ne!(own, identify(find_build_id as *const () as usize).unwrap());
         // SAFETY: the name is a C string.
         let in_libc = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"qsort".as_ptr()) };
-        assert_ne!(own, build_of(in_libc as usize));
+        assert_ne!(own, identify(in_libc as usize).unwrap());
+        assert_eq!(identify((&raw const own).addr()), None);
     }
 
     #[test]

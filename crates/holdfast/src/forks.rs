@@ -30,6 +30,11 @@ impl Process {
         Process(DEPTH.load(Relaxed))
     }
 
+    /// A child's is greater than its parent's.
+    pub(crate) fn depth(self) -> u32 {
+        self.0
+    }
+
     /// False in a child that was forked after this was taken. It costs one load.
     #[inline]
     pub fn is_current(self) -> bool {

@@ -29,7 +29,7 @@ pub use bytemuck;
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use error::{Error, Result};
 #[doc(hidden)]
-pub use exits::{note_exit, watch_main_thread};
+pub use exits::{has_been_executor, note_exit, watch_main_thread};
 #[doc(hidden)]
 pub use forks::Process;
 pub use holdfast_client::{Footprint, Stats};

@@ -50,6 +50,27 @@ tree new_temporary(tree type) {
   return temporary;
 }
 
+using PointerRows = std::vector<holdfast_plain_pointer_row>;
+
+// Where a type is sure to have pointers. A union is not, and of arrays within arrays only so many are listed.
+PointerRows pointers_in(tree type) {
+  constexpr std::size_t most_rows = 256;
+  if (POINTER_TYPE_P(type)) return {{0, 0, 1}};
+  PointerRows rows;
+  if (TREE_CODE(type) == RECORD_TYPE) {
+    for (tree field = TYPE_FIELDS(type); field; field = DECL_CHAIN(field)) {
+      if (TREE_CODE(field) != FIELD_DECL || !tree_fits_shwi_p(byte_position(field))) continue;
+      for (const auto &row : pointers_in(TREE_TYPE(field))) rows.push_back({row.offset + int_byte_position(field), row.stride, row.count});
+    }
+  } else if (TREE_CODE(type) == ARRAY_TYPE && int_size_in_bytes(type) > 0 && int_size_in_bytes(TREE_TYPE(type)) > 0) {
+    const std::size_t stride = int_size_in_bytes(TREE_TYPE(type)), count = int_size_in_bytes(type) / stride;
+    for (const auto &row : pointers_in(TREE_TYPE(type))) {
+      for (std::size_t nth = 0; nth < row.count && rows.size() < most_rows; ++nth) rows.push_back({row.offset + nth * row.stride, stride, count});
+    }
+  }
+  return rows;
+}
+
 // Adds statements in front of a given one.
 class Builder {
  public:
@@ -77,6 +98,13 @@ class Builder {
     return gimple_call_lhs(call);
   }
   void copy(tree to, tree from, HOST_WIDE_INT len) { call("copy", void_type_node, {to, from, size_constant(len)}); }
+  // For a target that may be in the space.
+  void copy_as(tree type, tree to, tree from, HOST_WIDE_INT len) {
+    const PointerRows rows = pointers_in(type);
+    if (rows.empty()) return copy(to, from, len);
+    const tree table = build_string_literal(rows.size() * sizeof rows[0], reinterpret_cast<const char *>(rows.data()));
+    call("copy_pointers", void_type_node, {to, from, size_constant(len), table, size_constant(rows.size())});
+  }
   void clear(tree to, HOST_WIDE_INT len) { call("clear", void_type_node, {to, size_constant(len)}); }
   void refuse(const char *what) { call("refuse", void_type_node, {text_constant(what)}); }
 
@@ -198,7 +226,9 @@ void store(Builder &builder, tree to, tree value) {
   const Place place(to);
   const tree type = TREE_TYPE(to);
   const tree address = place.address(builder);
-  if (place.is_word() && is_number_or_pointer(type)) {
+  if (place.is_word() && place.bytes() == sizeof(void *) && POINTER_TYPE_P(type)) {
+    builder.call("store_pointer", void_type_node, {address, builder.convert(ptr_type_node, value)});
+  } else if (place.is_word() && is_number_or_pointer(type)) {
     builder.call("store" + std::to_string(place.bytes()), void_type_node, {address, builder.convert(unsigned_of(place.bits()), value)});
   } else if (place.is_integer()) {
     const tree bits = builder.convert(unsigned_of(128), value);
@@ -206,7 +236,7 @@ void store(Builder &builder, tree to, tree value) {
   } else {
     const tree temporary = new_temporary(TREE_TYPE(value));
     builder.add(gimple_build_assign(temporary, value));
-    builder.copy(address, build_fold_addr_expr(temporary), MIN(place.bytes(), int_size_in_bytes(TREE_TYPE(value))));
+    builder.copy_as(type, address, build_fold_addr_expr(temporary), MIN(place.bytes(), int_size_in_bytes(TREE_TYPE(value))));
   }
 }
 
@@ -229,7 +259,8 @@ bool copy_in_place(Builder &builder, tree to, tree from) {
   const Place source(from);
   if (!source.has_address()) return false;
   // A base class may be shorter than its type, with another's fields in the padding.
-  builder.copy(target.address(builder), source.address(builder), MIN(target.bytes(), source.bytes()));
+  const tree type = is_indirect(to) ? TREE_TYPE(to) : void_type_node;
+  builder.copy_as(type, target.address(builder), source.address(builder), MIN(target.bytes(), source.bytes()));
   return true;
 }
 

@@ -71,6 +71,11 @@ void holdfast_plain_store2(void *to, std::uint16_t value) noexcept { store(to, v
 void holdfast_plain_store4(void *to, std::uint32_t value) noexcept { store(to, value); }
 void holdfast_plain_store8(void *to, std::uint64_t value) noexcept { store(to, value); }
 
+void holdfast_plain_store_pointer(void *to, const void *pointer) noexcept {
+  store(to, pointer);
+  if (is_shared(to)) Block::current().after_pointer_write(to, &pointer);
+}
+
 __uint128_t holdfast_plain_load_bits(const void *from, std::size_t first_bit, std::size_t bits) noexcept {
   return BitField(from, first_bit, bits).value();
 }
@@ -79,6 +84,19 @@ void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits
 }
 
 void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept { Block::current().copy(to, from, len); }
+
+void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
+  Block &block = Block::current();
+  block.copy(to, from, len);
+  for (std::size_t nth = 0; is_shared(to) && nth < row_count; ++nth) {
+    holdfast_plain_pointer_row row;
+    std::memcpy(&row, static_cast<const char *>(rows) + nth * sizeof row, sizeof row);
+    for (; row.count > 0 && row.offset + sizeof(void *) <= len; --row.count, row.offset += row.stride) {
+      block.after_pointer_write(static_cast<char *>(to) + row.offset, static_cast<const char *>(from) + row.offset);
+    }
+  }
+}
+
 void holdfast_plain_clear(void *to, std::size_t len) noexcept { Block::current().fill(to, 0, len); }
 
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
@@ -88,23 +106,24 @@ void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
 void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept { Block::current().before_local_read(at, len); }
 
 void holdfast_plain_before_unseen_read(const char *what) noexcept {
+  Block::decline_if_executing();
   if (Block::current().is_for_good()) Block::current().before_unseen_reads(what);
 }
 
 void holdfast_plain_before_dependent_initialiser() noexcept {
   // Within another initialiser, every variable is that one's own.
   if (Block::current().is_for_good()) return;
-  stop({"the initialiser of a static variable uses its function's variables, or has a destructor that may throw; it would keep "
-        "what a failed try saw, so run it before the section"});
+  refuse({"the initialiser of a static variable uses its function's variables, or has a destructor that may throw; it would keep "
+          "what a failed try saw, so run it before the section"});
 }
 
-void holdfast_plain_refuse(const char *what) noexcept { Block::current().refuse({"a section cannot undo ", what, advice}); }
+void holdfast_plain_refuse(const char *what) noexcept { refuse({"a section cannot undo ", what, advice}); }
 
 void holdfast_plain_require_private(const void *at, const char *what) noexcept {
   Block &block = Block::current();
-  if (is_shared(at)) block.refuse({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
+  if (is_shared(at)) refuse({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
   if (block.is_for_good()) return block.before_local_write(const_cast<void *>(at), nullptr, 1);
-  if (!block.is_private(at)) block.refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
+  if (!block.is_private(at)) refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
 }
 
 void holdfast_plain_before_volatile(const void *at) noexcept {

@@ -22,6 +22,11 @@ std::atomic<hf_space *> the_space{nullptr};
 
 }  // namespace
 
+void refuse(std::initializer_list<const char *> message) {
+  Block::decline_if_executing();
+  stop(message);
+}
+
 // ---- A block's life ----
 
 void Block::use(hf_space *space) { the_space = space; }
@@ -43,7 +48,12 @@ hf_space *Block::space_in_use() {
 }
 
 void Block::require_none_open() {
-  if (open_ || calling_) stop({"a section cannot begin in a HOLDFAST_PURE function or a signal handler that runs inside another"});
+  if (open_ || calling_) refuse({"a section cannot begin in a HOLDFAST_PURE function or a signal handler that runs inside another"});
+  // Alone, it would commit once for each try of the other. As a part of it, its changes to this process could not be undone.
+  if (holdfast::detail::current || hf_is_in_body()) {
+    throw Invalid("plain::atomically and plain::call cannot run inside Space::run, Space::call, hf_run, a procedure or a "
+                  "holdfast::Using; make the outer section a plain::atomically too");
+  }
 }
 
 void Block::run(Body body, void *argument, Mode mode) {
@@ -90,12 +100,14 @@ __attribute__((noinline)) void Block::run_try(Body body, void *argument) {
   depth_ = 0;
   inverses_.clear();
   frees_.clear();
+  strays_.clear();
   const unsigned uncaught_before = thread_exceptions().uncaught;
 
   open_ = this;
   if (_setjmp(exit_) == 0) {
     try {
       body(argument);
+      refuse_stray_pointers();
     } catch (...) {
       // Not a C++ exception: the thread is exiting.
       if (!std::current_exception()) refuse_thread_exit();
@@ -137,7 +149,7 @@ void Block::run_nested(Body body, void *argument) {
   }
   if (--depth_ > 0) return;
   inverses_.clear();
-  for (; !frees_.empty(); frees_.pop_back()) call(hf_free, frees_.back());
+  for (; !frees_.empty(); frees_.pop_back()) free_now(frees_.back());
 }
 
 void Block::restart_on_change() {
@@ -169,15 +181,14 @@ hf_status Block::run_own_call(hf_section *lent) {
 }
 
 // A run that misses a line ends as any try with a conflict does, and the executor begins another once the line is there.
-hf_status Block::execute(hf_section *lent, Body body, void *argument, void *result, std::size_t result_len, Reply reply) {
+hf_status Block::execute(hf_section *lent, Body body, void *argument, Bytes closure, Bytes call, Reply reply) {
   Block block(Mode::writing);
-  block.result_ = result;
-  block.result_len_ = result_len;
+  block.closure_ = closure;
+  block.call_ = call;
   block.run_lent_try(lent, body, argument);
   hf_status status = holdfast::detail::declined;
   try {
-    // Such a change is meant for the caller's process.
-    if (block.status_ == HF_OK && !block.log_.changed_older_memory()) status = reply(argument);
+    if (block.status_ == HF_OK) status = reply(argument);
   } catch (const std::bad_alloc &) {
     // The caller may have more room.
   }
@@ -191,9 +202,8 @@ void Block::run_lent_try(hf_section *lent, Body body, void *argument) {
   section_ = nullptr;
 }
 
-void Block::refuse(std::initializer_list<const char *> message) {
-  if (result_ && !is_for_good()) leave(holdfast::detail::declined);
-  stop(message);
+void Block::decline_if_executing() {
+  if (open_ && open_->is_executing()) open_->leave(holdfast::detail::declined);
 }
 
 // ---- Failing ----
@@ -312,6 +322,34 @@ void Block::write(void *shared, const void *from, std::size_t len) {
     });
   }
   call(hf_write, address(shared), from, len);
+  with_memory([&] { strays_.note_bytes(address(shared), from, len, log_); });
+}
+
+void Block::after_pointer_write(const void *at, const void *from) {
+  // What comes from the space is a stray only if this try has put one there.
+  if (!is_shared(at) || (is_shared(from) && strays_.all().empty())) return;
+  std::uintptr_t pointer;
+  if (is_shared(from)) read(&pointer, at, sizeof pointer);
+  else std::memcpy(&pointer, from, sizeof pointer);
+  with_memory([&] { strays_.note_pointer(address(at), pointer); });
+}
+
+void Block::refuse_stray_pointers() {
+  for (const auto &[at, stray] : strays_.all()) {
+    std::uintptr_t saved;
+    read(&saved, reinterpret_cast<const void *>(at), sizeof saved);
+    with_memory([&, &stray = stray] {
+      if (saved != stray.word || (!stray.is_pointer && log_.was_freed(reinterpret_cast<const void *>(saved)))) return;
+      throw Invalid("a section left a pointer to its process's own memory in the space, where no other process could follow it. "
+                    "Allocate with plain::shared, initialise every pointer, and keep strings, containers, virtual functions and "
+                    "function pointers out of the space");
+    });
+  }
+}
+
+void Block::free_now(hf_addr block) {
+  call(hf_free, block);
+  strays_.note_free(block);
 }
 
 void Block::prefetch(const void *shared, std::size_t len) {
@@ -322,12 +360,13 @@ void Block::prefetch(const void *shared, std::size_t len) {
 void *Block::allocate(std::size_t len, const void *near) {
   hf_addr block;
   call(hf_alloc, len, is_shared(near) ? address(near) : 0, &block);
+  with_memory([&] { strays_.note_allocation(block, len); });
   if (begin_change()) with_memory([&] { inverses_.push_back([=] { return hf_free(section_, block); }); });
   return reinterpret_cast<void *>(block);
 }
 
 void Block::deallocate(void *shared) {
-  if (!begin_change()) return call(hf_free, address(shared));
+  if (!begin_change()) return free_now(address(shared));
   call([&](hf_section *) {
     with_memory([&] { frees_.push_back(address(shared)); });
     return HF_OK;
@@ -344,6 +383,7 @@ void *Block::root(const char *name, std::uint64_t tag) {
 }
 
 void Block::set_root(const char *name, const void *to, std::uint64_t tag) {
+  if (to && !is_shared(to)) with_memory([] { throw Invalid("a root cannot point to its process's own memory; allocate with plain::shared"); });
   name = local_text(name);
   if (begin_change()) {
     hf_addr old_addr;
@@ -359,8 +399,18 @@ void Block::set_root(const char *name, const void *to, std::uint64_t tag) {
 // ---- The process's own memory ----
 
 void Block::log_local_write(void *to, const void *from, std::size_t len) {
-  if (address(to) - address(result_) < result_len_) return;
+  if (call_.hold(to, len)) return;
+  // Such a change is meant for the caller's process. Here it is made under none of the locks that the caller holds, so not
+  // even a write that is undone would be harmless.
+  if (is_executing() && !is_private(to)) leave(holdfast::detail::declined);
   with_memory([&] { is_for_good() ? check_write_for_good(to, from, len) : log_.remember(to, len); });
+}
+
+// The caller's variables may differ from this process's, and this process's threads may be changing them.
+void Block::check_read_for_another(const void *from, std::size_t len) {
+  if (closure_.hold(from, len) || call_.hold(from, len) || constants_.hold(from, len) || is_private(from)) return;
+  constants_ = constants_around(from, len);
+  if (constants_.len == 0) leave(holdfast::detail::declined);
 }
 
 void Block::check_read_for_good(const void *from, std::size_t len) {
@@ -406,10 +456,11 @@ void Block::later(const Action &action) {
 void Block::free_later(void (*release)(void *), void *block) {
   if (!block) return;
   if (is_shared(block)) return deallocate(block);
+  if (is_executing() && !is_private(block)) leave(holdfast::detail::declined);
   with_memory([&] {
     if (is_for_good() && log_.was_allocated(block, 1)) stop({"the initialiser of a static variable freed memory that its section may undo"});
     // Even what is freed for good waits, since the log may hold changes to it.
-    log_.add({release, is_for_good() ? release : nullptr, block});
+    log_.add({release, is_for_good() ? release : nullptr, block, 0, true});
   });
 }
 

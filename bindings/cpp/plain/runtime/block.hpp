@@ -16,11 +16,15 @@
 #include <vector>
 
 #include "guard.hpp"
+#include "strays.hpp"
 #include "undo_log.hpp"
 
 namespace holdfast::plain {
 
 using Body = void (*)(void *);
+
+// For what a section may not do. It stops the section's own process, and not an executor.
+[[noreturn]] void refuse(std::initializer_list<const char *> message);
 
 // It lives on the stack of the outermost call, so a block works at any time of a thread's life.
 class Block {
@@ -42,9 +46,9 @@ class Block {
   static Block *calling() { return calling_; }
   hf_status run_own_call(hf_section *lent);
   using Reply = hf_status (*)(void *argument);
-  static hf_status execute(hf_section *lent, Body body, void *argument, void *result, std::size_t result_len, Reply reply);
-  // For a twin that has met what cannot be undone. It stops the call's own process, and not an executor.
-  [[noreturn]] void refuse(std::initializer_list<const char *> message);
+  static hf_status execute(hf_section *lent, Body body, void *argument, Bytes closure, Bytes call, Reply reply);
+  // If this thread is running another's call, this ends the run and sends the call back to its caller.
+  static void decline_if_executing();
 
   // This thread's. Only twins and stand-ins may ask.
   static Block &current() {
@@ -57,6 +61,8 @@ class Block {
   void copy(void *to, const void *from, std::size_t len);
   void fill(void *to, int byte, std::size_t len);
   void add(std::int64_t *counter, std::int64_t delta);
+  // Call after storing a pointer at `at`. `from` is where it was copied from.
+  void after_pointer_write(const void *at, const void *from);
 
   // ---- The space ----
 
@@ -76,6 +82,7 @@ class Block {
   }
   void before_local_read(const void *from, std::size_t len) {
     if (is_for_good()) check_read_for_good(from, len);
+    if (is_executing() && !is_in_own_frames(from)) check_read_for_another(from, len);
   }
   // Whether it vanishes with a failed try, and so needs no undoing.
   bool is_private(const void *at);
@@ -127,11 +134,15 @@ class Block {
   [[noreturn]] void leave(hf_status status);
 
   bool is_in_own_frames(const void *at) const { return address(__builtin_frame_address(0)) <= address(at) && address(at) < first_frame_; }
+  bool is_executing() const { return call_.len > 0; }
+  void check_read_for_another(const void *from, std::size_t len);
   void log_local_write(void *to, const void *from, std::size_t len);
   void check_read_for_good(const void *from, std::size_t len);
   void check_write_for_good(const void *to, const void *from, std::size_t len);
   void copy_within_space(void *to, const void *from, std::size_t len);
   void write(void *shared, const void *from, std::size_t len);
+  void free_now(hf_addr block);
+  void refuse_stray_pointers();
   // Counts a change to the space, and says whether it needs an inverse.
   bool begin_change();
   const std::exception_ptr *hold_exception();
@@ -153,9 +164,10 @@ class Block {
     void *argument;
     int first_errno, last_errno;
   } own_call_{};
-  // Set in an executor: where the body puts its result.
-  void *result_ = nullptr;
-  std::size_t result_len_ = 0;
+  // Set in an executor: the body's captures, and the call, which has room for the result.
+  Bytes closure_, call_;
+  // The constants of a module that the run read last.
+  Bytes constants_;
 
   // ---- The present try ----
 
@@ -169,6 +181,7 @@ class Block {
   // Why the runtime itself gave up the try.
   std::exception_ptr error_;
   bool has_used_space_ = false;
+  Strays strays_;
   unsigned handlers_ = 0, initialisers_ = 0;
 
   // ---- Nested blocks ----

@@ -146,7 +146,7 @@ void *find_stand_in(void *function, const char *name) {
 
 [[noreturn]] void refuse_call(const char *name) {
   const char *const readable = name && name[0] == '_' ? abi::__cxa_demangle(name, nullptr, nullptr, nullptr) : nullptr;
-  Block::current().refuse({"a section called ", readable ? readable : name ? name : "a function through a pointer",
+  refuse({"a section called ", readable ? readable : name ? name : "a function through a pointer",
         ", which is not instrumented and so cannot be undone. Compile it with the flags of holdfast-plain (it may not use "
         "setjmp, a static table of labels or a label's address from an earlier call), or call it from a HOLDFAST_PURE function"});
 }
@@ -162,7 +162,7 @@ void before_unseen_call(const char *name) {
 }
 
 __attribute__((noinline)) void *resolve(void *function, const char *name, bool only_reads) {
-  if (!function) Block::current().refuse({"a section called a null pointer"});
+  if (!function) refuse({"a section called a null pointer"});
   const Symbol symbol(function);
   if (!name) name = symbol.name;
   void *instead = symbol.is_stub ? twins.find(behind_stub(symbol.name)) : nullptr;

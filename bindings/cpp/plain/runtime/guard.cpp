@@ -2,6 +2,7 @@
 // handler here says what that means, and passes every other fault on.
 #include "guard.hpp"
 
+#include <link.h>
 #include <signal.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -11,6 +12,8 @@
 #include <cstring>
 #include <holdfast.hpp>
 #include <mutex>
+
+#include "block.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -24,7 +27,12 @@ void on_fault(int signal, siginfo_t *fault, void *context) {
     char where[] = "0x000000000000";
     hf_addr rest = address(fault->si_addr);
     for (char *digit = where + sizeof where - 2; *digit != 'x'; --digit, rest /= 16) *digit = "0123456789abcdef"[rest % 16];
-    stop({"shared memory was touched outside a section, or by code that is not instrumented, at ", where});
+    // An executor's thread leaves this handler by a jump, which would keep the signal blocked.
+    sigset_t faults;
+    sigemptyset(&faults);
+    sigaddset(&faults, signal);
+    pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
+    refuse({"shared memory was touched outside a section, or by code that is not instrumented, at ", where});
   }
   if (earlier_handler.sa_flags & SA_SIGINFO) return earlier_handler.sa_sigaction(signal, fault, context);
   if (earlier_handler.sa_handler != SIG_DFL && earlier_handler.sa_handler != SIG_IGN) {
@@ -41,6 +49,23 @@ void stop(std::initializer_list<const char *> message) {
   for (const char *part : message) print(part);
   print("\n");
   std::abort();
+}
+
+Bytes constants_around(const void *at, std::size_t len) {
+  struct Search {
+    Bytes wanted, found;
+  } search{{at, len}, {}};
+  const auto visit = [](dl_phdr_info *module, std::size_t, void *argument) {
+    Search &search = *static_cast<Search *>(argument);
+    for (const Elf64_Phdr *header = module->dlpi_phdr; header != module->dlpi_phdr + module->dlpi_phnum; ++header) {
+      const bool is_constant = header->p_type == PT_GNU_RELRO || (header->p_type == PT_LOAD && !(header->p_flags & PF_W));
+      const Bytes segment{reinterpret_cast<const void *>(module->dlpi_addr + header->p_vaddr), header->p_memsz};
+      if (is_constant && segment.hold(search.wanted.start, search.wanted.len)) search.found = segment;
+    }
+    return static_cast<int>(search.found.len > 0);
+  };
+  dl_iterate_phdr(visit, &search);
+  return search.found;
 }
 
 void guard_space() {

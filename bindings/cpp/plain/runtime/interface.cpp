@@ -6,12 +6,12 @@ namespace holdfast::plain {
 namespace {
 
 [[noreturn]] void stop_outside() {
-  stop({"the space was used outside a section, or by a HOLDFAST_PURE function; do so inside holdfast::plain::atomically"});
+  refuse({"the space was used outside a section, or by a HOLDFAST_PURE function; do so inside holdfast::plain::atomically"});
 }
 
 Body twin_of(Body body) {
   void *const twin = find_twin(reinterpret_cast<void *>(body));
-  if (!twin) stop({"a section's body is not instrumented; compile and link with the flags of holdfast-plain, and keep setjmp out of it"});
+  if (!twin) refuse({"a section's body is not instrumented; compile and link with the flags of holdfast-plain, and keep setjmp out of it"});
   return reinterpret_cast<Body>(twin);
 }
 
@@ -32,9 +32,11 @@ void holdfast_plain_call(Body body, void *argument, Block::Send send, const bool
 }
 bool holdfast_plain_is_calling() noexcept { return Block::calling(); }
 hf_status holdfast_plain_run_own_call(hf_section *section) noexcept { return Block::calling()->run_own_call(section); }
-hf_status holdfast_plain_execute(hf_section *section, Body body, void *argument, void *result, std::size_t result_len,
-                                 Block::Reply reply) noexcept {
-  return Block::execute(section, twin_of(body), argument, result, result_len, reply);
+hf_status holdfast_plain_execute(hf_section *section, Body body, void *call, std::size_t call_len, const void *closure,
+                                 std::size_t closure_len, Block::Reply reply) noexcept {
+  void *const twin = find_twin(reinterpret_cast<void *>(body));
+  if (!twin) return holdfast::detail::declined;
+  return Block::execute(section, reinterpret_cast<Body>(twin), call, {closure, closure_len}, {call, call_len}, reply);
 }
 
 void *holdfast_plain_allocate(std::size_t, const void *) noexcept { stop_outside(); }

@@ -42,7 +42,7 @@ void *fill_bytes(void *to, int byte, size_t len) {
 // For _FORTIFY_SOURCE.
 template <auto operation, class Source>
 void *checked(void *to, Source source, size_t len, size_t room) {
-  if (len > room) stop({"a section overflowed a buffer"});
+  if (len > room) refuse({"a section overflowed a buffer"});
   return operation(to, source, len);
 }
 
@@ -88,12 +88,12 @@ int c_allocate_aligned_into(void **into, size_t alignment, size_t len) {
 // A program may replace `malloc` and leave the C library's `malloc_usable_size`, which then answers nonsense.
 size_t size_of_block(void *at) {
   static const bool is_known = are_in_one_module(reinterpret_cast<void *>(std::malloc), reinterpret_cast<void *>(malloc_usable_size));
-  if (!is_known) stop({"a section called realloc, but the program's own malloc comes without a malloc_usable_size"});
+  if (!is_known) refuse({"a section called realloc, but the program's own malloc comes without a malloc_usable_size"});
   return malloc_usable_size(at);
 }
 
 void *c_reallocate(void *old, size_t len) {
-  if (is_shared(old)) stop({"realloc cannot be used on the space"});
+  if (is_shared(old)) refuse({"realloc cannot be used on the space"});
   if (old && len == 0) {
     c_free(old);
     return nullptr;
@@ -129,6 +129,8 @@ void delete_sized_aligned(void *at, size_t, std::align_val_t alignment) { delete
 // ---- Static and thread-local variables ----
 
 int acquire_guard(abi::__guard *guard) {
+  // An initialiser runs for good, and an executor's process may never have meant to run it.
+  Block::decline_if_executing();
   const int must_initialise = abi::__cxa_guard_acquire(guard);
   if (must_initialise) block().begin_initialiser();
   return must_initialise;
@@ -158,7 +160,7 @@ int destroy_at_exit(void (*destroy)(void *), void *object, void *module) {
   };
   block().reserve_action();
   Request *const request = new (std::nothrow) Request{destroy, object, module};
-  if (!request) stop({"a section ran out of memory while it made a thread-local variable"});
+  if (!request) refuse({"a section ran out of memory while it made a thread-local variable"});
   block().later({grant, release_object, request});
   return 0;
 }
@@ -196,7 +198,7 @@ void end_catch() {
 }
 
 void rethrow() {
-  if (!block().is_in_handler()) stop({"a section cannot rethrow an exception that was caught outside it"});
+  if (!block().is_in_handler()) refuse({"a section cannot rethrow an exception that was caught outside it"});
   abi::__cxa_rethrow();
 }
 
@@ -231,7 +233,7 @@ template <class Base>
 void destroy_error(const void *error) {
   block().reserve_action();
   void *const copy = ::operator new(sizeof(Base), std::nothrow);
-  if (!copy) stop({"a section ran out of memory while it destroyed an exception"});
+  if (!copy) refuse({"a section ran out of memory while it destroyed an exception"});
   std::memcpy(copy, error, sizeof(Base));
   const auto destroy = [](void *copy) {
     static_cast<Base *>(copy)->Base::~Base();

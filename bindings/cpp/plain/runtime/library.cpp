@@ -55,6 +55,37 @@ size_t text_length(const char *text) { return bounded_length(text, SIZE_MAX); }
 int compare_texts(const unsigned char *left, const unsigned char *right) { return compare_bounded(left, right, SIZE_MAX); }
 const char *find_letter(const char *text, int letter) { return find_byte(text, letter, text_length(text) + 1); }
 
+const char *find_last_byte(const char *bytes, int byte, size_t len) {
+  while (len-- > 0) {
+    if (bytes[len] == static_cast<char>(byte)) return bytes + len;
+  }
+  return nullptr;
+}
+
+const char *find_last_letter(const char *text, int letter) { return find_last_byte(text, letter, text_length(text) + 1); }
+
+const char *find_text(const char *text, const char *wanted) {
+  const size_t len = text_length(wanted);
+  for (;; ++text) {
+    if (!compare_bounded(reinterpret_cast<const unsigned char *>(text), reinterpret_cast<const unsigned char *>(wanted), len)) return text;
+    if (!*text) return nullptr;
+  }
+}
+
+// How many letters at the start are among `letters`, or are not.
+template <bool are_among>
+size_t span(const char *text, const char *letters) {
+  const size_t count = text_length(letters);
+  size_t len = 0;
+  while (text[len] && (find_byte(letters, text[len], count) != nullptr) == are_among) ++len;
+  return len;
+}
+
+const char *find_any_letter(const char *text, const char *letters) {
+  text += span<false>(text, letters);
+  return *text ? text : nullptr;
+}
+
 char *copy_text_to_end(char *to, const char *from) {
   const size_t len = text_length(from);
   std::memmove(to, from, len + 1);
@@ -325,6 +356,12 @@ StandIns library_stand_ins() {
       {"strcmp", compare_texts},
       {"strncmp", compare_bounded},
       {"strchr", find_letter},
+      {"strrchr", find_last_letter},
+      {"memrchr", find_last_byte},
+      {"strstr", find_text},
+      {"strspn", span<true>},
+      {"strcspn", span<false>},
+      {"strpbrk", find_any_letter},
       {"strcpy", copy_text},
       {"stpcpy", copy_text_to_end},
       {"strcat", append_text},

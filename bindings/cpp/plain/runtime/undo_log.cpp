@@ -46,6 +46,15 @@ bool UndoLog::was_allocated(const void *at, std::size_t len) {
   return allocated_.overlaps(at, len);
 }
 
+bool UndoLog::was_freed(const void *at) {
+  for (; frees_covered_ < actions_.size(); ++frees_covered_) {
+    const Action &action = actions_[frees_covered_];
+    if (action.block_len > 0) len_by_block_[action.argument] = action.block_len;
+    if (action.is_free && len_by_block_.count(action.argument)) freed_.add(action.argument, len_by_block_[action.argument]);
+  }
+  return freed_.overlaps(at, 1);
+}
+
 bool UndoLog::was_changed(const void *at, std::size_t len) {
   for (; changes_covered_ < changes_.size(); ++changes_covered_) {
     changed_.add(changes_[changes_covered_].at, changes_[changes_covered_].len);
@@ -82,7 +91,10 @@ void UndoLog::clear() {
   old_bytes_.clear();
   actions_.clear();
   allocated_ = {};
+  freed_ = {};
   changed_ = {};
+  len_by_block_.clear();
+  frees_covered_ = 0;
   actions_covered_ = 0;
   changes_covered_ = 0;
 }

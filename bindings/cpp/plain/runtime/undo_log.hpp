@@ -16,6 +16,8 @@ struct Action {
   void *argument;
   // If not 0, `argument` is a block of this length that the try allocated.
   std::size_t block_len = 0;
+  // Whether `argument` is a block that the try freed.
+  bool is_free = false;
 };
 
 // A set of addresses.
@@ -40,6 +42,8 @@ class UndoLog {
   void add(const Action &action) { actions_.push_back(action); }
 
   bool was_allocated(const void *at, std::size_t len);
+  // Whether it is in a block that the try both allocated and freed.
+  bool was_freed(const void *at);
   bool was_changed(const void *at, std::size_t len);
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
@@ -65,8 +69,9 @@ class UndoLog {
   std::vector<Action> actions_;
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions and changes.
-  Ranges allocated_, changed_;
-  std::size_t actions_covered_ = 0, changes_covered_ = 0;
+  Ranges allocated_, freed_, changed_;
+  std::map<const void *, std::size_t> len_by_block_;
+  std::size_t actions_covered_ = 0, frees_covered_ = 0, changes_covered_ = 0;
 };
 
 }  // namespace holdfast::plain

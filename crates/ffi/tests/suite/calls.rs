@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
+use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{Running, compile, program, run, shell};
@@ -107,6 +108,63 @@ fn nor_do_two_builds_of_a_library_behind_one_executables_stub() {
     }
 }
 
+/// Runs a case of `bodies.c`, beside three builds of a library that are linked with these options.
+fn run_other_bodies(linking: &str, case: &str) {
+    let cluster = Cluster::start(1, 2);
+    for build in 0..3 {
+        let compiler = format!("gcc -Wextra -shared -fPIC {linking} -DBUILD={build}");
+        let library = compile(&cluster, &compiler, &program("c/stub_library.c"), "holdfast");
+        fs::rename(library, cluster.folder().join(format!("libbuild{build}.so"))).unwrap();
+    }
+    let compiler = "gcc -O1 -Wextra -Wl,--no-as-needed ./libbuild0.so";
+    run(&cluster, &compile(&cluster, compiler, &program("c/bodies.c"), "holdfast"), &[case]);
+}
+
+#[test]
+fn nor_do_two_functions_under_one_name() {
+    run_other_bodies("-Wl,--build-id", "functions");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn nor_do_two_pieces_of_code_that_were_made_at_run_time() {
+    run_other_bodies("-Wl,--build-id", "trampolines");
+}
+
+#[test]
+fn nor_do_processes_whose_procedure_calls_into_two_builds_of_a_library() {
+    run_other_bodies("-Wl,--build-id", "libraries");
+}
+
+#[test]
+fn nor_do_two_libraries_with_no_build_id_whose_files_were_replaced_by_one() {
+    run_other_bodies("-Wl,--build-id=none", "replaced_libraries");
+}
+
+#[test]
+fn a_c_procedure_sees_its_callers_variables() {
+    known_issue("procedure-reads-globals", "got.where.build == BUILD", || {
+        run_other_bodies("-Wl,--build-id", "variables");
+    });
+}
+
+#[test]
+fn an_exit_of_any_kind_waits_for_the_run_under_way_and_no_other_begins() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile(&cluster, "gcc -O1 -Wextra", &program("c/exits.c"), "holdfast");
+    for way in ["by_errx", "by_error", "by_errx_after_on_exit", "by_quick_exit", "by_exit", "by_returning"] {
+        run(&cluster, &binary, &[way]);
+    }
+}
+
+#[test]
+fn a_process_whose_exit_would_go_unheard_executes_no_calls() {
+    let cluster = Cluster::start(1, 2);
+    let binary =
+        compile(&cluster, "gcc -O1 -Wextra -Wl,--no-as-needed,-lc", &program("c/exits.c"), "holdfast");
+    run(&cluster, &binary, &["unheard"]);
+}
+
 #[test]
 fn lambdas_with_gcc_and_clang() {
     let cluster = Cluster::start(1, 2);
@@ -148,6 +206,37 @@ fn blocks_with_plain_pointers() {
         let binary = compile(&cluster, &compiler, &program("cpp/calls/plain.cpp"), "holdfast-plain");
         run(&cluster, &binary, &["blocks_in_the_caller_and_in_an_executor"]);
     }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn run_plain_case(case: &str) {
+    let cluster = Cluster::start(1, 2);
+    for level in ["-O0", "-O2"] {
+        let compiler = format!("g++ -fchecking -Wextra {level}");
+        run(
+            &cluster,
+            &compile(&cluster, &compiler, &program("cpp/calls/plain.cpp"), "holdfast-plain"),
+            &[case],
+        );
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn no_block_writes_the_executors_variables() {
+    run_plain_case("no_call_writes_the_executors_variables");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn no_block_reads_the_executors_variables() {
+    run_plain_case("no_call_reads_the_executors_variables");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn no_refusal_of_a_block_harms_the_executor() {
+    run_plain_case("no_refusal_harms_the_executor");
 }
 
 #[test]

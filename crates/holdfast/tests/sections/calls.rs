@@ -434,3 +434,33 @@ fn a_forked_child_that_drops_a_former_executors_space_keeps_its_own_threads() {
     unsafe { libc::waitpid(child, &mut status, 0) };
     assert_eq!(status, 0);
 }
+
+/// Takes the next number, and says which body ran and whether in an executor.
+fn next_as<const BODY: i64>(section: &mut Section, _: &i64) -> Result<[i64; 2]> {
+    bump(section, at(COUNTER), 1).map(|()| [BODY, is_executor().into()])
+}
+
+#[test]
+fn two_bodies_under_one_name_never_run_each_others_calls() {
+    type Pointer = fn(&mut Section, &i64) -> Result<[i64; 2]>;
+    type Boxed = Box<dyn Fn(&mut Section, &i64) -> Result<[i64; 2]> + Send + Sync>;
+    let (_cluster, [one, two, _]) = start_three();
+    let pairs = [
+        [one.define("items", next_as::<0>), two.define("items", next_as::<1>)],
+        [one.define("pointers", next_as::<0> as Pointer), two.define("pointers", next_as::<1> as Pointer)],
+        [
+            one.define("boxes", Box::new(next_as::<0>) as Boxed),
+            two.define("boxes", Box::new(next_as::<1>) as Boxed),
+        ],
+    ];
+    for pair in pairs {
+        let procedures: Vec<_> = pair.into_iter().map(Result::unwrap).enumerate().collect();
+        let executed = [0, 0].map(AtomicU64::new);
+        let is_enough = || executed.iter().all(|count| count.load(Ordering::Relaxed) >= 50);
+        crowd(&procedures, is_enough, |(own, procedure)| {
+            let [body, was_executed] = procedure.call(at(COUNTER), &0).unwrap();
+            executed[*own].fetch_add(was_executed as u64, Ordering::Relaxed);
+            assert_eq!(body, *own as i64, "a call ran another's body");
+        });
+    }
+}

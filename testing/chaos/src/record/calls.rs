@@ -52,8 +52,13 @@ pub fn define(recorder: &Recorder) -> Result<()> {
     let body = Box::new(move |section: &mut Section, input: &[u8], output: &mut [u8]| {
         procedure.run(section, input, output)
     });
-    let raw =
-        RawProcedure { body, output_len: OUTPUT_BYTES, code: define as *const () as usize, state: None };
+    let raw = RawProcedure {
+        body,
+        output_len: OUTPUT_BYTES,
+        code: define as *const () as usize,
+        stays_in_caller: false,
+        state: None,
+    };
     Ok(recorder.space.define_raw(PROCEDURE, raw)?)
 }
 

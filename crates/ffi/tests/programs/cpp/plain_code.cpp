@@ -376,6 +376,12 @@ SAME(whole_lists, std::list<long> some(d->a, d->a + 20), others(d->b, d->b + 3),
      std::copy(none.rbegin(), none.rend(), mine->a); r = others.empty())
 SAME(second_results, long double whole; d->x[0] = frexpl(d->x[9], d->k) + modfl(d->x[7] / 2, &whole) + remquo(d->x[8], 3, d->k + 1);
      r = whole)
+SAME(searches, strcat(d->name, " to Mamaroneck"); const char *const text = d->name;
+     for (const char *wanted : {"mont", "ma", "", "neck", "necks", "o t", text + 11}) {
+       const auto place = [&](const void *found) { return found ? static_cast<const char *>(found) - text : -1; };
+       r = r * 7 % 1000003 + place(strstr(text, wanted)) + 2 * place(strrchr(text, *wanted)) + 3 * place(strpbrk(text, wanted)) +
+           4 * place(memrchr(text, *wanted, 12)) + 5 * strspn(text + 5, wanted) + 6 * strcspn(text, wanted);
+     })
 SAME(bounded_append, strncat(d->name, mine->name, d->b[4]); strncat(mine->name, d->name, d->b[20]))
 
 struct Token {

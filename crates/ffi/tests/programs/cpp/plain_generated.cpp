@@ -4,6 +4,7 @@
 #include <sys/time.h>
 
 #include <holdfast/plain.hpp>
+#include <vector>
 
 #include "check.hpp"
 #include "restarts.hpp"
@@ -24,6 +25,27 @@ static unsigned run_or_give_up() {
   return checksum;
 }
 
+struct Variable {
+  void *at;
+  size_t len;
+};
+static std::vector<Variable> in_space;
+
+HOLDFAST_PURE static long pause_restarts() { return std::exchange(restarts.fail_at, 0); }
+HOLDFAST_PURE static void resume_restarts(long fail_at) { restarts.fail_at = fail_at; }
+
+// The variables in the space point to local ones, which no section may save. So between sections all their bits are inverted.
+static void invert_the_space() {
+  const long fail_at = pause_restarts();
+  for (const Variable &variable : in_space) {
+    std::vector<unsigned char> bytes(variable.len);
+    std::memcpy(bytes.data(), variable.at, variable.len);
+    for (unsigned char &byte : bytes) byte = ~byte;
+    std::memcpy(variable.at, bytes.data(), variable.len);
+  }
+  resume_restarts(fail_at);
+}
+
 int main(int, char **argv) {
   place_variables(std::malloc);
   const unsigned wanted = run_or_give_up();
@@ -33,15 +55,18 @@ int main(int, char **argv) {
   plain::atomically([] {
     place_variables([](size_t len) {
       static unsigned placed;
-      return placed++ % 3 == 2 ? std::malloc(len) : plain::allocate(len);
+      return placed++ % 3 == 2 ? std::malloc(len) : in_space.emplace_back(Variable{plain::allocate(len), len}).at;
     });
+    invert_the_space();
   });
   // A small program may have nothing in the space.
   long *const runs = plain::atomically([] { return new (plain::shared) long{0}; });
   restarts.force();
   const unsigned got = plain::atomically([=] {
+    invert_the_space();
     const unsigned checksum = run_program();
     ++*runs;
+    invert_the_space();
     return checksum;
   });
   CHECK(got == wanted && restarts.count > 0);

@@ -67,6 +67,32 @@ static void by_a_choice_of_pools() {
   take_in_a_section([](size_t len) { return (len % 8 ? spare_pool : pool).take(len); });
 }
 
+// A known issue: the pass cannot see where this pointer leads.
+Pool *volatile pool_from_outside;
+long for_the_log[20];
+HOLDFAST_PURE static void note_start(const Pool *own, size_t *used_at_start) {
+  static int tries;
+  if (tries < 2) used_at_start[tries++] = own->used;
+}
+static void by_a_pointer_from_outside() {
+  pool_from_outside = &pool;
+  long *const word = shared_word();
+  restarts.force();
+  static size_t used_at_start[2];
+  atomically([=] {
+    // The runtime's log comes from the pool too. If it grew within `take`, the damage would be to the log, and harder to tell.
+    for (long &number : for_the_log) ++number;
+    Pool *const own = pool_from_outside;
+    note_start(own, used_at_start);
+    own->take(64);
+    keep_a_number();
+    ++*word;
+  });
+  // The second try began with a heap that would hand out the number that the first had kept.
+  const bool is_heap_rewound = pool.bytes + used_at_start[1] <= reinterpret_cast<char *>(kept);
+  CHECK(!is_heap_rewound);
+}
+
 static void from_another_pool() {
   take_in_a_section([](size_t len) { return spare_pool.take(len); });
   CHECK(spare_pool.used == 4096);
@@ -86,4 +112,5 @@ static void free_by_another_name() {
   CHECK(!watched);
 }
 
-MAIN(CASE(by_an_inner_function), CASE(by_the_pools_name), CASE(by_a_choice_of_pools), CASE(from_another_pool), CASE(free_by_another_name))
+MAIN(CASE(by_an_inner_function), CASE(by_the_pools_name), CASE(by_a_choice_of_pools), CASE(by_a_pointer_from_outside),
+     CASE(from_another_pool), CASE(free_by_another_name))

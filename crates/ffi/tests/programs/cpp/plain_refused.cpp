@@ -209,9 +209,9 @@ static void static_from_the_library() {
   });
 }
 static long parse_number(const char *text) { return strtol(text, nullptr, 10); }
-static long count_zeros(const char *text) { return strspn(text, "0"); }
+static long compare_with_zero(const char *text) { return strcoll(text, "0"); }
 static void static_from_a_library_call() { static_from_the_library<parse_number>(); }
-static void static_from_a_reading_call() { static_from_the_library<count_zeros>(); }
+static void static_from_a_reading_call() { static_from_the_library<compare_with_zero>(); }
 
 static void static_from_the_environment() {
   atomically([word = shared_word()] {

@@ -1,5 +1,7 @@
 // holdfast.hpp.
+#include <array>
 #include <memory>
+#include <numeric>
 
 #include "check.hpp"
 
@@ -136,7 +138,106 @@ static void bit_fields_of_one_byte_change_in_one_expression() {
   CHECK(saved.loaded && saved.late && saved.axles == 3 && saved.notes == std::string(199, 'n'));
 }
 
-MAIN(CASE(an_array_is_stored_and_not_its_address), CASE(a_field_may_be_of_an_object_larger_than_the_stack),
+struct Purse {
+  long balance;
+
+  void pay(Ptr<Purse> to, long amount) {
+    balance -= amount;
+    to->balance += amount;
+  }
+};
+
+struct Account {
+  long total, payments, average;
+  std::array<long, 4> loads;
+  Purse purse;
+
+  // Each way to the field sees what the others did.
+  long count_by_every_way(Section &section, Ptr<Account> self) {
+    const Ptr<std::int64_t> field = self.field(&Account::total);
+    total = 1;
+    *field = *field + 1;
+    ++total;
+    section.add(field, 1);
+    ++total;
+    section.store(field, section.load(field) + 1);
+    return total;
+  }
+};
+
+static Ptr<Account> new_account() {
+  return ours().run([](Section &section) { return section.make(Account{0, 0, 0, {1, 2, 3, 4}, {100}}); });
+}
+static Account saved(Ptr<Account> account) {
+  return ours().run([&](Section &section) { return section.load(account); });
+}
+
+static void two_pointers_to_one_object_see_each_others_changes() {
+  const Ptr<Account> account = new_account();
+  const Ptr<Purse> purse = account.field(&Account::purse);
+  ours().run([&](Section &) { purse->pay(purse, 10); });
+  CHECK(saved(account).purse.balance == 100);
+  ours().run([&](Section &) { account->purse.pay(purse, 10); });
+  CHECK(saved(account).purse.balance == 100);
+  ours().run([&](Section &) { account->total += 60, account->payments += 2, account->average = account->total / account->payments; });
+  CHECK(saved(account).average == 30);
+  ours().run([&](Section &) { account->total = std::accumulate(account->loads.begin(), account->loads.end(), 0L); });
+  CHECK(saved(account).total == 10);
+  CHECK(ours().run([&](Section &section) { return account->count_by_every_way(section, account); }) == 6);
+  CHECK(saved(account).total == 6);
+  Section section(ours());
+  const holdfast::Using scope(section);
+  account->total = 7, section.commit();
+  CHECK(saved(account).total == 7);
+}
+
+static void a_reference_to_a_field_is_good_until_the_try_ends() {
+  const Ptr<Account> account = new_account();
+  const auto body = [account](Section &section) {
+    for (long &load : account->loads) load *= 2;
+    long &total = account->total;
+    total += 1;
+    account->total += 1;
+    *account.field(&Account::total) = total + 1;
+    total += section.load(account).loads[3];
+  };
+  ours().run(body);
+  CHECK(saved(account).total == 11 && saved(account).loads[0] == 2);
+  ours().call(account, body);
+  CHECK(saved(account).total == 30 && saved(account).loads[0] == 4);
+
+  // A try that loses takes its changes along.
+  int tries = 0;
+  ours().run([&](Section &) {
+    long &payments = account->payments;
+    payments += 1;
+    if (tries++ == 0) throw holdfast::Retry(HF_CONFLICT, "once");
+  });
+  CHECK(tries == 2 && saved(account).payments == 1);
+}
+
+static void copies_that_cannot_be_one_are_refused() {
+  const Ptr<Account> account = new_account();
+  const Ptr<Purse> purse = account.field(&Account::purse);
+  THROWS(holdfast::Invalid, ours().run([&](Section &) { purse->balance += 1, account->purse.balance += 1; }));
+  THROWS(holdfast::Invalid, ours().run([&](Section &) {
+    long &balance = purse->balance;
+    account->total = 1;
+    balance += 1;
+  }));
+  CHECK(saved(account).purse.balance == 100 && saved(account).total == 0);
+  CHECK(ours().run([&](Section &) {
+    purse->balance += 1;
+    const long &balance = purse->balance;
+    account->purse.balance += 1;
+    purse->balance += 1;
+    return balance;
+  }) == 103);
+}
+
+MAIN(CASE(two_pointers_to_one_object_see_each_others_changes), CASE(a_reference_to_a_field_is_good_until_the_try_ends),
+     CASE(copies_that_cannot_be_one_are_refused),
+     CASE(an_array_is_stored_and_not_its_address), CASE(a_field_may_be_of_an_object_larger_than_the_stack),
      CASE(a_time_that_is_past_or_far_off_does_not_wrap), CASE(a_section_commits_or_vanishes), CASE(pointers_follow_the_running_section),
      CASE(an_exception_drops_the_writes_and_is_never_stale), CASE(each_failure_has_its_exception),
      CASE(bit_fields_of_one_byte_change_in_one_expression))

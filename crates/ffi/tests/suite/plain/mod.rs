@@ -6,6 +6,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 
+use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{Running, as_user, compile, in_repository, program, run, shell, succeed};
@@ -106,7 +107,7 @@ fn what_cannot_be_undone_stops_the_program() {
         ("static_without_a_lock", "compiled with -fno-threadsafe-statics"),
         ("static_from_a_copy", "static variable read memory"),
         ("static_from_a_library_call", "static variable called strtol"),
-        ("static_from_a_reading_call", "static variable called strspn"),
+        ("static_from_a_reading_call", "static variable called strcoll"),
         ("static_from_the_environment", "static variable read memory"),
         ("static_error_from_text", "static variable read memory"),
         ("static_error_from_a_string", "static variable read memory"),
@@ -127,6 +128,49 @@ fn what_cannot_be_undone_stops_the_program() {
         let other_fault = other_fault.unwrap();
         assert_eq!(other_fault.status.signal(), Some(libc::SIGSEGV));
         assert!(!String::from_utf8_lossy(&other_fault.stderr).contains("touched outside a section"));
+    });
+}
+
+#[test]
+fn a_block_in_another_kind_of_section_is_refused() {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, "-O2", &program("cpp/plain_unsaved.cpp"));
+    run(&cluster, &binary, &["a_block_in_another_kind_of_section"]);
+}
+
+#[test]
+fn a_pointer_to_the_processs_own_memory_is_not_saved() {
+    for_each(&["-O0", "-O2", "-O3 -flto", "-Os -no-pie -fno-pie"], |cluster, options| {
+        let binary = build(cluster, options, &program("cpp/plain_unsaved.cpp"));
+        run(cluster, &binary, &["a_pointer_to_the_processs_own_memory"]);
+        run(cluster, &binary, &["what_leaves_no_such_pointer_is_saved"]);
+    });
+}
+
+#[test]
+fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, "-O2", &program("cpp/plain_unsaved.cpp"));
+    known_issue("local-pointers-in-space", "!is_pointer_saved", || {
+        run(&cluster, &binary, &["a_pointer_that_is_saved_as_bytes"]);
+    });
+}
+
+#[test]
+fn a_pure_function_that_shares_a_variable_with_its_section_is_refused() {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, "-O2", &program("cpp/plain_unsaved.cpp"));
+    known_issue("pure-function-misuse", "!is_a_pure_write_undone", || {
+        run(&cluster, &binary, &["a_pure_function_shares_a_variable"]);
+    });
+}
+
+#[test]
+fn no_restart_winds_back_the_programs_own_heap() {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
+    known_issue("own-allocator-rewound", "!is_heap_rewound", || {
+        run(&cluster, &binary, &["by_a_pointer_from_outside"]);
     });
 }
 

@@ -241,9 +241,10 @@ impl Procedures for Runner {
         let began = Instant::now();
         let pace = self.with_pace(place, |pace| *pace);
         let is_unfit = pace.declined_until > Some(began) || self.overran.contains(&call.id);
-        if is_unfit || self.is_dismissed() || exits::has_begun() {
+        if is_unfit || self.is_dismissed() {
             return Ran::Declined;
         }
+        let Some(_exit_waits) = exits::Run::begin() else { return Ran::Declined };
         self.runs += 1;
         *lock(&self.watch.running) = Some((self.runs, call.id, place));
         let procedure = &self.procedures[place];

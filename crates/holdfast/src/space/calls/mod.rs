@@ -7,6 +7,7 @@
 mod executing;
 mod procedures;
 
+use std::any::Any;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
@@ -67,6 +68,22 @@ impl<I: Pod, O: Pod> Procedure<I, O> {
     }
 }
 
+/// Each closure and each function has a type of its own, and so its own `define`. A pointer's or a box's type says nothing of its code.
+fn code_of<I: Pod, O: Pod, F>(body: &F) -> usize
+where
+    F: Fn(&mut Section, &I) -> Result<O> + Send + Sync + 'static,
+{
+    type Dynamic<I, O> = dyn Fn(&mut Section, &I) -> Result<O> + Send + Sync;
+    let body: &dyn Any = body;
+    if let Some(&function) = body.downcast_ref::<fn(&mut Section, &I) -> Result<O>>() {
+        function as usize
+    } else if body.is::<Box<Dynamic<I, O>>>() || body.is::<&Dynamic<I, O>>() {
+        0
+    } else {
+        Space::define::<I, O, F> as *const () as usize
+    }
+}
+
 /// How a call's run in its caller's thread ended.
 enum Here {
     Done(Result<()>),
@@ -78,7 +95,8 @@ impl Space {
     /// Defines a procedure under a name, which every process that calls it must do.
     ///
     /// The body must get all that it needs from its input and its section, and have no other effect: it may run many times, and
-    /// on a thread of the library's in any process with the same build of the program. It may see the writes of whole earlier
+    /// on a thread of the library's in any process that has defined this very closure, with the same builds of the program and its
+    /// libraries. So it must capture only what is the same in all of those. It may see the writes of whole earlier
     /// calls that are not yet saved. Its own are saved only if those are. An error or a panic drops its writes, and harms no
     /// other call. A body that owns a clone of the space keeps the process attached for good.
     pub fn define<I: Pod, O: Pod, F>(&self, name: &str, body: F) -> Result<Procedure<I, O>>
@@ -86,13 +104,19 @@ impl Space {
         F: Fn(&mut Section, &I) -> Result<O> + Send + Sync + 'static,
     {
         check_call_input(size_of::<I>())?;
+        let code = code_of(&body);
         let body = move |section: &mut Section, input: &[u8], output: &mut [u8]| {
             let input = bytemuck::try_pod_read_unaligned(input)
                 .map_err(|_| Error::Invalid("the call's input is not of the procedure's type".into()))?;
             body(section, &input).map(|value| output.copy_from_slice(bytemuck::bytes_of(&value)))
         };
-        let code = Space::define::<I, O, F> as *const () as usize;
-        let raw = RawProcedure { body: Box::new(body), output_len: size_of::<O>(), code, state: None };
+        let raw = RawProcedure {
+            body: Box::new(body),
+            output_len: size_of::<O>(),
+            code,
+            stays_in_caller: false,
+            state: None,
+        };
         let defined = self.define_checked(name.as_bytes(), raw)?;
         Ok(Procedure { space: self.clone(), defined, types: PhantomData })
     }
@@ -124,6 +148,9 @@ impl Space {
         refuse_in_procedure("make a call")?;
         self.refuse_if_inherited()?;
         check_call_input(input.len())?;
+        if procedure.raw.stays_in_caller {
+            return self.run_here_to_the_end(procedure, input, output);
+        }
         // A caller that names no address has to meet the busy line each time.
         let about = Some(about.0.wrapping_sub(SPACE_BASE)).filter(|&offset| offset < self.len_bytes());
         let busy = &self.0.calls.busy;
@@ -154,10 +181,14 @@ impl Space {
                 output.copy_from_slice(&result);
                 Ok(())
             }
-            Sent::Declined => match self.run_here(procedure, input, output, false) {
-                Here::Done(result) => result,
-                Here::Busy(..) => unreachable!("a home turns away only a try that is marked as a call"),
-            },
+            Sent::Declined => self.run_here_to_the_end(procedure, input, output),
+        }
+    }
+
+    fn run_here_to_the_end(&self, procedure: &Defined, input: &[u8], output: &mut [u8]) -> Result<()> {
+        match self.run_here(procedure, input, output, false) {
+            Here::Done(result) => result,
+            Here::Busy(..) => unreachable!("a home turns away only a try that is marked as a call"),
         }
     }
 

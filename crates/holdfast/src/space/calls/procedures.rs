@@ -5,10 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use holdfast_wire::message::{MAX_CALL_BYTES, ProcedureId};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::build_id::build_of;
+use crate::build_id::identify;
 use crate::{Error, Result, Section};
 
 const MAX_NAME_BYTES: usize = 1024;
@@ -23,8 +25,11 @@ pub struct RawProcedure {
     pub body: Box<Body>,
     /// The length of the output.
     pub output_len: usize,
-    /// The address of some of its code. Only processes with the same build of that code run each other's calls.
+    /// The address of its code. Only processes with the same code there, and the same builds of the executable and of all libraries,
+    /// run each other's calls. If it lies in none of those, no other process does.
     pub code: usize,
+    /// Its calls run only in their own threads, as plain sections.
+    pub stays_in_caller: bool,
     /// If set, a second definition with the same code and state is accepted, and changes nothing.
     pub state: Option<usize>,
 }
@@ -95,7 +100,7 @@ impl Registry {
         }
         check_len("output", raw.output_len)?;
         let mut hash = Xxh3::new();
-        hash.update(&build_of(raw.code).to_le_bytes());
+        hash.update(&identify(raw.code).map_or_else(unique_id, Ok)?.to_le_bytes());
         hash.update(&(raw.output_len as u64).to_le_bytes());
         hash.update(name);
         let defined = Arc::new(Defined { id: ProcedureId(hash.digest128()), raw });
@@ -105,7 +110,7 @@ impl Registry {
             definitions.all.push(defined.clone());
             return Ok(defined);
         };
-        let essence = |it: &Defined| it.raw.state.map(|state| (it.id, it.raw.code, state));
+        let essence = |it: &Defined| it.raw.state.map(|state| (it.raw.output_len, it.raw.code, state));
         if essence(former).is_some() && essence(former) == essence(&defined) {
             return Ok(former.clone());
         }
@@ -119,6 +124,14 @@ impl Registry {
             Error::Invalid(format!("this process has not defined a procedure `{name}`; every caller must"))
         })
     }
+}
+
+/// For code that cannot be shown to be any other process's.
+fn unique_id() -> Result<u128> {
+    let mut id = [0; 16];
+    let drawn = OsRng.try_fill_bytes(&mut id);
+    drawn.map_err(|error| Error::Unavailable(format!("the system gave no random number: {error}")))?;
+    Ok(u128::from_le_bytes(id))
 }
 
 /// Fails if a call's input cannot be this long.

@@ -32,8 +32,8 @@ static ticket take_ticket(hf_addr seat) {
 // Calls `body` at the busy line. No worker ever makes such a call.
 template <class Body>
 static auto call(Body body) {
-  return plain::call(word_at(board->counter), [body] {
-    if (*word_at(board->counter) >= 0) note_run();
+  return plain::call(word_at(board->counter), [counter = word_at(board->counter), body] {
+    if (*counter >= 0) note_run();
     return body();
   });
 }
@@ -169,4 +169,84 @@ static void blocks_in_the_caller_and_in_an_executor() {
   await_progress();
 }
 
-CROWD_MAIN(CASE(blocks_in_the_caller_and_in_an_executor))
+// ---- An executor's process is left alone ----
+
+static int booked;
+// It would be so even if the write were undone a moment later.
+HOLDFAST_PURE static void check_books() { CHECK(!here().is_executor || booked == 0); }
+
+static void no_call_writes_the_executors_variables() {
+  start_crowd(3);
+  repeat([] {
+    const int before = booked;
+    call([] { booked = -1, check_books(); });
+    CHECK(std::exchange(booked, before) == -1);
+  });
+}
+
+static long *block_of_each_process = new long;
+HOLDFAST_PURE static long *take_block() { return block_of_each_process; }
+
+static const int primes[] = {2, 3, 5, 7};
+static const char *const names[] = {"Ada", "Grace"};
+struct Rule {
+  virtual long number() const { return 1; }
+};
+__attribute__((noipa)) static long ask(const Rule &rule) { return rule.number(); }
+
+static void no_call_reads_the_executors_variables() {
+  start_crowd(3);
+  repeat([] { CHECK(call([] { return own_pid; }) == getpid()); });
+  repeat([] {
+    CHECK(!call([] { return delete take_block(), pure_here(); }).is_executor);
+    block_of_each_process = new long;
+  });
+  // Constants are the same in every process.
+  const auto travels = [nth = board->worker_count - 2] {
+    const auto [sum, where] = call([nth] { return std::pair(primes[nth] + names[nth][0] + ask(Rule()), pure_here()); });
+    CHECK(sum == 3 + 'G' + 1);
+    return is_in_place(where);
+  };
+  AWAIT(travels());
+}
+
+static long price(long fare) {
+  static const std::vector<long> tariff(8, fare);
+  return tariff[3];
+}
+
+static int initialisers_run;
+HOLDFAST_PURE static int count_initialiser() {
+  CHECK(!here().is_executor);
+  return ++initialisers_run;
+}
+static int first_number() {
+  static const int number = count_initialiser();
+  return number;
+}
+
+// Each of these is refused, and so is done only in an executor.
+HOLDFAST_PURE static void touch(std::int64_t *word) { ++*static_cast<volatile std::int64_t *>(word); }
+HOLDFAST_PURE static void allocate() { plain::allocate(8); }
+HOLDFAST_PURE static void begin_section() { plain::atomically([] {}); }
+template <class Misuse>
+static void harms_no_executor(Misuse misuse) {
+  repeat([&] { call([=] { pure_here().is_executor ? misuse() : void(); }); });
+  await_progress();
+}
+
+static void no_refusal_harms_the_executor() {
+  start_crowd(3);
+  const long fare = price(getpid());
+  repeat([&] { CHECK(call([fare] { return price(fare); }) == fare); });
+  repeat([] { CHECK(call([] { return first_number(); }) == 1); });
+  std::int64_t *const seat = word_at(seat_at(OWN_SEAT));
+  harms_no_executor([=] { touch(seat); });
+  harms_no_executor([] { allocate(); });
+  harms_no_executor([] { begin_section(); });
+  harms_no_executor([=] { *seat = !std::realloc(word_at(*seat + HF_SPACE_BASE), 8); });
+  harms_no_executor([] { throw; });
+}
+
+CROWD_MAIN(CASE(blocks_in_the_caller_and_in_an_executor), CASE(no_call_writes_the_executors_variables),
+           CASE(no_call_reads_the_executors_variables), CASE(no_refusal_harms_the_executor))

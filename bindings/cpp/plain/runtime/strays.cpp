@@ -1,0 +1,36 @@
+#include "strays.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "guard.hpp"
+
+namespace holdfast::plain {
+
+void Strays::note_pointer(hf_addr at, std::uintptr_t pointer) {
+  if (holdfast::detail::is_address_in_process(pointer)) by_place_[at] = {pointer, true};
+}
+
+void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log) {
+  for (std::size_t offset = -at % sizeof(void *); offset + sizeof(void *) <= len; offset += sizeof(void *)) {
+    const void *word;
+    std::memcpy(&word, static_cast<const char *>(bytes) + offset, sizeof word);
+    // The heap of an executable with fixed addresses is so low that everyday numbers would lead into it.
+    if (address(word) <= UINT32_MAX || !log.was_allocated(word, 1)) continue;
+    Stray &stray = by_place_[at + offset];
+    if (stray.word != address(word)) stray = {address(word), false};
+  }
+}
+
+void Strays::note_free(hf_addr block) {
+  if (by_place_.empty()) return;
+  const auto made = std::find_if(allocations_.rbegin(), allocations_.rend(), [=](hf_range range) { return range.addr == block; });
+  if (made != allocations_.rend()) by_place_.erase(by_place_.lower_bound(block), by_place_.lower_bound(block + made->len));
+}
+
+void Strays::clear() {
+  by_place_.clear();
+  allocations_.clear();
+}
+
+}  // namespace holdfast::plain

@@ -1,0 +1,43 @@
+// Pointers to the process's own memory that a try has stored in the space. No other process could follow one.
+//
+// They are judged only when the body has ended, since a list may well hang from a local variable for a while.
+#pragma once
+
+#include <holdfast.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "undo_log.hpp"
+
+namespace holdfast::plain {
+
+class Strays {
+ public:
+  struct Stray {
+    std::uintptr_t word;
+    // Whether the compiler says so. Otherwise it may be padding, which often has the address of a block that has been freed.
+    bool is_pointer;
+  };
+
+  // Each of these two is told of a write to the space.
+  void note_pointer(hf_addr at, std::uintptr_t pointer);
+  // Bytes of no known type are taken for a pointer only if they lead into a block that the try has allocated.
+  void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log);
+
+  // What lies in a block of the space that the try allocates and frees again is never saved.
+  void note_allocation(hf_addr block, std::size_t len) { allocations_.push_back({block, len}); }
+  void note_free(hf_addr block);
+
+  // By their place in the space. Any of them may have been overwritten since.
+  const std::map<hf_addr, Stray> &all() const { return by_place_; }
+  void clear();
+
+ private:
+  std::map<hf_addr, Stray> by_place_;
+  std::vector<hf_range> allocations_;
+};
+
+}  // namespace holdfast::plain

@@ -1,0 +1,157 @@
+// What a block cannot get right. Each is refused by an exception that names the cause, and nothing is saved.
+#include <array>
+#include <holdfast/plain.hpp>
+#include <vector>
+
+#include "check.hpp"
+
+namespace plain = holdfast::plain;
+using plain::atomically;
+
+template <class T>
+static T *in_space() {
+  plain::use(ours());
+  return reinterpret_cast<T *>(fresh(sizeof(T)));
+}
+static hf_addr at(const void *pointer) { return reinterpret_cast<hf_addr>(pointer); }
+
+template <class Work>
+static bool is_refused(const char *cause, Work work) try {
+  return work(), false;
+} catch (const holdfast::Invalid &error) {
+  return std::strstr(error.what(), cause);
+}
+
+static long *deposits;
+static bool deposits_are_refused() {
+  return is_refused("cannot run inside", [] { atomically([] { ++*deposits; }); }) &&
+         is_refused("cannot run inside", [] { plain::call(deposits, [to = deposits] { ++*to; }); });
+}
+
+static void a_block_in_another_kind_of_section() {
+  deposits = in_space<long>();
+  CHECK(ours().run([](holdfast::Section &) { return deposits_are_refused(); }));
+  CHECK(ours().call(at(deposits), [](holdfast::Section &) { return deposits_are_refused(); }));
+  OK(hf_run(space, 0, [](hf_section *, void *) { return fresh(8) && deposits_are_refused() ? HF_OK : HF_CANCELLED; }, nullptr));
+  {
+    holdfast::Section section(ours());
+    const holdfast::Using scope(section);
+    CHECK(deposits_are_refused());
+  }
+  CHECK(peek(at(deposits)) == 0);
+  atomically([] { ++*deposits; });
+  CHECK(peek(at(deposits)) == 1);
+}
+
+struct Link {
+  const void *to;
+};
+struct Wide {
+  long numbers[20];
+  struct {
+    long number;
+    Link links[3];
+  } rows[5];
+};
+struct Virtual {
+  virtual long number() { return 1; }
+};
+static long global;
+
+// The optimiser cannot take this copy apart.
+__attribute__((noipa)) static void copy_whole(Wide *to, const Wide &from) { *to = from; }
+__attribute__((noipa)) static void copy_bytes(void *to, const void *from, std::size_t len) { std::memcpy(to, from, len); }
+
+static void a_pointer_to_the_processs_own_memory() {
+  Wide *const wide = in_space<Wide>(), *const other = in_space<Wide>();
+  Link *const link = &wide->rows[4].links[1];
+  const auto older = std::make_unique<long>();
+  long on_the_stack = 0;
+  const std::size_t blocks = live_blocks();
+  const auto refuses = [&](auto body) {
+    return is_refused("its process's own memory", [&] { atomically([&] { ++global, ++wide->numbers[0], body(); }); });
+  };
+  CHECK(refuses([&] { link->to = new long; }));
+  CHECK(refuses([&] { link->to = older.get(); }));
+  CHECK(refuses([&] { link->to = &on_the_stack; }));
+  CHECK(refuses([&] { link->to = &global; }));
+  CHECK(refuses([&] { link->to = "a literal"; }));
+  CHECK(refuses([&] { link->to = new (plain::shared) Virtual; }));
+  CHECK(refuses([&] { link->to = new (plain::shared) std::string("Larchmont to New Rochelle"); }));
+  CHECK(refuses([&] { link->to = new (plain::shared) std::vector<long>(5); }));
+  CHECK(refuses([&] { plain::set_root("own", new long); }));
+  CHECK(refuses([&] {
+    Wide local{};
+    local.rows[3].links[2].to = older.get();
+    copy_whole(wide, local);
+  }));
+  CHECK(refuses([&] {
+    link->to = older.get();
+    copy_whole(other, *wide);
+    link->to = nullptr;
+  }));
+  CHECK(refuses([&] {
+    // So large that it is not in the heap's low part.
+    const char *const made = new char[40 << 20];
+    copy_bytes(link, &made, sizeof made);
+  }));
+  CHECK(is_refused("its process's own memory", [&] { plain::call(link, [=] { link->to = new long; }); }));
+  CHECK(global == 0 && peek(at(wide)) == 0 && peek(at(link)) == 0 && live_blocks() == blocks);
+}
+
+static void what_leaves_no_such_pointer_is_saved() {
+  Link *const link = in_space<Link>();
+  long *const number = in_space<long>();
+  atomically([=] {
+    Link head{};
+    link->to = &head;
+    std::unique_ptr<std::string> scratch(new (plain::shared) std::string(100, 'x'));
+    // As stale bytes in padding may be.
+    const char *const freed = scratch->data();
+    copy_bytes(number, &freed, sizeof freed);
+    copy_bytes(link, &number, sizeof number);
+  });
+  CHECK(peek(at(link)) == static_cast<std::int64_t>(at(number)));
+  atomically([=] { link->to = new (plain::shared) std::string("short"); });
+  atomically([=] { link->to = reinterpret_cast<void *>(1); });
+  CHECK(peek(at(link)) == 1);
+}
+
+// ---- Known issues. Each case demands a refusal or the right result. ----
+
+static void a_pointer_that_is_saved_as_bytes() {
+  Link *const link = in_space<Link>();
+  const long *const older = &global;
+  is_refused("", [&] { atomically([&] { copy_bytes(link, &older, sizeof older); }); });
+  const bool is_pointer_saved = peek(at(link)) != 0;
+  CHECK(!is_pointer_saved);
+}
+
+// The first try of a section that has read `*bait` loses.
+static bool has_lost;
+HOLDFAST_PURE static void lose_once(long *bait) {
+  if (!std::exchange(has_lost, true)) poke(at(bait), 1);
+}
+
+static long lines_logged;
+HOLDFAST_PURE static void log_a_line() { ++lines_logged; }
+
+// Nothing that a pure function does is undone, so it counts both tries.
+static void a_pure_function_shares_a_variable() {
+  long *const bait = in_space<long>();
+  long tens = 0;
+  const bool was_refused = is_refused("", [&] {
+    atomically([&] {
+      ++*bait;
+      lines_logged += 10;
+      log_a_line();
+      tens = lines_logged / 10;
+      lose_once(bait);
+    });
+  });
+  const bool is_a_pure_write_undone = lines_logged % 10 != 2;
+  CHECK(was_refused || (tens == 1 && !is_a_pure_write_undone));
+}
+
+MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_shares_a_variable),
+     CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(what_leaves_no_such_pointer_is_saved))
