@@ -37,6 +37,7 @@ mod scale;
 mod seeds;
 mod shipments;
 mod stage;
+mod starved;
 mod steps;
 mod timeouts;
 mod traps;

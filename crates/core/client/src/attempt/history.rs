@@ -24,6 +24,8 @@ const LOSSES_BEFORE_ADDS_ARE_CLAIMED: u32 = 24;
 const LOSSES_TO_NOBODY_BEFORE_CLAIMS: u32 = 3;
 /// Where tries are slow, a few more of them would take seconds.
 const LONGEST_CHANCES: Duration = Duration::from_millis(150);
+/// Adds get this many times as long, since one claim on them sets off many.
+const CHANCES_FOR_ADDS: u32 = 4;
 /// Until then a section that the cache serves claims only the lines that it writes or has lost on.
 const LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED: u32 = 2;
 /// A try that needed lines this often was following pointers.
@@ -59,6 +61,8 @@ pub struct History {
     follows_pointers: bool,
     lost_on_blind_write: bool,
     losses_on_adds: u32,
+    /// Whether the next try claims the lines that it only adds to. Once set, it stays.
+    claims_adds: bool,
     /// Losses in a row that no claim would have prevented.
     idle_losses: u32,
 }
@@ -92,7 +96,9 @@ impl History {
             return;
         }
         self.idle_losses = 0;
-        self.lost_on_blind_write |= was_put && !was_read;
+        // A refusal names only the first line of a write, and the rival may hold a later one that the try has not read.
+        let unread_puts = page.map_or(0, |page| page.put_lines()) & !reads.read_lines(lost.page);
+        self.lost_on_blind_write |= was_put && unread_puts != 0;
         if self.lost.len() < MAX_LOST_LINES && !self.lost.contains(&lost) {
             self.lost.push(lost);
         }
@@ -149,7 +155,11 @@ impl History {
 
     /// After a loss. `was_beaten`: it was to another section.
     pub fn consider_claims(&mut self, was_beaten: bool, now: Now) {
-        let has_lost_long = now >= *self.first_lost_at.get_or_insert(now) + LONGEST_CHANCES;
+        let first_lost_at = *self.first_lost_at.get_or_insert(now);
+        let has_lost_long = now >= first_lost_at + LONGEST_CHANCES;
+        // A large section backs off for longer, and would take many seconds over so many losses.
+        self.claims_adds |= self.losses_on_adds >= LOSSES_BEFORE_ADDS_ARE_CLAIMED
+            || self.losses_on_adds > 1 && now >= first_lost_at + LONGEST_CHANCES * CHANCES_FOR_ADDS;
         self.claims |= was_beaten || has_lost_long || self.failed_tries >= LOSSES_TO_NOBODY_BEFORE_CLAIMS;
     }
 
@@ -185,10 +195,9 @@ impl History {
     pub fn blind_claims(&self, reads: &ReadSet, writes: &WriteBuffer) -> Vec<Lines> {
         let mut lines: Vec<Lines> =
             self.lost.iter().copied().filter(|lost| writes.is_zeroed(lost.page)).collect();
-        let claims_adds = self.losses_on_adds >= LOSSES_BEFORE_ADDS_ARE_CLAIMED;
-        if self.lost_on_blind_write || claims_adds {
+        if self.lost_on_blind_write || self.claims_adds {
             lines.extend(writes.pages().map(|(number, page)| {
-                let changed = page.put_lines() | if claims_adds { page.added_lines() } else { 0 };
+                let changed = page.put_lines() | if self.claims_adds { page.added_lines() } else { 0 };
                 Lines { page: number, mask: changed & !reads.read_lines(number) }
             }));
         }

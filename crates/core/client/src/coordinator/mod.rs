@@ -445,8 +445,11 @@ impl<T> Coordinator<T> {
         let live = self.membership.epoch();
         assert_eq!(live, Some(caller.epoch), "a try must not commit under the lease of a later epoch");
         self.outcomes.expect(commit.id, live);
-        self.tries.note_prepares(caller.number, &commit.shares);
         let len_bytes = commit.ops.len();
+        if len_bytes >= commits::LARGE_BYTES {
+            self.tries.renew_to_the_bound(caller.number, &self.clock, &mut self.router);
+        }
+        self.tries.note_prepares(caller.number, &commit.shares);
         let key = self.voting.prepare(ready, self.membership.voice(), &self.clock, &mut self.router);
         self.waiting.take_room(key, len_bytes, &self.clock);
     }
@@ -586,7 +589,7 @@ impl<T> Coordinator<T> {
                 self.shared.cache.doubt();
             }
         }
-        if let Some(round) = self.rounds.handle_answer(home, request, answer, ends_doubt) {
+        if let Some(round) = self.rounds.handle_answer(home, request, answer, ends_doubt, &self.clock) {
             round.complete(&mut self.tries, &self.clock, &mut self.completions);
         }
         self.rounds.give_way(request, &mut self.tries, &self.clock, &mut self.router);

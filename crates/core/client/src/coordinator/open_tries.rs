@@ -71,6 +71,11 @@ impl OpenTry {
         self.id = Some(id);
     }
 
+    fn renewal(&self, is_last: bool) -> Renewal {
+        let Caller { age, epoch, thread, claim_bound_ms, .. } = self.caller;
+        Renewal { age, epoch, thread, bound_ms: claim_bound_ms, is_last }
+    }
+
     /// A commit needs no thread to end it, so it keeps the claims that it has.
     fn have_claims_lapsed(&self, clock: &Clock) -> bool {
         !self.committing && self.claims_lapse_at.is_some_and(|at| clock.has_passed(at))
@@ -193,6 +198,14 @@ impl OpenTries {
         }
     }
 
+    /// A large try's prepares may take longer to arrive than its claims last without a word. So this goes ahead of them.
+    pub fn renew_to_the_bound(&self, number: TryNo, clock: &Clock, router: &mut Router) {
+        let Some(open) = self.open.get(&number) else { return };
+        for &home in &open.claims {
+            router.send(home, HomeRequest::Renew(vec![open.renewal(true)]), clock);
+        }
+    }
+
     /// A prepare ends the try's claims at its home, so those need no release.
     pub fn note_prepares(&mut self, number: TryNo, shares: &Shares) {
         if let Some(open) = self.open.get_mut(&number) {
@@ -273,8 +286,7 @@ impl OpenTries {
             if open.have_claims_lapsed(clock) {
                 open.release_claims(|_| false, clock, router);
             }
-            let Caller { age, epoch, thread, claim_bound_ms, .. } = open.caller;
-            let renewal = Renewal { age, epoch, thread, bound_ms: claim_bound_ms };
+            let renewal = open.renewal(false);
             open.claims.iter().for_each(|&home| renewals.entry(home).or_default().push(renewal));
         }
         for (home, renewals) in renewals {

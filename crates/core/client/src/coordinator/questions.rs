@@ -6,6 +6,7 @@
 
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
 use holdfast_wire::message::{Claim, HomeReply, MAX_WATCH, Read, RequestId, When};
+use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
@@ -18,6 +19,14 @@ use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Questions, Role, 
 pub struct Rounds<T> {
     /// By the request id of the first question; the others follow on.
     rounds: FxHashMap<RequestId, Round<T>>,
+    last_bulk: Option<Bulk>,
+}
+
+/// An answer of a page or more. On a narrow link, those to later questions queue behind it.
+#[derive(Clone, Copy)]
+struct Bulk {
+    asked_at: Now,
+    came_at: Now,
 }
 
 /// One caller's questions.
@@ -40,7 +49,7 @@ pub struct Round<T> {
 
 impl<T> Rounds<T> {
     pub fn new() -> Rounds<T> {
-        Rounds { rounds: FxHashMap::default() }
+        Rounds { rounds: FxHashMap::default(), last_bulk: None }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -107,6 +116,7 @@ impl<T> Rounds<T> {
         request: RequestId,
         mut answer: HomeReply,
         ends_doubt: bool,
+        clock: &Clock,
     ) -> Option<Round<T>> {
         let place = request % MAX_QUESTIONS as RequestId;
         let round = self.rounds.get_mut(&(request - place))?;
@@ -115,6 +125,10 @@ impl<T> Rounds<T> {
         }
         let question = round.asked.questions.get_mut(place as usize);
         let question = question.filter(|question| question.home == home && question.answer.is_none())?;
+        if matches!(&answer, HomeReply::Data { bytes, .. } | HomeReply::Changes { bytes, .. } if bytes.len() >= PAGE_BYTES)
+        {
+            self.last_bulk = Some(Bulk { asked_at: round.due_at, came_at: clock.now() });
+        }
         let settles_it = matches!(answer, HomeReply::Failed(..)) && !question.optional;
         if let (HomeReply::Data { bytes, .. }, Some(gathered)) = (&mut answer, &mut round.asked.gathered)
             && question.query.is_small_read()
@@ -187,7 +201,9 @@ impl<T> Rounds<T> {
         let over: Vec<_> = self
             .rounds
             .iter_mut()
-            .filter_map(|(&first, round)| Some((first, round.chase(first, live, tries, clock, router)?)))
+            .filter_map(|(&first, round)| {
+                Some((first, round.chase(first, live, self.last_bulk, tries, clock, router)?))
+            })
             .collect();
         for (first, result) in over {
             let round = self.rounds.remove(&first).expect("it was just seen");
@@ -244,6 +260,7 @@ impl<T> Round<T> {
         &mut self,
         first: RequestId,
         live: Option<Epoch>,
+        last_bulk: Option<Bulk>,
         tries: &mut OpenTries,
         clock: &Clock,
         router: &mut Router,
@@ -269,7 +286,12 @@ impl<T> Round<T> {
             }
             return Some(Err(Failure::Unavailable(GroupId::Home(culprit.home))));
         }
-        let resend = self.resend_at.unwrap_or(self.due_at + clock.timeouts.first_resend()) <= clock.now();
+        // Copies of the answers would fill the link, and the next round would wait behind them.
+        let is_behind_bulk = last_bulk.is_some_and(|bulk| {
+            bulk.asked_at <= self.due_at && clock.since(bulk.came_at) < clock.timeouts.first_resend()
+        });
+        let is_due = self.resend_at.unwrap_or(self.due_at + clock.timeouts.first_resend()) <= clock.now();
+        let resend = is_due && !is_behind_bulk;
         if resend {
             // Gaps grow only once a lost copy can no longer decide whether the section freezes.
             let is_recent = late_by < longest_resend || clock.was_just_paused();

@@ -526,11 +526,15 @@ impl Executor {
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
         queued.stops += u32::from(self.workspace.accesses_of_run() <= queued.farthest);
+        // The heap's stock comes a patch at a time, so a call that needs many would wait here for seconds.
+        let has_waited_for_room = stop == Some(Stop::Later)
+            && self.workspace.accesses_of_run() > 0
+            && self.now > *queued.first_postponed_at.get_or_insert(self.now) + self.shared.timers.stall;
         queued.note_stop(stop, self.now);
         queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
-        match stop.filter(|_| queued.stops <= MAX_STOPS) {
+        match stop.filter(|_| queued.stops <= MAX_STOPS && !has_waited_for_room) {
             Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
             Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),
             Some(Stop::Later) => self.queue.park(ticket, Awaited::Moment),

@@ -38,6 +38,8 @@ pub struct Queued {
     /// How often it has been stopped without having got farther, and how often its batch has lost.
     pub stops: u32,
     pub losses: u32,
+    /// When it first had to wait for room in the heap.
+    pub first_postponed_at: Option<Now>,
     /// How often it has missed a single line, as it does at each step along a list.
     pub steps: u32,
     /// The most accesses that a run of it has made before it was stopped.
@@ -159,6 +161,7 @@ impl Queue {
                 got_on_at: self.now,
                 patience: self.patience,
                 losses: 0,
+                first_postponed_at: None,
                 is_in_batch: false,
                 trace,
             },

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_wire::ids::{Age, Peer};
+use holdfast_wire::ids::{Age, Epoch, Peer};
 use holdfast_wire::message::{CLAIM_LAPSE, Claim, Renewal, RequestId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Now;
@@ -61,6 +61,8 @@ struct Holder {
     lapses_at: Option<Now>,
     /// Likewise: its compute node.
     peer: Option<Peer>,
+    /// Its epoch, once its last renewal has come. Silence then no longer ends its claims, so a fence must.
+    lasts_with: Option<Epoch>,
     /// The read by which it was last queued, and for which lines. It is queued for as long as that read has its place.
     queued: Option<(Lines, Waiter)>,
 }
@@ -335,11 +337,13 @@ impl Claims {
 
     /// The coordinator ends a try's claims at their bound, but counts from when it has all its answers. Behind a bad link that may be
     /// seconds after they were granted, so the bound is kept here too.
-    pub fn renew(&mut self, Renewal { age, bound_ms, .. }: Renewal, now: Now) {
+    pub fn renew(&mut self, Renewal { age, epoch, bound_ms, is_last, .. }: Renewal, now: Now) {
         let granted_at = self.granted_claims(age).map(|(_, claim)| claim.since).min();
         let at_last = granted_at.map(|at| at + Duration::from_millis(bound_ms.into()) + self.unrenewed_lapse);
-        if let Some(Holder { lapses_at: Some(at), .. }) = self.holders.get_mut(&age) {
-            *at = at_last.unwrap_or(Now::MAX).min(now + self.renewal_lasts);
+        if let Some(Holder { lapses_at: Some(at), lasts_with, .. }) = self.holders.get_mut(&age) {
+            let usual = at_last.unwrap_or(Now::MAX).min(now + self.renewal_lasts);
+            *at = at_last.filter(|_| is_last).unwrap_or(usual);
+            *lasts_with = is_last.then_some(epoch);
         }
     }
 
@@ -402,10 +406,16 @@ impl Claims {
     }
 
     /// Drops the turns that have run out, and the claims of sections that have fallen silent.
-    pub fn lapse(&mut self, now: Now, is_waiting: impl Fn(Waiter) -> bool) {
+    pub fn lapse(
+        &mut self,
+        now: Now,
+        is_waiting: impl Fn(Waiter) -> bool,
+        is_fenced: impl Fn(Epoch) -> bool,
+    ) {
         self.disconnected.retain(|_, &mut at| now <= at + CLAIM_LAPSE);
         let is_silent = |holder: &Holder| {
             holder.lapses_at.is_some_and(|at| now > at)
+                || holder.lasts_with.is_some_and(&is_fenced)
                 || holder.peer.is_some_and(|peer| self.disconnected.contains_key(&peer))
         };
         let silent: Vec<Age> =
@@ -452,9 +462,9 @@ mod tests {
         let waiter = (Peer::Compute(1), 1);
         claims.place(lines, age, Claim::IfContended, Some(waiter), Now::ZERO);
         claims.expect_renewal(age, waiter.0, Now::ZERO);
-        claims.renew(Renewal { age, epoch: 1, thread: 0, bound_ms: 0 }, Now::ZERO);
+        claims.renew(Renewal { age, epoch: 1, thread: 0, bound_ms: 0, is_last: false }, Now::ZERO);
         let is_in_line_after = [CLAIM_LAPSE, CLAIM_LAPSE * 2].map(|now| {
-            claims.lapse(now, |_| true);
+            claims.lapse(now, |_| true, |_| false);
             claims.is_in_line(lines, age, waiter)
         });
         assert_eq!(is_in_line_after, [true, false]);

@@ -290,7 +290,7 @@ pub enum HomeReply {
     Passed(TryKey, Reading),
 }
 
-/// A section that still wants its places in line, and whose it is. The epoch and the thread are for the operator.
+/// A section that still wants its places in line, and whose it is. The thread is for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     /// What its places are kept under.
@@ -301,9 +301,11 @@ pub struct Renewal {
     pub thread: u32,
     /// How long this try may keep its claims.
     pub bound_ms: u32,
+    /// A large prepare follows, behind which further renewals would queue. The claims last to their bound, or until the epoch is fenced.
+    pub is_last: bool,
 }
 
-/// How long a claim outlives its compute node's last word of it, at most. Renew at every beat.
+/// How long a claim outlives its compute node's word of it, unless that was [the last](Renewal::is_last). Renew at every beat.
 pub const CLAIM_LAPSE: std::time::Duration = std::time::Duration::from_millis(600);
 /// A watch is answered by then, changed or not. Its coordinator counts on that, to tell a quiet line from a lost request.
 pub const MAX_WATCH: std::time::Duration = std::time::Duration::from_secs(1);

@@ -32,6 +32,9 @@ const LOOK_EVERY: Duration = CLAIM_LAPSE.checked_div(60).expect("60 is not 0");
 /// A procedure whose runs keep taking this long would hold up all others, so for a while its calls are declined.
 const SLOW_RUN: Duration = Duration::from_millis(25);
 const SLOW_RUNS_IN_A_ROW: u32 = 4;
+/// Slow runs are in a row unless the executor has had this many times as long for others in between. Quick runs take no time to
+/// speak of, so however many there are, they excuse nothing.
+const REST_AFTER_SLOW_RUN: u32 = 4;
 const DECLINE_SLOW_FOR: Duration = Duration::from_secs(1);
 /// The whole cluster waits for this thread, and its machine's other threads would take a third of its time.
 const NICENESS: libc::c_int = -10;
@@ -54,13 +57,23 @@ pub(super) struct Executing {
 struct Pace {
     slow_runs: u32,
     declined_until: Option<Instant>,
+    /// From then on a quick run ends the row.
+    forgiven_at: Option<Instant>,
 }
 
 impl Pace {
-    fn note_slow_run(&mut self) {
+    fn note_slow_run(&mut self, took: Duration, now: Instant) {
         self.slow_runs += 1;
-        self.declined_until =
-            (self.slow_runs >= SLOW_RUNS_IN_A_ROW).then(|| Instant::now() + DECLINE_SLOW_FOR);
+        self.declined_until = (self.slow_runs >= SLOW_RUNS_IN_A_ROW).then(|| now + DECLINE_SLOW_FOR);
+        // A longer run has met a pause of the whole process.
+        let rest = took.min(CLAIM_LAPSE) * REST_AFTER_SLOW_RUN;
+        self.forgiven_at = Some(self.declined_until.unwrap_or(now) + rest);
+    }
+
+    fn note_quick_run(&mut self, now: Instant) {
+        if self.forgiven_at <= Some(now) {
+            *self = Pace::default();
+        }
     }
 }
 
@@ -128,7 +141,7 @@ fn watch(space: &Space, lane: &Arc<Lane>) {
         overran.push(call);
         // A call that has outlived two executors is not handed out again.
         overran.drain(..overran.len().saturating_sub(16));
-        lock(&executing.paces)[procedure].note_slow_run();
+        lock(&executing.paces)[procedure].note_slow_run(CLAIM_LAPSE, Instant::now());
     }
 }
 
@@ -258,10 +271,11 @@ impl Procedures for Runner {
         }
         self.section.0.end_run(workspace, result.is_ok());
         *lock(&self.watch.running) = None;
-        if began.elapsed() > SLOW_RUN {
-            self.with_pace(place, Pace::note_slow_run);
+        let ended = Instant::now();
+        if ended - began > SLOW_RUN {
+            self.with_pace(place, |pace| pace.note_slow_run(ended - began, ended));
         } else if pace.slow_runs > 0 {
-            self.with_pace(place, |pace| *pace = Pace::default());
+            self.with_pace(place, |pace| pace.note_quick_run(ended));
         }
         match result {
             _ if exits::has_begun() => Ran::Declined,
@@ -295,5 +309,45 @@ impl Geometry for Books {
 
     fn block_len(&self, offset: u64, line: &[u8; LINE_BYTES]) -> Option<u64> {
         self.short_block_len(offset, line)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One run in so many takes 300 ms, and the others 1 ms. Returns the most time that the slow ones have had between two declines,
+    /// and whether there was a decline.
+    fn longest_stretch(one_in: u32) -> (Duration, bool) {
+        let (mut pace, began) = (Pace::default(), Instant::now());
+        let (mut now, mut slow, mut longest, mut was_declined) =
+            (began, Duration::ZERO, Duration::ZERO, false);
+        for nth in 1..=10_000 {
+            if let Some(until) = pace.declined_until.filter(|&until| until > now) {
+                now = until;
+                slow = Duration::ZERO;
+                was_declined = true;
+            }
+            let took = Duration::from_millis(if nth % one_in == 0 { 300 } else { 1 });
+            now += took;
+            if took > SLOW_RUN {
+                pace.note_slow_run(took, now);
+                slow += took;
+                longest = longest.max(slow);
+            } else {
+                pace.note_quick_run(now);
+            }
+        }
+        (longest, was_declined)
+    }
+
+    #[test]
+    fn quick_runs_in_between_do_not_let_a_slow_procedure_hold_the_executor() {
+        assert_eq!(longest_stretch(30), (Duration::from_millis(1200), true));
+    }
+
+    #[test]
+    fn a_procedure_that_is_seldom_slow_is_not_declined() {
+        assert!(!longest_stretch(2000).1);
     }
 }

@@ -205,3 +205,16 @@ fn a_call_that_is_postponed_again_and_again_does_not_keep_its_lines() {
     write(&mut world, other, Z, 1);
     assert!(world.now() - began < 100 * MILLI, "it took {} µs", world.now() - began);
 }
+
+/// As one is that needs more room in the heap than the executor keeps in stock.
+#[test]
+fn a_call_that_is_postponed_again_and_again_soon_goes_back_to_its_caller() {
+    let (mut world, executor, _) = stage();
+    start_executor(&mut world, executor);
+    let call = world.spawn(executor, async |mut program| {
+        let shared = program.shared();
+        send_call(&mut program, &shared, DITHER, X, Bytes::new(), Vec::new(), || {}).await.map(value_of)
+    });
+    assert!(world.run_until(SECOND, |_| call.is_done()), "the executor still has the call");
+    assert_eq!(world.finish(call), Ok(None));
+}

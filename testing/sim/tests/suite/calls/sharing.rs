@@ -69,3 +69,33 @@ fn a_section_that_waits_for_a_line_which_an_older_call_keeps_is_queued() {
     world.deliver(&word);
     assert_eq!((world.finish(call), world.finish(section)), (Ok(Some(1)), Ok(1)));
 }
+
+/// It backs off for longer the more it has written, so it cannot afford as many losses as a small one before it claims the line.
+#[test]
+fn a_large_section_that_adds_to_a_line_of_calls_soon_claims_it() {
+    let mut setup = holdfast_sim::Setup::new(5, 2, 3);
+    setup.storage.log_limit_bytes = Some(64 << 20);
+    let (mut world, executor, other) = stage_with(setup);
+    start_executor(&mut world, executor);
+    for _ in 0..16 {
+        world.spawn(executor, async move |mut program| {
+            let shared = program.shared();
+            loop {
+                _ = send_call(&mut program, &shared, RAISE_Y, X, Bytes::new(), Vec::new(), || {}).await;
+            }
+        });
+    }
+    for _ in 0..3 {
+        world.run_for(100 * MILLI);
+        let section = world.spawn(other, async |program| {
+            let body = async |attempt: &mut Try<Program>| {
+                attempt.write(1 << 30, &vec![1; 256 << 10])?;
+                program.sleep(5 * MILLI).await;
+                attempt.add(Y, 1)
+            };
+            run(&program, Mode::Writing, body).await
+        });
+        assert!(world.run_until(P6_BOUND, |_| section.is_done()), "the section still loses");
+        assert_eq!(world.finish(section), Ok(()));
+    }
+}

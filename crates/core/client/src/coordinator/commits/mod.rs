@@ -23,7 +23,7 @@ pub use self::waiting::{Lack, Verdict, Waiting};
 use crate::port::{Caller, Commit, Done, Failure};
 
 /// A try of at least this size is large. Large tries take turns, or they would overflow a connection's queue.
-const LARGE_BYTES: usize = 128 << 10;
+pub const LARGE_BYTES: usize = 128 << 10;
 
 /// A commit of which no home has heard.
 pub struct Unsent<T> {

@@ -284,7 +284,8 @@ impl Source<'_> {
             (Claim::IfContended, None) => {
                 all_lines().for_each(|lines| self.interests.claims.grant_turn(lines, age, waiter, now))
             }
-            (Claim::IfContended, Some(_)) if dismissed => {}
+            // Adds overlap, and may keep the line locked for ever. They give way only to a read that has a place.
+            (Claim::IfContended, Some(lines)) if dismissed && self.locks.blocks(lines, Mode::Add) => {}
             (Claim::IfContended, Some(lines)) => {
                 self.interests.claims.place(lines, age, claim, Some(waiter), now)
             }

@@ -390,7 +390,11 @@ impl Leader {
     }
 
     fn tick(&mut self, state: &mut State, cx: &mut Host) {
-        self.interests.claims.lapse(cx.clock.now, |waiter| self.reads.holds(waiter));
+        self.interests.claims.lapse(
+            cx.clock.now,
+            |waiter| self.reads.holds(waiter),
+            |epoch| cx.view.is_fenced(epoch),
+        );
         self.interests.executors.lapse(cx.clock.now, |epoch| cx.view.is_fenced(epoch));
         self.interests.busy.cool(cx.clock.now);
         self.statistics.age_holdups(cx.clock.now);

@@ -47,7 +47,7 @@ impl Statistics {
 
     /// The section is alive. Notes its thread, if others have been waiting for it for long.
     pub fn look_for_holdup(&mut self, renewal: Renewal, claims: &Claims, now: Now) {
-        let Renewal { age, epoch, thread, bound_ms } = renewal;
+        let Renewal { age, epoch, thread, bound_ms, .. } = renewal;
         let Some((offset, waiting, held)) = claims.worst_holdup(age, now) else { return };
         self.holdups.retain(|(known, _)| (known.epoch, known.thread) != (epoch, thread));
         if self.holdups.len() == MAX_HOLDUPS {

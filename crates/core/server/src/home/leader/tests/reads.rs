@@ -224,7 +224,7 @@ fn a_read_stops_waiting_for_an_older_section_in_the_end() {
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), Some(HomeReply::Queued(1)));
     let answered_after = (1..100).find(|_| {
         for age in [OLDER, AGE] {
-            let renewal = Renewal { age, epoch: 1, thread: 0, bound_ms: u32::MAX };
+            let renewal = Renewal { age, epoch: 1, thread: 0, bound_ms: u32::MAX, is_last: false };
             bench.leader.interests.claims.renew(renewal, bench.cx.clock.now);
         }
         bench.answer_after(Duration::from_millis(100)).is_some()

@@ -1,0 +1,213 @@
+//! A section that keeps retrying commits: beside quicker ones, and on a narrow link. Nothing fails in any of these.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_known::known_issue;
+use holdfast_sim::world::{Job, Limp, Program};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::message::HomeRequest;
+use holdfast_wire::space::{LINE_BYTES, RUN_BYTES};
+use holdfast_wire::{Message, Peer};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::stage::*;
+
+const P6_BOUND: Micros = 2 * SECOND;
+const LINE: u64 = LINE_BYTES as u64;
+
+/// Starts so many threads, which run `body` with their number for ever, and rest for up to `rest` in between.
+fn keep_running(
+    world: &mut World,
+    peer: Peer,
+    threads: u64,
+    rest: Micros,
+    body: impl AsyncFn(&mut Try<Program>, u64) -> Result<(), Failure> + Copy + 'static,
+) {
+    for nth in 0..threads {
+        let mut rng = SmallRng::from_rng(&mut world.rng);
+        world.spawn(peer, async move |program| {
+            loop {
+                _ = run(&program, Mode::Writing, async |attempt| body(attempt, nth).await).await;
+                program.sleep(rng.random_range(0..=rest)).await;
+            }
+        });
+    }
+}
+
+/// Runs one section, and fails the test unless it commits within `limit`.
+fn demand_commit(
+    world: &mut World,
+    peer: Peer,
+    limit: Micros,
+    body: impl AsyncFn(&mut Try<Program>) -> Result<(), Failure> + 'static,
+) {
+    let tries = Rc::new(Cell::new(0));
+    let count = tries.clone();
+    let job = world.spawn(peer, async move |program| {
+        run(&program, Mode::Writing, async |attempt| {
+            count.set(count.get() + 1);
+            body(attempt).await
+        })
+        .await
+    });
+    assert!(world.run_until(limit, |_| job.is_done()), "it has not committed after {} tries", tries.get());
+    assert_eq!(world.finish(job), Ok(()));
+}
+
+/// A cluster whose logs and ceilings are no obstacle to a large section.
+fn roomy(nodes: u32, homes: u32, cells: u32) -> (World, Peer, Peer) {
+    let mut setup = Setup { ceiling_step: 1 << 20, ..Setup::new(nodes, homes, 3) };
+    setup.layout.cells = cells;
+    setup.storage.log_limit_bytes = Some(64 << 20);
+    stage_with(setup)
+}
+
+/// 128 KiB at each of six homes, past their first pages.
+fn write_much(attempt: &mut Try<Program>) -> Result<(), Failure> {
+    (0..6).try_for_each(|home| attempt.write(home * RUN_BYTES + (16 << 10), &vec![1; 128 << 10]))
+}
+
+/// The refusal names the first line of the write, which the section has read. The others hold the second.
+#[test]
+fn a_section_that_writes_more_of_a_record_than_it_has_read_gets_past_its_readers() {
+    let (mut world, a, b) = stage();
+    keep_running(&mut world, a, 40, MILLI, async |attempt, nth| {
+        let price = get(attempt, X + LINE).await?;
+        attempt.write(Y + nth * LINE, &price.to_le_bytes())
+    });
+    for _ in 0..3 {
+        world.run_for(100 * MILLI);
+        demand_commit(&mut world, b, P6_BOUND, async |attempt| {
+            let version = get(attempt, X).await? as u8;
+            attempt.write(X, &[version + 1; 2 * LINE_BYTES])
+        });
+    }
+}
+
+/// All but one of the readers are let through together, and find the line locked by the next adder.
+#[test]
+fn readers_that_come_together_get_past_those_who_add() {
+    let (mut world, a, b) = stage_with(Setup { disk_latency: 2 * MILLI, ..Setup::new(5, 2, 3) });
+    for adder in [a, world.attach(), world.attach(), world.attach()] {
+        world.perform(adder, async |program| load::join(&program).await);
+        keep_running(&mut world, adder, 24, 2 * MILLI, async |attempt, nth| {
+            attempt.add(X, 1)?;
+            attempt.add(Y + nth * LINE, 1)
+        });
+    }
+    for _ in 0..10 {
+        world.run_for(20 * MILLI);
+        let look = async |program: Program| run(&program, Mode::Writing, async |it| get(it, X).await).await;
+        let readers = [(); 8].map(|()| world.spawn(b, look));
+        assert!(world.run_until(P6_BOUND, |_| readers.iter().all(|it| it.is_done())), "a reader still waits");
+        assert!(readers.into_iter().all(|it| world.finish(it).is_ok()));
+    }
+}
+
+async fn count_up(attempt: &mut Try<Program>) -> Result<(), Failure> {
+    let count = get(attempt, X).await?;
+    attempt.write(X, &(count + 1).to_le_bytes())
+}
+
+/// Also returns a program that is idle, and one that counts [`X`] up twenty times a second.
+fn beside_a_quick_one() -> (World, Peer, Peer) {
+    let (mut world, a, b) = roomy(3, 6, 0);
+    keep_running(&mut world, b, 1, 100 * MILLI, async |attempt, _| count_up(attempt).await);
+    (world, a, b)
+}
+
+/// Its shares take 1.6 s to send. Its stamps wait behind them, so it counts as limping, and gets no longer claims for that.
+#[test]
+fn a_large_section_on_a_narrow_link_gets_past_a_quick_one() {
+    let (mut world, a, _) = beside_a_quick_one();
+    world.limp(&[a], Limp::Narrow(500_000));
+    known_issue("limping-program-starves", "has not committed", || {
+        demand_commit(&mut world, a, 60 * SECOND, async |attempt| {
+            count_up(attempt).await?;
+            write_much(attempt)
+        })
+    });
+}
+
+/// A section loses so many slow tries, and then commits a large one. Its prepares and barriers are held back.
+fn stage_an_upload(world: &mut World, peer: Peer, slow_tries: u32) -> Job<Result<(), Failure>> {
+    let mut attempt = world.perform(peer, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for _ in 0..slow_tries {
+            count_up(&mut attempt).await.unwrap();
+            program.sleep(9 * SECOND).await;
+            assert!(attempt.commit().await.is_err());
+            attempt.retry().await.unwrap();
+        }
+        count_up(&mut attempt).await.unwrap();
+        write_much(&mut attempt).unwrap();
+        attempt
+    });
+    world.intercept(move |it| {
+        it.from == peer
+            && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::Barrier(_)))
+    });
+    let commit = world.spawn(peer, async move |_| attempt.commit().await);
+    assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
+    commit
+}
+
+#[test]
+fn a_large_section_keeps_its_claims_while_it_is_on_its_way() {
+    let (mut world, a, _) = beside_a_quick_one();
+    let commit = stage_an_upload(&mut world, a, 2);
+    world.run_for(900 * MILLI);
+    world.stop_intercepting().iter().for_each(|it| world.deliver(it));
+    assert_eq!(world.finish(commit), Ok(()));
+}
+
+/// Its claims were to last for 16 s.
+#[test]
+fn but_not_once_its_program_is_fenced() {
+    let (mut world, a, b) = beside_a_quick_one();
+    stage_an_upload(&mut world, a, 6);
+    world.pause(a);
+    demand_commit(&mut world, b, 5 * SECOND, async |attempt| attempt.write(X, &[1]));
+}
+
+/// Its shares take 2.6 s to send, and the link's heartbeats queue behind them.
+#[test]
+fn a_large_section_commits_over_a_narrow_link_into_the_cells() {
+    let (mut world, a, _) = roomy(4, 6, 2);
+    world.run_for(2 * SECOND);
+    world.limp(&[a], Limp::Narrow(300_000));
+    known_issue("narrow-link-in-cells", "has not committed", || {
+        demand_commit(&mut world, a, 40 * SECOND, async |attempt| write_much(attempt))
+    });
+}
+
+/// Its shares take 6.5 s to send, and the program's beats queue behind them.
+#[test]
+fn a_large_section_does_not_get_its_own_program_fenced() {
+    let (mut world, a, _) = roomy(3, 6, 0);
+    world.limp(&[a], Limp::Narrow(120_000));
+    known_issue("fenced-by-own-write", "has not committed", || {
+        demand_commit(&mut world, a, 60 * SECOND, async |attempt| write_much(attempt))
+    });
+}
+
+/// Each read takes the link 2.9 s. If it asked again meanwhile, the next read would wait behind the copies.
+#[test]
+fn large_reads_succeed_over_a_narrow_link() {
+    const BYTES: usize = 4 << 20;
+    // What a node sends in one round arrives as one packet here, so it takes many nodes to make the answers trickle in.
+    let (mut world, a, b) = roomy(16, 16, 0);
+    for nth in 0..4 {
+        demand_commit(&mut world, b, 10 * SECOND, async move |it| it.write(nth << 20, &vec![1; 1 << 20]));
+    }
+    world.limp(&[a], Limp::Narrow(1_450_000));
+    for nth in 0..8 {
+        let read = world.perform(a, async |program| {
+            run(&program, Mode::ReadOnly, async |attempt| attempt.read(0, &mut vec![0; BYTES]).await).await
+        });
+        assert_eq!(read, Ok(()), "read {nth} has failed");
+    }
+}
