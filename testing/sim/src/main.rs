@@ -80,6 +80,11 @@ struct Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    // Without them the nodes tell the oracle nothing, and it reports wrong answers where there are none.
+    if !cfg!(debug_assertions) {
+        eprintln!("the simulator's oracle needs debug assertions: build it with `--profile sim`");
+        return ExitCode::from(2);
+    }
     let options = Options {
         trace: args.replay.is_some(),
         regime: args.regime,
