@@ -87,7 +87,7 @@ A test builds such disks, and asks storage what is left: without that rule some 
 
 ## Frames that name their own entries
 A catalogue speaks only for the frames before it. What a last frame had held, or a hole that no catalogue follows, was guessed from a flag ("torn in this term") and from what other disks showed. That lost a commit in silence in 9 of 2,000 draws.
-Now each frame has a manifest at either end, and [one rule](../docs/internals/repair.md#what-a-damaged-end-held) turns any such stretch into the last entry that it may have held. The flag is gone, and so are the two searches for remnants, each with its own idea of where to look.
+Now each frame has a manifest at either end, and one rule turns any such stretch into the last entry that it may have held. The flag is gone, and so are the two searches for remnants, each with its own idea of where to look.
 An earlier log's last frame, which no start had ever noted as torn, falls under the same rule.
 
 | tried | outcome |

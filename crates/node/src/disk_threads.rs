@@ -17,9 +17,7 @@ use crate::metrics::Metrics;
 
 /// A last resort: the protocol stops taking entries at half of this.
 const MAX_UNFLUSHED_BYTES: u64 = 256 << 20;
-/// Until its end is marked, damage to the log's last frame passes for a torn write. So a lull is enough for a mark.
-const LULL: Duration = Duration::from_millis(5);
-/// After this long the mark is flushed too.
+/// How often an idle log looks whether its end record must be written again.
 const QUIET: Duration = Duration::from_secs(1);
 /// How often batches that wait for a segment or for room are tried again.
 const RETRY: Duration = Duration::from_millis(2);
@@ -142,25 +140,12 @@ fn run_log(
     answers: &Answers,
     metrics: &Metrics,
 ) -> Result<()> {
-    let mut is_mark_flushed = true;
     loop {
-        let timeout = match log.is_idle() {
-            false => RETRY,
-            true if log.is_marked() => QUIET,
-            true => LULL,
-        };
+        let timeout = if log.is_idle() { QUIET } else { RETRY };
         match batches.recv_timeout(timeout) {
             Ok((batch, records)) => log.append(batch, records),
-            Err(RecvTimeoutError::Timeout) if log.is_idle() && !log.is_marked() => {
-                log.mark_end_lazily()?;
-                is_mark_flushed = false;
-            }
-            Err(RecvTimeoutError::Timeout) if log.is_idle() && !is_mark_flushed => {
-                log.mark_end()?;
-                is_mark_flushed = true;
-            }
             Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return log.mark_end(),
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
         loop {
             batches.try_iter().for_each(|(batch, records)| log.append(batch, records));

@@ -10,8 +10,8 @@ const HEADER_BYTES: usize = 24;
 
 type Tag = &'static [u8; 4];
 
-const LOG_TAGS: [Tag; 4] = [b"RECS", b"ANEW", b"MARK", b"NEXT"];
-const CELL_TAGS: [Tag; 3] = [b"CELL", b"CTLG", b"MFST"];
+const LOG_TAGS: [Tag; 2] = [b"RECS", b"NEXT"];
+const CELL_TAGS: [Tag; 2] = [b"CELL", b"CTLG"];
 const CHECKPOINT_TAGS: [Tag; 3] = [b"CHNK", b"AIDS", b"SEAL"];
 
 /// Each picks its tag, and has its payload.
@@ -31,7 +31,7 @@ fn frame(tag: Tag, sums: [u64; 2], payload: &[u8]) -> Vec<u8> {
     [&tag[..], &(payload.len() as u32).to_le_bytes(), &sums.map(u64::to_le_bytes).concat(), payload].concat()
 }
 
-/// A cell, or a frame of a checkpoint.
+/// A cell, an end record, or a frame of a checkpoint.
 fn plain_frame(tag: Tag, payload: &[u8], file: u64, offset: usize) -> Vec<u8> {
     let sum = xxh3_64(payload);
     frame(tag, [sum, checksum(tag, payload.len(), sum, file, offset)], payload)
@@ -42,25 +42,26 @@ fn log_frame(tag: Tag, cells: &Parts, file: u64, offset: usize) -> Vec<u8> {
     let mut headers = Vec::new();
     for &(choice, bytes) in cells {
         let cell = plain_frame(pick(&CELL_TAGS, choice), bytes, file, offset + HEADER_BYTES + payload.len());
-        if cell.starts_with(b"CELL") {
-            headers.extend_from_slice(&cell[..HEADER_BYTES]);
-        }
+        headers.extend_from_slice(&cell[..HEADER_BYTES]);
         payload.extend(cell);
     }
-    let sum = u64::from(xxh3_64(&headers) as u32);
-    let halves = sum | checksum(tag, payload.len(), sum, file, offset) << 32;
-    frame(tag, [halves, checksum(tag, 0, 0, file, offset)], &payload)
+    let sum = xxh3_64(&headers);
+    frame(tag, [sum, checksum(tag, payload.len(), sum, file, offset)], &payload)
 }
 
 /// Whether it is in the log, its file's number, the choice of its tag, and its content.
 type Frame<'a> = (bool, u8, u8, Parts<'a>);
 
-fn inspect_frames(floor: Option<(u8, u8)>, frames: Vec<Frame>) -> Result<Report> {
+/// `records` are the payloads in the slots of the first log's end record.
+fn inspect_frames(records: [Option<&[u8]>; 2], frames: Vec<Frame>) -> Result<Report> {
     let disk = MemoryDisk::new(0);
     let block_bytes = disk.block_bytes() as usize;
-    disk.create(&format!("holdfast-format-17-cluster-{:032x}-node-0", 1)).unwrap();
-    if let Some((segment, block)) = floor {
-        disk.create(&format!("floor-{}-{}", segment % 4, usize::from(block) * block_bytes)).unwrap();
+    disk.create(&format!("holdfast-format-18-cluster-{:032x}-node-0", 1)).unwrap();
+    for (slot, record) in (0..).zip(records) {
+        let Some(record) = record else { continue };
+        let name = format!("end-{:012}-{slot}", 1);
+        disk.create(&name).unwrap();
+        disk.tamper(&name, |file| *file = plain_frame(b"ENDS", record, 2 + slot, 0));
     }
     for (in_log, number, choice, parts) in frames {
         let number = u64::from(number % 4);
@@ -83,9 +84,9 @@ fn inspect_frames(floor: Option<(u8, u8)>, frames: Vec<Frame>) -> Result<Report>
 libfuzzer_sys::fuzz_target!(
     init: {
         let nonsense = vec![(true, 1, 0, vec![(0, &[0xff][..])])];
-        assert!(matches!(inspect_frames(None, nonsense), Err(Error::Undecodable(_))), "the format has changed");
+        assert!(matches!(inspect_frames([None; 2], nonsense), Err(Error::Undecodable(_))), "the format has changed");
     },
-    |input: (Option<(u8, u8)>, Vec<Frame>)| {
+    |input: ([Option<&[u8]>; 2], Vec<Frame>)| {
         assert!(matches!(inspect_frames(input.0, input.1), Ok(_) | Err(Error::Undecodable(_))));
     }
 );

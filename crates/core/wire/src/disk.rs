@@ -184,7 +184,7 @@ pub enum Record {
         /// A majority disagreed with the state, so no peer may repair itself from it.
         is_wrong: bool,
     },
-    /// An entry that was intact in a last frame that was not, and that does not continue the log. It is no part of the log, but may
+    /// An entry that was found behind an unknown end of the log, where no catalogue speaks for it. It is no part of the log, but may
     /// be the only copy of one that was acknowledged. Read back through [`Replay::loose_entry`].
     Loose {
         /// The group whose replica on this node the record belongs to.
@@ -199,13 +199,6 @@ pub enum Record {
         /// True for a state that was copied or repaired from a peer.
         is_borrowed: bool,
     },
-    /// A start has dropped a last frame that was not whole, and that may have been acknowledged. Read back through [`Replay::torn`].
-    Torn {
-        /// The group whose replica on this node the record belongs to.
-        group: GroupId,
-        /// The last entry that the frame may have held. None: the replica has caught up, so it no longer matters.
-        last: Option<Position>,
-    },
 }
 
 impl Record {
@@ -219,7 +212,6 @@ impl Record {
             | Record::Forfeit { group, .. }
             | Record::Loose { group, .. }
             | Record::Origin { group, .. }
-            | Record::Torn { group, .. }
             | Record::Drop { group } => group,
         }
     }
@@ -229,8 +221,8 @@ impl Record {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskOp {
     /// Appends to the log and flushes, all of the records or none. Batches are numbered from 1 and become
-    /// durable in order. A full disk delays a batch; it never fails one. Of a batch that is not durable, a start may
-    /// still find some entries, if they continue their group's log in the term of its last. Others may turn up as [`Record::Loose`].
+    /// durable in order. A full disk delays a batch; it never fails one. A batch that was not confirmed may
+    /// be durable all the same.
     Append {
         /// The number by which [`DiskEvent::Flushed`] confirms it.
         batch: u64,
@@ -333,7 +325,7 @@ pub enum DiskEvent {
     },
     /// The search for damage has new figures.
     Scrubbed(Scrub),
-    /// A block that the disk refused at the start can be read now, or there is the room that a rescue lacked. So another start would find more.
+    /// A block that the disk refused at the start can be read now, so another start would find more.
     Readable,
 }
 
@@ -387,8 +379,6 @@ pub trait Replay {
     fn record(&mut self, record: Record);
     /// A [`Record::Loose`] since the group's base, even if earlier records are missing. Or such an entry that lies in a damaged frame still.
     fn loose_entry(&mut self, _group: GroupId, _entry: Entry) {}
-    /// This start or an earlier one found a last frame that was not whole, and that may have held the group's entries up to `last`.
-    fn torn(&mut self, _group: GroupId, _last: Position) {}
     /// The next part of the checkpoint that the group's base names.
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
     /// In place of a damaged part of a chunk: the pages that it was about.

@@ -1,7 +1,8 @@
 //! What the log should hold of each group.
 //!
-//! Every frame begins with a copy, unless the node has very many groups. So a start need not search for the bases, and where frames are damaged it still
-//! knows exactly which entries they held, and which votes. That is what lets peers fill the gap.
+//! The [end record](crate::end) has a copy. So a start need not search for the bases, and where frames are damaged it still
+//! knows exactly which entries they held, and which votes. That is what lets peers fill the gap. In case the record is lost, every
+//! frame begins with a copy too, unless the node has very many groups.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,7 +12,6 @@ use holdfast_wire::disk::{Entry, FileId, Outline, Record, Remains};
 use holdfast_wire::ids::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::manifest::Lasts;
 use crate::names::SegmentNumber;
 
 /// Where a frame is in the log.
@@ -40,8 +40,6 @@ pub(crate) struct Base {
     pub outline: Outline,
     /// The frame with the group's last record.
     pub last_spot: Spot,
-    /// The frame with its last [beginning](Catalogue::is_beginning).
-    pub beginning_spot: Spot,
     /// The group's entries since, which bounds how much it can have outgrown its checkpoint.
     #[serde(skip)]
     pub logged_bytes: u64,
@@ -75,8 +73,6 @@ impl Base {
 pub(crate) struct Doubt {
     /// The first segment of the new log.
     pub before: SegmentNumber,
-    /// The old log's [floor](crate::floor).
-    pub floor: Spot,
     /// The groups that have had a base or a drop since, so that the old log no longer matters to them.
     pub renewed: BTreeSet<GroupId>,
 }
@@ -88,12 +84,7 @@ pub(crate) struct Catalogue {
     pub aside: BTreeMap<GroupId, Base>,
     /// The groups with a [`Record::Forfeit`] since their base, and whether one called the state wrong.
     pub forfeits: BTreeMap<GroupId, bool>,
-    /// What each group's last [`Record::Torn`] names. It outlasts bases.
-    pub torn: Lasts,
     pub doubt: Option<Doubt>,
-    /// The one before it in the log has damage, or may have. That one is the last again once a frame overwrites a mark.
-    #[serde(skip)]
-    pub follows_damage: bool,
 }
 
 impl Catalogue {
@@ -108,7 +99,6 @@ impl Catalogue {
                     state: None,
                     outline: Outline::after(at),
                     last_spot: place.spot,
-                    beginning_spot: place.spot,
                     logged_bytes: 0,
                     is_rotten: false,
                     last_hole: 0,
@@ -116,16 +106,9 @@ impl Catalogue {
                 self.bases.insert(group, base);
                 return old.filter(|old| Some(*old) != file);
             }
-            Record::Drop { group } => {
-                self.torn.remove(&group);
-                return self.void(group);
-            }
+            Record::Drop { group } => return self.void(group),
             Record::Entry { group, ref entry } => {
-                let is_beginning = self.is_beginning(record);
                 let base = self.bases.get_mut(&group)?;
-                if is_beginning {
-                    base.beginning_spot = place.spot;
-                }
                 base.logged_bytes += entry.data.len() as u64;
                 base.outline.put(entry.at);
                 base.last_spot = place.spot;
@@ -139,25 +122,12 @@ impl Catalogue {
             Record::Loose { group, .. } | Record::Origin { group, .. } => {
                 self.bases.get_mut(&group)?.last_spot = place.spot;
             }
-            Record::Torn { group, last: Some(last) } => _ = self.torn.insert(group, last),
-            Record::Torn { group, last: None } => _ = self.torn.remove(&group),
             Record::Forfeit { group, is_wrong } => {
                 *self.forfeits.entry(group).or_default() |= is_wrong;
                 self.set_aside(group);
             }
         }
         None
-    }
-
-    /// Whether the record does more than continue its group's log: it is a base, or the first entry of a term.
-    pub fn is_beginning(&self, record: &Record) -> bool {
-        match record {
-            Record::Base { .. } => true,
-            Record::Entry { group, entry } => {
-                self.bases.get(group).is_some_and(|base| entry.at.term > base.outline.last.term)
-            }
-            _ => false,
-        }
     }
 
     /// The record's entry if it was written as a loose one, or lies in a frame that this catalogue could not take into account.
@@ -191,10 +161,6 @@ impl Catalogue {
 
     pub fn get(&self, group: GroupId) -> Option<&Base> {
         self.bases.get(&group).or(self.aside.get(&group))
-    }
-
-    pub fn get_mut(&mut self, group: GroupId) -> Option<&mut Base> {
-        self.bases.get_mut(&group).or(self.aside.get_mut(&group))
     }
 
     /// The bases of all groups, damaged ones too.

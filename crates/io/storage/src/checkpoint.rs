@@ -107,7 +107,10 @@ impl Checkpoints {
             DiskOp::Discard { file } => self.discard(file).map(|()| None),
             DiskOp::ForgetUnreadable => {
                 // The log's next frame records it. A start before that finds less to be in doubt about.
-                self.ledger.lock().catalogue.doubt = None;
+                let mut ledger = self.ledger.lock();
+                if ledger.catalogue.doubt.take().is_some() {
+                    ledger.owed_frames = ledger.owed_frames.max(1);
+                }
                 Ok(None)
             }
             DiskOp::Append { .. } | DiskOp::Read { .. } | DiskOp::ReadChunks { .. } => {

@@ -38,7 +38,9 @@ pub enum Error {
     },
     /// The directory has this disk format, which is not this release's.
     #[error(
-        "the directory has disk format {0}, and this program reads format {FORMAT}: use a matching version"
+        "the directory has disk format {0}, and this program reads format {FORMAT}. Nothing in it was changed. To carry \
+         the data over, run the cluster with the version that wrote it and take a `holdfast backup` with that version. \
+         Then, with the other version, make a new cluster in empty directories (`holdfast init`) and `holdfast restore` the backup into it"
     )]
     OtherFormat(u32),
     /// The directory has data, and no way to tell whose.

@@ -1,10 +1,7 @@
-//! The frame, which both segments and checkpoints are made of: a header, then a payload.
+//! The frame, which segments, checkpoints and end records are made of: a header, then a payload.
 //!
 //! A header's checksum also covers the node's identity, the file's number and the frame's offset. So what a
 //! recycled segment held before, a misplaced write, and a frame inside a program's data never pass for one.
-//!
-//! A checksum cannot tell a damaged frame from bytes that were never one. So the header of each frame of the log also has a **signature**,
-//! which depends only on its kind and place, and is still recognised with several bad bits.
 //!
 //! The payload of a frame of the log is itself made of frames, its *cells*, so that one bad bit costs one entry.
 
@@ -25,24 +22,15 @@ const READ_BYTES: u64 = 4 << 20;
 const SMALL_READ_BYTES: u64 = 256 << 10;
 /// How many refused blocks are remembered, to be tried again.
 const MAX_REFUSED_BLOCKS: usize = 64;
-/// Of a signature's 64. Other bytes come as close in one block of 200,000 million, and that costs a repair at worst.
-const MAX_BAD_SIGNATURE_BITS: u32 = 6;
-const SIGNATURE_AT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// One flush of the log.
     Records,
-    /// The same, as the first frame after a start that could not see the log's end.
-    Anew,
-    /// The log ended here, and all before was flushed. The next frame overwrites it.
-    Mark,
     /// The log goes on in the next segment.
     Next,
-    /// The cell behind a frame's first manifest, or a mark's only one.
+    /// A frame's first cell, if it has a catalogue.
     Catalogue,
-    /// The first cell of a frame with records, and the last.
-    Manifest,
     /// A cell with records. Only the first can be an entry.
     Cell,
     Chunk,
@@ -50,23 +38,21 @@ pub(crate) enum Kind {
     Aid,
     /// The checkpoint is whole.
     Seal,
+    /// One copy of an [end record](crate::end).
+    End,
 }
 
 impl Kind {
-    const TAGS: [(Kind, &[u8; 4]); 10] = [
+    const TAGS: [(Kind, &[u8; 4]); 8] = [
         (Kind::Records, b"RECS"),
-        (Kind::Anew, b"ANEW"),
-        (Kind::Mark, b"MARK"),
         (Kind::Next, b"NEXT"),
         (Kind::Catalogue, b"CTLG"),
-        (Kind::Manifest, b"MFST"),
         (Kind::Cell, b"CELL"),
         (Kind::Chunk, b"CHNK"),
         (Kind::Aid, b"AIDS"),
         (Kind::Seal, b"SEAL"),
+        (Kind::End, b"ENDS"),
     ];
-
-    const OF_LOG_FRAMES: [Kind; 4] = [Kind::Records, Kind::Anew, Kind::Mark, Kind::Next];
 
     fn tag(self) -> &'static [u8; 4] {
         Kind::TAGS[self as usize].1
@@ -77,16 +63,8 @@ impl Kind {
         Kind::TAGS.into_iter().find(|(_, tag)| *tag == start).map(|(kind, _)| kind)
     }
 
-    pub fn has_records(self) -> bool {
-        matches!(self, Kind::Records | Kind::Anew)
-    }
-
     pub fn is_log_frame(self) -> bool {
-        Kind::OF_LOG_FRAMES.contains(&self)
-    }
-
-    fn signature(self, seed: u64, name: Name, offset: u64) -> u64 {
-        Header { kind: self, payload_bytes: 0, payload_sum: 0 }.checksum(seed, name, offset)
+        matches!(self, Kind::Records | Kind::Next)
     }
 }
 
@@ -103,16 +81,10 @@ impl Header {
         Header { kind, payload_bytes, payload_sum: xxh3_64(payload) }
     }
 
-    /// For a frame of cells, given the headers of those with records. They have the checksums of the rest, so no byte is summed twice.
-    /// The other cells are left out, so that the records can be seen to be complete without them.
+    /// For a frame of cells, given their headers. They have the checksums of the rest, so no byte is summed twice.
     pub fn around_cells(kind: Kind, payload_bytes: usize, cell_headers: &[u8]) -> Header {
         let payload_bytes = payload_bytes.try_into().expect("batches are far below 4 GiB");
-        Header { kind, payload_bytes, payload_sum: lower_half(xxh3_64(cell_headers)) }
-    }
-
-    /// Whether it is the header around cells whose headers have that sum.
-    pub fn has_sum(self, sum: u64) -> bool {
-        self.payload_sum == lower_half(sum)
+        Header { kind, payload_bytes, payload_sum: xxh3_64(cell_headers) }
     }
 
     pub fn frame_bytes(self) -> u64 {
@@ -120,7 +92,10 @@ impl Header {
     }
 
     fn checksum(self, seed: u64, name: Name, offset: u64) -> u64 {
-        let (Name::Segment(number) | Name::Checkpoint(number)) = name;
+        let number = match name {
+            Name::Segment(number) | Name::Checkpoint(number) => number,
+            Name::End { log, slot } => 2 * log + u64::from(slot),
+        };
         let mut summed = [0; 32];
         summed[..4].copy_from_slice(self.kind.tag());
         summed[4..8].copy_from_slice(&self.payload_bytes.to_le_bytes());
@@ -131,34 +106,23 @@ impl Header {
     }
 
     pub fn encode(self, seed: u64, name: Name, offset: u64) -> [u8; HEADER_BYTES] {
-        let checksum = self.checksum(seed, name, offset);
-        // Half of each sum makes way for the signature. The cells have whole ones of their own.
-        let (third, fourth) = match self.kind.is_log_frame() {
-            true => (self.payload_sum | checksum << 32, self.kind.signature(seed, name, offset)),
-            false => (self.payload_sum, checksum),
-        };
         let mut header = [0; HEADER_BYTES];
         header[..4].copy_from_slice(self.kind.tag());
         header[4..8].copy_from_slice(&self.payload_bytes.to_le_bytes());
-        header[8..16].copy_from_slice(&third.to_le_bytes());
-        header[16..].copy_from_slice(&fourth.to_le_bytes());
+        header[8..16].copy_from_slice(&self.payload_sum.to_le_bytes());
+        header[16..].copy_from_slice(&self.checksum(seed, name, offset).to_le_bytes());
         header
     }
 
     fn decode(bytes: &[u8], seed: u64, name: Name, offset: u64) -> Option<Header> {
         let kind = Kind::at_start_of(bytes)?;
-        let third = u64::from_le_bytes(bytes.get(8..16)?.try_into().ok()?);
         let header = Header {
             kind,
             payload_bytes: u32::from_le_bytes(bytes.get(4..8)?.try_into().ok()?),
-            payload_sum: if kind.is_log_frame() { lower_half(third) } else { third },
+            payload_sum: u64::from_le_bytes(bytes.get(8..16)?.try_into().ok()?),
         };
         (header.encode(seed, name, offset) == bytes).then_some(header)
     }
-}
-
-fn lower_half(sum: u64) -> u64 {
-    sum & u64::from(u32::MAX)
 }
 
 /// Reads a file's frames through a window, so memory is bounded by the largest frame.
@@ -214,59 +178,6 @@ impl Reader {
         Header::decode(self.bytes(offset, HEADER_BYTES as u64)?, seed, name, offset)
     }
 
-    /// The kind of the log's frame that was begun at `offset`, however little is left of it. Its signature shows that, or else its first cells do.
-    pub fn begun_frame(&mut self, offset: u64) -> Option<Kind> {
-        let (seed, name) = (self.directory.seed, self.name);
-        let found =
-            u64::from_le_bytes(*self.bytes(offset, HEADER_BYTES as u64)?[SIGNATURE_AT..].first_chunk()?);
-        let is_signed =
-            |kind: &Kind| (kind.signature(seed, name, offset) ^ found).count_ones() <= MAX_BAD_SIGNATURE_BITS;
-        Kind::OF_LOG_FRAMES.into_iter().find(is_signed).or_else(|| self.frame_around_cells(offset))
-    }
-
-    /// A new log's first frame and a rescue's copy begin with a manifest too, so for records the kind must still be legible.
-    fn frame_around_cells(&mut self, offset: u64) -> Option<Kind> {
-        let begins_frame = |(start, cell): (u64, Header)| match cell.kind {
-            Kind::Manifest => start == offset + HEADER_BYTES as u64,
-            kind => kind == Kind::Catalogue,
-        };
-        if self.begins_with_catalogue(offset) {
-            return Some(Kind::Mark);
-        }
-        (self.reads_as(offset, Kind::Records) && self.first_cell(offset).is_some_and(begins_frame))
-            .then_some(Kind::Records)
-    }
-
-    /// Whether a mark stands at `offset`, however damaged. It may be one of a recycled segment's earlier life.
-    pub fn has_mark(&mut self, offset: u64) -> bool {
-        self.reads_as(offset, Kind::Mark) || self.begins_with_catalogue(offset)
-    }
-
-    /// Only a mark does.
-    fn begins_with_catalogue(&mut self, offset: u64) -> bool {
-        self.header(offset + HEADER_BYTES as u64).is_some_and(|cell| cell.kind == Kind::Catalogue)
-    }
-
-    /// Whether the bytes at `offset` are that kind's tag, but for one bit at most.
-    fn reads_as(&mut self, offset: u64, kind: Kind) -> bool {
-        let bad_bits = |tag| (u32::from_le_bytes(tag) ^ u32::from_le_bytes(*kind.tag())).count_ones();
-        self.bytes(offset, HEADER_BYTES as u64)
-            .and_then(<[u8]>::first_chunk)
-            .is_some_and(|&tag| bad_bits(tag) <= 1)
-    }
-
-    /// The first cell with an intact header in the first block of the frame at `offset`.
-    fn first_cell(&mut self, offset: u64) -> Option<(u64, Header)> {
-        self.first_header_in(offset + HEADER_BYTES as u64..offset + self.block_bytes)
-    }
-
-    /// The catalogue of the damaged frame at `offset`, if that is intact.
-    pub fn catalogue_in(&mut self, offset: u64) -> Option<&[u8]> {
-        let (start, cell) = self.first_cell(offset)?;
-        let skipped = if cell.kind == Kind::Manifest { cell.frame_bytes() } else { 0 };
-        self.frame(start + skipped, Kind::Catalogue)
-    }
-
     /// The payload of the frame at `offset`, if it is whole.
     pub fn payload(&mut self, offset: u64, header: Header) -> Option<&[u8]> {
         let payload = &self.bytes(offset, header.frame_bytes())?[HEADER_BYTES..];
@@ -318,14 +229,12 @@ impl Reader {
             if xxh3_64(payload) != cell.payload_sum {
                 return None;
             }
-            if cell.kind == Kind::Cell {
-                cell_headers.extend_from_slice(cell_header);
-            }
+            cell_headers.extend_from_slice(cell_header);
             cells.push((cell.kind, payload));
             offset += cell.frame_bytes();
             rest = later;
         }
-        header.has_sum(xxh3_64(&cell_headers)).then_some(cells)
+        (header.payload_sum == xxh3_64(&cell_headers)).then_some(cells)
     }
 
     /// Unchecked. `None` if the file is too short.

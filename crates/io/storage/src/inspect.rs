@@ -13,11 +13,10 @@ use serde::Serialize;
 
 use crate::disk::Disk;
 use crate::error::{Error, Result};
-use crate::floor;
 use crate::identity::Identity;
-use crate::names::{Listing, SegmentNumber};
+use crate::names::Listing;
 use crate::replay::replay;
-use crate::scan::{Tail, last_catalogue};
+use crate::scan::Tail;
 
 /// What a start would find in a directory, as `holdfast inspect` prints it.
 #[derive(Clone, Debug, Serialize)]
@@ -80,8 +79,7 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
     let identity = Identity::found_in(&listing).next().ok_or(Error::NotANode)??;
     let mut tally = Tally::default();
     let directory = identity.directory(Arc::new(disk));
-    let last = last_catalogue(&directory, &listing, SegmentNumber::MAX, floor::found_in(&listing))?;
-    let replayed = replay(&directory, &listing, last, &[], &mut tally)?;
+    let replayed = replay(&directory, &listing, &mut tally)?;
     let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && !replayed.catalogue.has_damage();
     Ok(Report {
         identity,
@@ -181,11 +179,7 @@ impl Replay for Tally {
                 report.last = entry.at;
                 report.entry_bytes += entry.data.len() as u64;
             }
-            Record::Drop { .. }
-            | Record::Forfeit { .. }
-            | Record::Loose { .. }
-            | Record::Origin { .. }
-            | Record::Torn { .. } => {}
+            Record::Drop { .. } | Record::Forfeit { .. } | Record::Loose { .. } | Record::Origin { .. } => {}
         }
     }
 

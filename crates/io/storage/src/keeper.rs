@@ -13,6 +13,7 @@ use holdfast_wire::{GroupId, Now};
 use crate::budget::{Budget, Config, SPARE_SEGMENTS};
 use crate::buffer::Buffer;
 use crate::catalogue::Place;
+use crate::end::Recorder;
 use crate::error::{Doing, Error, Result, unless_full};
 use crate::gauge::Gauge;
 use crate::ledger::{Ledger, Segment, SharedLedger, Waiting};
@@ -160,28 +161,14 @@ impl Keeper {
 
     /// Picks the most urgent chore, and takes what it will use up out of the ledger.
     fn next_chore(&self, ledger: &mut Ledger, budget: &Budget, full: bool) -> Option<Chore> {
-        if ledger.bad_spare.is_some_and(|bad| bad < ledger.next_number)
-            && let Some(spare) = ledger.take_last_spare()
-        {
-            return Some(Chore::RemoveSegment(spare));
-        }
-        ledger.bad_spare = None;
         let short_of_spares = ledger.spare.len() < SPARE_SEGMENTS;
         let over_limit = budget.is_exceeded(ledger);
-        let has_no_room = match ledger.waiting {
-            Some(Waiting::ForSegment { .. }) => full && ledger.spare.is_empty(),
-            Some(Waiting::ForRoom) => true,
-            None => false,
-        };
-        // On a full disk, only what a base replaces can make room for the frame behind it.
-        let may_delete = !ledger.ends_with_beginning || has_no_room;
 
-        if may_delete && let Some(name) = ledger.kept.keys().copied().find(|&name| !ledger.is_set_aside(name))
-        {
+        if let Some(name) = ledger.kept.keys().copied().find(|&name| !ledger.is_set_aside(name)) {
             ledger.kept.remove(&name);
             return Some(Chore::Release(name));
         }
-        if may_delete && let Some(old) = take_trimmed(ledger) {
+        if let Some(old) = take_trimmed(ledger) {
             let outgrown = old.bytes < budget.segment_bytes / 4;
             // After damage, an earlier incarnation's file may hold anything, even frames for the number it would get.
             let inherited = old.number < self.first_own_segment;
@@ -206,11 +193,9 @@ impl Keeper {
                 return Some(Chore::Create { segment, prewrite: false });
             }
         }
-        if may_delete
-            && let Some(file) = take_unwanted_checkpoint(ledger, |bytes| {
-                !full && budget.affords_spare_checkpoint(&self.config, bytes)
-            })
-        {
+        if let Some(file) = take_unwanted_checkpoint(ledger, |bytes| {
+            !full && budget.affords_spare_checkpoint(&self.config, bytes)
+        }) {
             return Some(Chore::RemoveCheckpoint(file));
         }
         if over_limit && ledger.spare.len() > SPARE_SEGMENTS {
@@ -232,7 +217,7 @@ impl Keeper {
                 return Ok(true);
             }
             Chore::Create { segment, prewrite } => {
-                let made = unless_full(self.create(segment, prewrite))?.is_some();
+                let made = self.begin_log(segment)? && unless_full(self.create(segment, prewrite))?.is_some();
                 if !made {
                     self.directory.remove(Name::Segment(segment.number))?;
                 }
@@ -259,6 +244,19 @@ impl Keeper {
         Ok(made)
     }
 
+    /// A log's end is recorded before it has a segment. So a segment without a record is always damage.
+    fn begin_log(&self, segment: Segment) -> Result<bool> {
+        let ledger = self.ledger.lock();
+        if segment.number != ledger.log || ledger.recorder.is_some() {
+            return Ok(true);
+        }
+        let catalogue = ledger.catalogue.clone();
+        drop(ledger);
+        let recorder = Recorder::begin(&self.directory, segment.number, &catalogue)?;
+        self.ledger.lock().recorder = recorder;
+        Ok(recorder.is_some())
+    }
+
     fn create(&self, segment: Segment, prewrite: bool) -> Result<()> {
         let name = Name::Segment(segment.number);
         let mut file = self.directory.create(name)?;
@@ -274,12 +272,11 @@ impl Keeper {
         file.flush().doing("flush", name)
     }
 
-    /// Whether this node is freeing room. What a base replaces goes only after the flush that follows it.
+    /// Whether this node is freeing room.
     fn is_trimming(&self, ledger: &Ledger, now: Now) -> bool {
         (self.asked.is_some() && !ledger.has_failed_checkpoint)
             || self.sharing.awaits_turn()
             || ledger.unnamed_checkpoint_bytes() > 0
-            || ledger.ends_with_beginning
             || self.gauge.is_settling(now)
     }
 
@@ -314,9 +311,6 @@ impl Keeper {
         let mut events = Vec::new();
         let stuck = ledger.spare.is_empty() || ledger.waiting == Some(Waiting::ForRoom);
         let is_out_of_room = stuck || budget.is_low(ledger, self.low);
-        if !is_out_of_room && std::mem::take(&mut ledger.start_lacked_room) {
-            events.push(DiskEvent::Readable);
-        }
         let has_made_way = self.has_made_way(ledger);
         let is_short = is_out_of_room || (budget.is_in_the_way(ledger) && !has_made_way);
         ledger.has_failed_checkpoint &= is_short;

@@ -1,10 +1,9 @@
 //! What is on the disk, as the log, the checkpoint writer and the keeper all see it.
 //!
-//! It records only what is durable, so the keeper may delete whatever the ledger no longer needs, once a frame
-//! follows the last base. Nobody holds its lock across a call to the disk.
+//! It records only what is durable, so the keeper may delete whatever the ledger no longer needs.
+//! Nobody holds its lock across a call to the disk.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use holdfast_wire::disk::FileId;
@@ -12,7 +11,8 @@ use holdfast_wire::room::{Demand, DiskRoom};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::catalogue::{Base, Catalogue, Place, Spot};
+use crate::catalogue::{Base, Catalogue, Place};
+use crate::end::Recorder;
 use crate::names::{Name, SegmentNumber};
 use crate::neighbours::Note;
 
@@ -27,9 +27,9 @@ pub(crate) struct Segment {
 /// Why batches are waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Waiting {
-    /// There is no spare segment. With `frees_room`, a base or a drop is among the batches, or a base waits for a frame to follow it.
+    /// There is no spare segment. With `frees_room`, a base or a drop is among the batches, or a frame is owed.
     ForSegment { frees_room: bool },
-    /// The disk refused a write to the head segment.
+    /// The disk refused a write to the head segment, or to the end record.
     ForRoom,
 }
 
@@ -40,19 +40,18 @@ pub(crate) struct Ledger {
     pub written: VecDeque<Segment>,
     /// How much of the head segment is used.
     pub head_offset: u64,
-    /// Where the log's end was last marked, unless that mark is known to be damaged.
-    pub mark: Option<Spot>,
-    /// A base is flushed but not yet reported, or a start found that the last frame may have one or begin a term.
-    /// If that frame were damaged it would pass for torn, and a start would need what the base replaces.
-    pub ends_with_beginning: bool,
+    /// The first segment of the log that is being written.
+    pub log: SegmentNumber,
+    /// `None` until that log's end is first recorded, and while the log is using it.
+    pub recorder: Option<Recorder>,
+    /// So many frames must be written even if they are empty: the end record is damaged, or its catalogue is out of date.
+    pub owed_frames: u8,
     /// Damage was found in the head segment, so the log should leave it.
     pub head_is_damaged: bool,
     /// Files that the log has no more use for, but that may hold the best copy of something, with their lengths.
     pub kept: BTreeMap<Name, u64>,
     /// Segments that are durably named and ready, numbered on from the head without a gap.
     pub spare: VecDeque<Segment>,
-    /// This spare has a bad block, so it is to go, with those behind it.
-    pub bad_spare: Option<SegmentNumber>,
     /// The number of the next segment to become spare.
     pub next_number: SegmentNumber,
     /// The length of every checkpoint file, be it unfinished, named by a base, or obsolete.
@@ -64,8 +63,6 @@ pub(crate) struct Ledger {
     pub failed_checkpoint_bytes: u64,
     /// One has failed, and room has been short ever since.
     pub has_failed_checkpoint: bool,
-    /// The start could not [rescue](crate::rescue) the last frame, and the node has yet to hear that there is room.
-    pub start_lacked_room: bool,
     /// What the node last said that it needs.
     pub demand: Demand,
     /// It has said so at all. Until then the data's size is only a guess, which is no ground for refusing anything.
@@ -118,39 +115,9 @@ impl Ledger {
         self.checkpoint_bytes.values().sum::<u64>().saturating_sub(named)
     }
 
-    /// Where the next frame goes, unless it starts a segment.
-    pub fn head_spot(&self) -> Option<Spot> {
-        Some(Spot { segment: self.written.back()?.number, offset: self.head_offset })
-    }
-
     pub fn segment_bytes(&self, number: SegmentNumber) -> Option<u64> {
         let written = self.written.iter().find(|segment| segment.number == number);
         written.map(|segment| segment.bytes).or(self.kept.get(&Name::Segment(number)).copied())
-    }
-
-    /// What the log has yet to fill of the head segment or a spare. None for any other.
-    pub fn unwritten_part(&self, number: SegmentNumber) -> Option<Range<u64>> {
-        let head = self.written.back().map(|head| (head, self.head_offset));
-        let mut ahead = head.into_iter().chain(self.spare.iter().map(|spare| (spare, 0)));
-        ahead.find(|(segment, _)| segment.number == number).map(|(segment, start)| start..segment.bytes)
-    }
-
-    /// The unwritten part of a segment has a bad block. Returns whether that is news.
-    pub fn avoid(&mut self, number: SegmentNumber) -> bool {
-        if self.unwritten_part(number).is_none() {
-            return false;
-        }
-        self.untended = true;
-        // The log may be ending its head for the first spare just now, so that one must stay. Its first frame there overwrites
-        // the one block that a start minds in a spare. Any other is found again in the head.
-        if self.spare.front().is_none_or(|first| number <= first.number) {
-            return !std::mem::replace(&mut self.head_is_damaged, true);
-        }
-        let is_news = self.bad_spare.is_none_or(|bad| number < bad);
-        if is_news {
-            self.bad_spare = Some(number);
-        }
-        is_news
     }
 
     /// Takes the last spare, unless it is the only one.
@@ -166,6 +133,9 @@ impl Ledger {
     pub fn is_set_aside(&self, name: Name) -> bool {
         match name {
             Name::Segment(number) => self.catalogue.keeps(number),
+            Name::End { log, .. } => {
+                log < self.log && (self.catalogue.doubt.is_some() || self.owed_frames > 0)
+            }
             Name::Checkpoint(file) => {
                 self.catalogue.aside.values().any(|base| base.file() == Some(file))
                     || (self.catalogue.has_damage() && self.kept.contains_key(&name))

@@ -17,6 +17,11 @@ pub(crate) type SegmentNumber = u64;
 pub(crate) enum Name {
     Segment(SegmentNumber),
     Checkpoint(FileId),
+    /// One of the two slots for the [end](crate::end) of the log that begins with that segment.
+    End {
+        log: SegmentNumber,
+        slot: u8,
+    },
 }
 
 impl fmt::Display for Name {
@@ -24,6 +29,7 @@ impl fmt::Display for Name {
         match self {
             Name::Segment(number) => write!(f, "log-{number:012}"),
             Name::Checkpoint(file) => write!(f, "checkpoint-{file:016x}"),
+            Name::End { log, slot } => write!(f, "end-{log:012}-{slot}"),
         }
     }
 }
@@ -33,6 +39,10 @@ impl Name {
         let name = match text.split_once('-')? {
             ("log", number) if number.len() == 12 => Name::Segment(number.parse().ok()?),
             ("checkpoint", file) => Name::Checkpoint(FileId::from_str_radix(file, 16).ok()?),
+            ("end", rest) => {
+                let (log, slot) = rest.split_once('-').filter(|(log, _)| log.len() == 12)?;
+                Name::End { log: log.parse().ok()?, slot: slot.parse().ok().filter(|&slot| slot < 2)? }
+            }
             _ => return None,
         };
         (name.to_string() == text).then_some(name)
@@ -44,6 +54,8 @@ impl Name {
 pub(crate) struct Listing {
     pub segments: BTreeMap<SegmentNumber, u64>,
     pub checkpoints: BTreeMap<FileId, u64>,
+    /// By log and slot.
+    pub ends: BTreeMap<(SegmentNumber, u8), u64>,
     /// The identity file is among these. The rest are left alone.
     pub others: Vec<String>,
 }
@@ -55,6 +67,7 @@ impl Listing {
             match Name::parse(&name) {
                 Some(Name::Segment(number)) => drop(listing.segments.insert(number, bytes)),
                 Some(Name::Checkpoint(file)) => drop(listing.checkpoints.insert(file, bytes)),
+                Some(Name::End { log, slot }) => drop(listing.ends.insert((log, slot), bytes)),
                 None => listing.others.push(name),
             }
         }
@@ -62,9 +75,9 @@ impl Listing {
         Ok(listing)
     }
 
-    /// The first number after `segment` that no file has. A log's spares follow it without a gap, and a new log begins behind one.
-    pub fn gap_after(&self, segment: SegmentNumber) -> SegmentNumber {
-        (segment + 1..).find(|number| !self.segments.contains_key(number)).expect("the files are few")
+    /// The lengths of a log's slots. One that is missing counts as empty.
+    pub fn slot_bytes(&self, log: SegmentNumber) -> [u64; 2] {
+        [0, 1].map(|slot| self.ends.get(&(log, slot)).copied().unwrap_or(0))
     }
 }
 
@@ -93,18 +106,6 @@ impl Directory {
         Directory { written_off: Some(Arc::default()), ..self.clone() }
     }
 
-    /// Repeats `read` until it meets no block that is newly refused, so that all its passes have seen the same bytes.
-    pub fn read_steadily<T>(&self, mut read: impl FnMut() -> Result<T>) -> Result<T> {
-        let count = || self.written_off.as_ref().map_or(0, |blocks| blocks.lock().len());
-        loop {
-            let before = count();
-            let found = read()?;
-            if count() == before {
-                return Ok(found);
-            }
-        }
-    }
-
     pub fn block_bytes(&self) -> u64 {
         self.disk.block_bytes()
     }
@@ -115,6 +116,17 @@ impl Directory {
 
     pub fn open(&self, name: Name) -> Result<Box<dyn File>> {
         self.disk.open(&name.to_string()).doing("open", name)
+    }
+
+    /// A file that has vanished is made again, empty and with a durable name.
+    pub fn open_or_create(&self, name: Name) -> Result<Box<dyn File>> {
+        match self.open(name) {
+            Err(error) if error.is_missing_file() => {
+                let file = self.create(name)?;
+                self.flush_names().map(|()| file)
+            }
+            opened => opened,
+        }
     }
 
     pub fn rename(&self, from: Name, to: Name) -> Result<()> {

@@ -1,22 +1,22 @@
 //! Reads a directory back, changing nothing.
 //!
-//! A short walk finds the last [catalogue](crate::catalogue), which says what each group should have. Then each base is
-//! handed over with its checkpoint, and a second walk hands over the records after it. A hole ends the replay of those
+//! The end record has the last [catalogue](crate::catalogue), which says what each group should have. Then each base is
+//! handed over with its checkpoint, and a walk hands over the records after it. A hole ends the replay of those
 //! groups that have records on both sides of it, or in it. They are reported as damaged, with what they should have had.
 
 use std::collections::BTreeSet;
 
 use holdfast_wire::GroupId;
-use holdfast_wire::disk::{FileId, Record, Replay};
+use holdfast_wire::disk::{ANY_ENTRY, FileId, Record, Replay};
+use holdfast_wire::ids::Position;
 
 use crate::catalogue::{Base, Catalogue, Doubt, Spot};
 use crate::checkpoint::{self, Salvage};
+use crate::end;
 use crate::error::Result;
-use crate::floor;
-use crate::manifest::{Lasts, raise};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
-use crate::remnants::Remnants;
-use crate::scan::{self, Found, Tail};
+use crate::remnants;
+use crate::scan::{self, Found, KnownEnd, Last, Tail};
 
 pub(crate) struct Replayed {
     /// The damaged groups are set aside in it.
@@ -24,32 +24,18 @@ pub(crate) struct Replayed {
     /// The file and offset at which each hole begins.
     pub holes: Vec<(String, u64)>,
     pub tail: Tail,
+    /// Of the newest log, if its end is known.
+    pub known: Option<KnownEnd>,
+    /// Of each earlier log that was read and whose end is known, with the first segment of the log that follows it.
+    pub earlier: Vec<(KnownEnd, SegmentNumber)>,
 }
 
-/// `last` is the whole log's [`scan::last_catalogue`]. `unwritten` are the records of a rescue that waits for room.
-pub(crate) fn replay(
-    directory: &Directory,
-    listing: &Listing,
-    last: (Option<Catalogue>, Tail),
-    unwritten: &[Record],
-    into: &mut dyn Replay,
-) -> Result<Replayed> {
-    let Ending { mut catalogue, tail, outdated, may_hide_a_group, .. } =
-        find_ending(directory, listing, SegmentNumber::MAX, floor::found_in(listing), last)?;
+pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Replay) -> Result<Replayed> {
+    let Ending { last: Last { mut catalogue, tail, known }, outdated, earlier } =
+        find_ending(directory, listing, SegmentNumber::MAX)?;
     if catalogue.doubt.is_some() {
         into.end_is_unknown();
-    }
-    if may_hide_a_group {
         into.may_hide_entries();
-    }
-
-    for record in unwritten {
-        if let Record::Torn { group, last: Some(last) } = *record {
-            raise(&mut catalogue.torn, group, last);
-        }
-    }
-    for (&group, &last) in &catalogue.torn {
-        into.torn(group, last);
     }
 
     let mut damaged = BTreeSet::new();
@@ -61,10 +47,7 @@ pub(crate) fn replay(
             None => Salvage::Whole,
             Some(file) => read_checkpoint(directory, listing, group, file, into)?,
         };
-        if salvage != Salvage::Whole
-            || catalogue.forfeits.contains_key(&group)
-            || outdated.contains_key(&group)
-        {
+        if salvage != Salvage::Whole || catalogue.forfeits.contains_key(&group) || outdated.contains(&group) {
             damaged.insert(group);
         }
         if salvage == Salvage::Nothing {
@@ -80,79 +63,81 @@ pub(crate) fn replay(
     // Each group leaves this at its last record.
     let mut unfinished = readable;
     if let Some((_, oldest)) = catalogue.oldest() {
-        let walked =
-            scan::walk(directory, listing, oldest.place.spot.segment..SegmentNumber::MAX, |found| {
-                if let Found::Record(place, record) = &found
-                    && let Some(entry) = catalogue.loose_entry(*place, record)
-                {
-                    into.loose_entry(record.group(), entry.clone());
+        let start = Spot { offset: 0, ..oldest.place.spot };
+        let mut visit = |found: Found<'_>| {
+            if let Found::Record(place, record) = &found
+                && let Some(entry) = catalogue.loose_entry(*place, record)
+            {
+                into.loose_entry(record.group(), entry.clone());
+            }
+            match found {
+                Found::Frame(_) | Found::Catalogue(_) => {}
+                Found::Hole { from, to } => {
+                    holes.push((Name::Segment(from.segment).to_string(), from.offset));
+                    skipped.push(from..to);
+                    unbroken.retain(|group| !catalogue.bases[group].reaches_into(from..to));
+                    for base in catalogue.bases.values_mut().filter(|base| base.place.spot < to) {
+                        // The others would have it among their records as soon as they log another.
+                        base.is_rotten = true;
+                        base.last_hole = to.segment - u64::from(to.offset == 0);
+                    }
                 }
-                match found {
-                    Found::Catalogue(_) => {}
-                    Found::Hole { from, to } => {
-                        holes.push((Name::Segment(from.segment).to_string(), from.offset));
-                        skipped.push(from..to);
-                        unbroken.retain(|group| !catalogue.bases[group].reaches_into(from..to));
-                        for base in catalogue.bases.values_mut().filter(|base| base.place.spot < to) {
-                            // The others would have it among their records as soon as they log another.
-                            base.is_rotten = true;
-                            base.last_hole = to.segment - u64::from(to.offset == 0);
+                Found::Record(place, record) if unbroken.contains(&record.group()) => {
+                    let group = record.group();
+                    let base = catalogue.bases.get_mut(&group).expect("it is readable");
+                    if place.spot == base.last_spot {
+                        unfinished.remove(&group);
+                    }
+                    if place > base.place && place.spot <= base.last_spot {
+                        if let Record::Entry { entry, .. } = &record {
+                            base.logged_bytes += entry.data.len() as u64;
+                        }
+                        if matches!(
+                            record,
+                            Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
+                        ) {
+                            into.record(record);
                         }
                     }
-                    Found::Record(place, record) if unbroken.contains(&record.group()) => {
-                        let group = record.group();
-                        let base = catalogue.bases.get_mut(&group).expect("it is readable");
-                        if place.spot == base.last_spot {
-                            unfinished.remove(&group);
-                        }
-                        if place > base.place && place.spot <= base.last_spot {
-                            if let Record::Entry { entry, .. } = &record {
-                                base.logged_bytes += entry.data.len() as u64;
-                            }
-                            if matches!(
-                                record,
-                                Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
-                            ) {
-                                into.record(record);
-                            }
-                        }
-                    }
-                    Found::Record(..) => {}
                 }
-                Ok(())
-            })?;
-        // The frames' end may be in plain sight, and the log's still unknown: no catalogue tells what a hole before it held.
-        if let (Tail::Unknown(from), _) | (Tail::At(from), Tail::Unknown(_)) = (walked, tail) {
+                Found::Record(..) => {}
+            }
+            Ok(())
+        };
+        let mut from = scan::walk(directory, listing, start, SegmentNumber::MAX, &mut visit)?;
+        if let Tail::At(to) | Tail::Unknown(to) = tail
+            && from < to
+        {
+            visit(Found::Hole { from, to })?;
+            from = to;
+        }
+        if let Tail::Unknown(_) = tail {
             skipped.push(from..Spot { segment: SegmentNumber::MAX, offset: 0 });
         }
     }
     // These are never overwritten, so each start finds their entries anew.
     for stretch in skipped {
-        for ((group, at), entry) in Remnants::find(directory, listing, stretch.clone())?.entries {
+        for ((group, at), entry) in remnants::entries_in(directory, listing, stretch.clone())? {
             let is_ahead = |base: &Base| base.place.spot < stretch.end && at > base.outline.last;
             if catalogue.bases.get(&group).is_some_and(is_ahead) {
                 into.loose_entry(group, entry);
             }
         }
     }
-    for record in unwritten {
-        if let Record::Loose { group, entry } = record {
-            into.loose_entry(*group, entry.clone());
-        }
-    }
     damaged.append(&mut unfinished);
 
     for group in damaged {
-        let hidden = outdated.get(&group).copied();
-        let is_final = hidden.is_none() && !catalogue.forfeits.contains_key(&group);
-        into.set_aside(group, catalogue.bases[&group].remains(hidden.unwrap_or_default(), is_final));
+        let is_outdated = outdated.contains(&group);
+        let hidden = if is_outdated { ANY_ENTRY } else { Position::default() };
+        let is_final = !is_outdated && !catalogue.forfeits.contains_key(&group);
+        into.set_aside(group, catalogue.bases[&group].remains(hidden, is_final));
         catalogue.set_aside(group);
     }
     if let Some(doubt) = &mut catalogue.doubt {
         // The whole groups go on in the new log.
         doubt.renewed.extend(catalogue.bases.keys());
     }
-    Ok(Replayed { catalogue, holes, tail })
+    Ok(Replayed { catalogue, holes, tail, known, earlier })
 }
 
 fn read_checkpoint(
@@ -170,86 +155,45 @@ fn read_checkpoint(
 }
 
 struct Ending {
-    /// Nothing is set aside in it.
-    catalogue: Catalogue,
-    tail: Tail,
-    /// The groups that may have later records in a part of the log that cannot be read, and the last entry that may be among them.
-    outdated: Lasts,
-    /// That part may also have entries of a group that the catalogue does not.
-    may_hide_a_group: bool,
-    /// It is an earlier log, and ends with a frame that no start has rescued. That may have the only copy of a loose entry.
-    has_damaged_last_frame: bool,
+    /// Nothing is set aside in its catalogue.
+    last: Last,
+    /// The groups that may have any later records behind an unknown end.
+    outdated: BTreeSet<GroupId>,
+    earlier: Vec<(KnownEnd, SegmentNumber)>,
 }
 
 /// What the log in the segments before `end` leaves of each group.
 ///
 /// If an earlier start could not read the log's end, it began a new log behind it. The earlier log is then tried again,
 /// since read errors pass, and it still speaks for each group that has had no new base since.
-fn find_ending(
-    directory: &Directory,
-    listing: &Listing,
-    end: SegmentNumber,
-    floor: Spot,
-    (found, tail): (Option<Catalogue>, Tail),
-) -> Result<Ending> {
-    let mut catalogue = found.unwrap_or_default();
+fn find_ending(directory: &Directory, listing: &Listing, end: SegmentNumber) -> Result<Ending> {
+    let mut last = scan::last_catalogue(directory, listing, end)?;
+    let catalogue = &mut last.catalogue;
     catalogue.bases.append(&mut catalogue.aside);
-    let mut outdated = Lasts::new();
-    let mut may_hide_a_group = false;
-    if let Some(Doubt { before, floor, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end)
-    {
-        let earlier = directory.read_steadily(|| {
-            find_ending(
-                directory,
-                listing,
-                before,
-                floor,
-                scan::last_catalogue(directory, listing, before, floor)?,
-            )
-        })?;
+    let mut outdated = BTreeSet::new();
+    let mut earlier = Vec::new();
+    if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
+        let old = find_ending(directory, listing, before)?;
+        let Catalogue { bases, forfeits, doubt, .. } = old.last.catalogue;
         let is_inherited = |group: &GroupId| !renewed.contains(group);
         catalogue.bases.retain(|group, _| !is_inherited(group));
-        catalogue.bases.extend(earlier.catalogue.bases.into_iter().filter(|(group, _)| is_inherited(group)));
-        for (group, is_wrong) in earlier.catalogue.forfeits.into_iter().filter(|(it, _)| is_inherited(it)) {
+        catalogue.bases.extend(bases.into_iter().filter(|(group, _)| is_inherited(group)));
+        for (group, is_wrong) in forfeits.into_iter().filter(|(it, _)| is_inherited(it)) {
             *catalogue.forfeits.entry(group).or_default() |= is_wrong;
         }
-        for (group, last) in earlier.catalogue.torn.into_iter().filter(|(it, _)| is_inherited(it)) {
-            raise(&mut catalogue.torn, group, last);
-        }
-        outdated.extend(earlier.outdated.into_iter().filter(|(it, _)| is_inherited(it)));
-        may_hide_a_group = earlier.may_hide_a_group;
-        if earlier.catalogue.doubt.is_none() && !earlier.has_damaged_last_frame {
+        outdated.extend(old.outdated.into_iter().filter(is_inherited));
+        earlier = old.earlier;
+        earlier.extend(old.last.known.map(|known| (known, before)));
+        if doubt.is_none() {
             catalogue.doubt = None;
         }
     }
-    let mut has_damaged_last_frame = false;
-    let behind = |from: Spot| Remnants::find(directory, listing, from..Spot { segment: end, offset: 0 });
-    match tail {
-        Tail::Unknown(from) => {
-            let last = listing.segments.range(..end).next_back().map_or(0, |(&number, _)| number);
-            // The gap shows that the new log's segments are no spares of this one, even if they cannot be read.
-            let before = last.max(from.segment).max(floor.segment) + 2;
-            catalogue.doubt = Some(Doubt { before, floor, renewed: BTreeSet::new() });
-            let remnants = behind(from)?.reaching(floor);
-            for &group in catalogue.bases.keys() {
-                raise(&mut outdated, group, remnants.may_have_held(group));
-            }
-            may_hide_a_group |= remnants.may_hide_a_group(&catalogue);
-        }
-        // No start has rescued an earlier log's last frame.
-        Tail::At(from) if end != SegmentNumber::MAX => {
-            let remnants = behind(from)?;
-            // A start in the new log may have vouched for a first base in it, which raised no floor of this one.
-            has_damaged_last_frame = remnants.may_hide_a_group(&catalogue);
-            may_hide_a_group |= has_damaged_last_frame;
-            for (&group, base) in &catalogue.bases {
-                if remnants.may_have_held(group) > base.outline.last {
-                    raise(&mut catalogue.torn, group, remnants.may_have_held(group));
-                    has_damaged_last_frame = true;
-                }
-            }
-        }
-        Tail::At(_) | Tail::Unused => {}
+    if let Tail::Unknown(from) = last.tail {
+        let newest = listing.segments.range(..end).next_back().map(|(&number, _)| number);
+        let before =
+            from.segment.max(newest.max(end::newest_log(listing, end)).unwrap_or(0)) + scan::GAP_BETWEEN_LOGS;
+        catalogue.doubt = Some(Doubt { before, renewed: BTreeSet::new() });
+        outdated.extend(catalogue.bases.keys());
     }
-    Ok(Ending { catalogue, tail, outdated, may_hide_a_group, has_damaged_last_frame })
+    Ok(Ending { last, outdated, earlier })
 }

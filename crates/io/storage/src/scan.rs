@@ -1,21 +1,25 @@
-//! Walks the log's frames, and tells a torn tail from a hole, and both from an end that cannot be seen.
+//! Walks the log's frames, and finds out from its [end record](crate::end) where it ends.
 //!
-//! Frames follow each other without a gap, from segment to segment. Where the next one is damaged, the
-//! walk tries every later block. If a frame was begun in one, then what it skipped had been flushed: that is a hole. If none was,
-//! the log ends there, perhaps with a write that was never flushed. But that follows only from bytes that were
-//! read. If the disk refuses them or any that follow, or the file is gone or cut short, or that is below the [floor](crate::floor), nothing is known.
-
-use std::ops::Range;
+//! Frames follow each other without a gap, from segment to segment. Where the next one is not whole, the walk tries every later
+//! block. What it skips on the way to another frame, or to the recorded end, had been flushed: that is a hole.
 
 use holdfast_wire::disk::Record;
 
 use crate::catalogue::{Catalogue, Place, Spot};
+use crate::end::{self, Recorded, Recorder};
 use crate::error::{Error, Result};
-use crate::floor::START;
-use crate::frame::{Header, Kind, Reader};
+use crate::frame::{Kind, Reader};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
 
+/// Where the first log begins.
+pub(crate) const START: Spot = Spot { segment: 1, offset: 0 };
+
+/// A new log begins this many numbers behind the last segment. So even if its record vanishes, its segments pass for no spares.
+pub(crate) const GAP_BETWEEN_LOGS: SegmentNumber = 1000;
+
 pub(crate) enum Found<'a> {
+    /// A whole frame with records begins here.
+    Frame(Spot),
     /// An encoded catalogue, of all that was flushed before it.
     Catalogue(&'a [u8]),
     Record(Place, Record),
@@ -37,84 +41,115 @@ pub(crate) enum Tail {
     Unknown(Spot),
 }
 
-/// What the log in the segments before `end` holds, as far as can be told, and where it ends.
+/// What a log leaves, as far as can be told.
+pub(crate) struct Last {
+    pub catalogue: Catalogue,
+    pub tail: Tail,
+    /// `None` unless its end is known.
+    pub known: Option<KnownEnd>,
+}
+
+/// What it takes to go on from a log's end.
+pub(crate) struct KnownEnd {
+    pub end: Spot,
+    pub recorder: Recorder,
+    /// The last frame is whole, and has yet to be recorded.
+    pub is_ahead: bool,
+    /// The slots have no damage.
+    pub is_intact: bool,
+    /// Blocks of the slots that must be erased first.
+    pub leftovers: Vec<(Name, u64)>,
+}
+
+/// Of the newest log in the segments before `before`.
 pub(crate) fn last_catalogue(
     directory: &Directory,
     listing: &Listing,
-    end: SegmentNumber,
-    floor: Spot,
-) -> Result<(Option<Catalogue>, Tail)> {
-    let lowest = listing.segments.range(..end).next().map_or(end.min(1), |(&number, _)| number);
-    let first = newest_in_use(directory, listing, end)?.unwrap_or(lowest);
-    let mut encoded = None;
-    let mut previous = None;
-    let mut records = Vec::new();
-    let mut open_hole = None;
-    let mut has_hole = false;
-    let tail = walk(directory, listing, first..end, |found| {
-        match found {
-            Found::Catalogue(bytes) => {
-                previous = encoded.replace(bytes.to_vec());
-                records.clear();
-                open_hole = None;
-            }
-            Found::Record(place, record) if open_hole.is_none() => records.push((place, record)),
-            Found::Record(..) => {}
-            Found::Hole { from, .. } => {
-                open_hole = open_hole.or(Some(from));
-                has_hole = true;
-            }
-        }
-        Ok(())
-    })?;
-
-    let Some(encoded) = encoded else {
-        // A log's first frame is written before any checkpoint is, and before any other segment is used.
-        let is_bare = listing
-            .segments
-            .iter()
-            .all(|(&number, &bytes)| number == 1 && bytes < 2 * directory.block_bytes());
-        let is_unwritten = lowest == 1 && open_hole.is_none() && (is_bare || tail == Tail::At(START));
+    before: SegmentNumber,
+) -> Result<Last> {
+    let Some(log) = end::newest_log(listing, before) else {
         let is_unused =
-            is_unwritten && floor == START && listing.checkpoints.is_empty() && end == SegmentNumber::MAX;
-        return Ok((None, if is_unused { Tail::Unused } else { Tail::Unknown(START) }));
+            before == SegmentNumber::MAX && listing.segments.is_empty() && listing.checkpoints.is_empty();
+        if is_unused {
+            return Ok(Last { catalogue: Catalogue::default(), tail: Tail::Unused, known: None });
+        }
+        return without_a_record(directory, listing, before);
     };
-    let mut catalogue: Catalogue = take(&mut &encoded[..], first)?;
-    if let Some(previous) = previous {
-        catalogue.follows_damage = take::<Catalogue>(&mut &previous[..], first)?.has_damage();
-    }
-    // A later start may be given a catalogue that this one is refused.
-    catalogue.follows_damage |= has_hole;
-    for (place, record) in &records {
-        catalogue.note(*place, record);
-    }
-    catalogue.bases.values_mut().for_each(|base| base.logged_bytes = 0);
-    let tail = match (open_hole, tail) {
-        (Some(from), _) => Tail::Unknown(from),
-        (None, Tail::At(end)) if end < floor => Tail::Unknown(end),
-        (None, tail) => tail,
+    let Some(recorded) = end::read(directory, log, listing.slot_bytes(log))? else {
+        return without_a_record(directory, listing, before);
     };
-    Ok((Some(catalogue), tail))
+    let Recorded { end, catalogue, is_latest, is_intact, leftovers, recorder } = recorded;
+    let behind = Frames::walk(directory, listing, end, before, catalogue.clone())?;
+    let later = || listing.segments.keys().copied().filter(|&number| end.segment < number && number < before);
+    let mut steps = [end.segment].into_iter().chain(later()).zip(later());
+    let is_ahead = match behind.spots[..] {
+        _ if steps.any(|(from, to)| to - from >= GAP_BETWEEN_LOGS) => return Ok(behind.with_an_unknown_end()),
+        [] if is_latest => false,
+        [spot]
+            if behind.hole.is_none()
+                && (spot == end || spot == Spot { segment: end.segment + 1, offset: 0 }) =>
+        {
+            true
+        }
+        // A later record is lost. Or these slots are older than the frames, which no power loss brings about.
+        _ => return Ok(behind.with_an_unknown_end()),
+    };
+    // No start has vouched for an earlier log's frame that was never recorded, and none can record it now.
+    let (catalogue, end) = match is_latest && (before != SegmentNumber::MAX || behind.hole.is_some()) {
+        true => (catalogue, end),
+        false => (behind.catalogue, behind.end),
+    };
+    let known = KnownEnd { end, recorder, is_ahead, is_intact, leftovers };
+    Ok(Last { catalogue, tail: Tail::At(end), known: Some(known) })
 }
 
-/// Whether the last frame with records before `end` may hold a base or a term's first entry. At a segment's start, that frame is not looked for.
-pub(crate) fn may_end_with_beginning(
-    directory: &Directory,
-    listing: &Listing,
-    catalogue: &Catalogue,
+fn without_a_record(directory: &Directory, listing: &Listing, before: SegmentNumber) -> Result<Last> {
+    let start =
+        newest_in_use(directory, listing, before)?.map_or(START, |segment| Spot { segment, offset: 0 });
+    Ok(Frames::walk(directory, listing, start, before, Catalogue::default())?.with_an_unknown_end())
+}
+
+/// The whole frames from some place on.
+struct Frames {
+    spots: Vec<Spot>,
     end: Spot,
-) -> Result<bool> {
-    let Some(newest) = catalogue.bases.values().map(|base| base.beginning_spot).max() else {
-        return Ok(false);
-    };
-    if newest.segment != end.segment {
-        return Ok(end.offset == 0);
+    /// The first hole that no catalogue follows.
+    hole: Option<Spot>,
+    /// As of that hole, or else of the end.
+    catalogue: Catalogue,
+}
+
+impl Frames {
+    /// `catalogue` is as of `start`.
+    fn walk(
+        directory: &Directory,
+        listing: &Listing,
+        start: Spot,
+        before: SegmentNumber,
+        mut catalogue: Catalogue,
+    ) -> Result<Frames> {
+        let mut spots = Vec::new();
+        let mut hole = None;
+        let end = walk(directory, listing, start, before, |found| {
+            match found {
+                Found::Frame(spot) => spots.push(spot),
+                Found::Catalogue(mut bytes) => {
+                    catalogue = take(&mut bytes, spots.last().expect("it is in a frame").segment)?;
+                    hole = None;
+                }
+                Found::Record(place, record) if hole.is_none() => _ = catalogue.note(place, &record),
+                Found::Record(..) => {}
+                Found::Hole { from, .. } => hole = hole.or(Some(from)),
+            }
+            Ok(())
+        })?;
+        catalogue.bases.values_mut().for_each(|base| base.logged_bytes = 0);
+        Ok(Frames { spots, end, hole, catalogue })
     }
-    let mut reader = Reader::open(directory, Name::Segment(end.segment), listing.segments[&end.segment])?;
-    let block_bytes = directory.block_bytes();
-    let is_last =
-        |header: Header| newest.offset + header.frame_bytes().next_multiple_of(block_bytes) == end.offset;
-    Ok(reader.header(newest.offset).is_some_and(is_last))
+
+    fn with_an_unknown_end(self) -> Last {
+        Last { catalogue: self.catalogue, tail: Tail::Unknown(self.hole.unwrap_or(self.end)), known: None }
+    }
 }
 
 /// The newest segment that begins with a whole frame.
@@ -125,7 +160,7 @@ fn newest_in_use(
 ) -> Result<Option<SegmentNumber>> {
     for (&number, &bytes) in listing.segments.range(..end).rev() {
         let mut reader = Reader::open(directory, Name::Segment(number), bytes)?;
-        let header = reader.header(0).filter(|header| header.kind.has_records());
+        let header = reader.header(0).filter(|header| header.kind == Kind::Records);
         if header.is_some_and(|header| reader.cells(0, header).is_some()) {
             return Ok(Some(number));
         }
@@ -142,75 +177,40 @@ pub(crate) fn has_own_frame(directory: &Directory, listing: &Listing) -> Result<
     Ok(false)
 }
 
-/// Walks from the start of the first of the segments. Never returns [`Tail::Unused`].
+/// Visits the whole frames from `start` on, in the segments before `before`. Returns where the next would begin.
 pub(crate) fn walk(
     directory: &Directory,
     listing: &Listing,
-    segments: Range<SegmentNumber>,
+    start: Spot,
+    before: SegmentNumber,
     mut visit: impl FnMut(Found<'_>) -> Result<()>,
-) -> Result<Tail> {
+) -> Result<Spot> {
     let block_bytes = directory.block_bytes();
-    let mut expected = Spot { segment: segments.start, offset: 0 };
-    let mut seen = None;
-    let mut marked = None;
-    for (&segment, &bytes) in listing.segments.range(segments) {
+    let mut expected = start;
+    for (&segment, &bytes) in listing.segments.range(start.segment..before.max(start.segment)) {
         let mut reader = Reader::open(directory, Name::Segment(segment), bytes)?;
-        let mut offset = 0;
+        let mut offset = if segment == start.segment { start.offset } else { 0 };
         while offset < bytes {
             let spot = Spot { segment, offset };
             offset += block_bytes;
-            let Some(kind) = reader.begun_frame(spot.offset) else { continue };
-            let header = reader.header(spot.offset);
-            // Any other frame proves that those before it were flushed, even if it is torn itself.
-            if kind == Kind::Anew && header.is_none_or(|it| reader.cells(spot.offset, it).is_none()) {
+            let Some(header) = reader.header(spot.offset).filter(|it| it.kind.is_log_frame()) else {
                 continue;
-            }
+            };
+            let Some(cells) = reader.cells(spot.offset, header) else { continue };
             if expected != spot {
                 visit(Found::Hole { from: expected, to: spot })?;
-                expected = spot;
             }
-            if kind == Kind::Mark {
-                marked = Some(spot);
-            }
-            if kind == Kind::Next {
+            if header.kind == Kind::Next {
                 expected = Spot { segment: segment + 1, offset: 0 };
                 break;
             }
-            let Some((header, cells)) = header.and_then(|it| Some((it, reader.cells(spot.offset, it)?)))
-            else {
-                if let Some(catalogue) = reader.catalogue_in(spot.offset) {
-                    visit(Found::Catalogue(catalogue))?;
-                }
-                continue;
-            };
+            visit(Found::Frame(spot))?;
             visit_cells(&cells, spot, &mut visit)?;
-            if header.kind.has_records() {
-                offset = spot.offset + header.frame_bytes().next_multiple_of(block_bytes);
-                expected.offset = offset;
-            }
-        }
-        if expected.segment == segment && can_see_end(&mut reader, expected.offset, bytes, block_bytes) {
-            seen = Some(expected);
-        }
-        // What looks torn, or never written, may be a flushed frame that is damaged. A later one would show that.
-        let later = if expected.segment == segment { expected.offset..bytes } else { 0..block_bytes };
-        if expected.segment <= segment && marked != Some(expected) && reader.was_refused(later) {
-            seen = None;
-        }
-        // A mark ends only its own log. A start that could not read it has begun another.
-        if segment > listing.gap_after(expected.segment) && reader.was_refused(0..bytes) {
-            seen = None;
+            offset = spot.offset + header.frame_bytes().next_multiple_of(block_bytes);
+            expected = Spot { segment, offset };
         }
     }
-    Ok(if seen == Some(expected) { Tail::At(expected) } else { Tail::Unknown(expected) })
-}
-
-/// Whether all that a frame at `offset` would take was really read. A segment's length is flushed before it is used,
-/// and has a block to spare behind its records.
-fn can_see_end(reader: &mut Reader, offset: u64, file_bytes: u64, block_bytes: u64) -> bool {
-    let header = reader.header(offset).filter(|header| header.kind.has_records());
-    let end = offset + header.map_or(0, |header| header.frame_bytes().next_multiple_of(block_bytes));
-    end + block_bytes <= file_bytes && !reader.was_refused(offset..end.max(offset + block_bytes))
+    Ok(expected)
 }
 
 fn visit_cells(

@@ -3,8 +3,7 @@
 //! A running node has its state in memory. So damage is healed by a new checkpoint of each group that it touches, which the
 //! [keeper](crate::keeper) asks for.
 //!
-//! A start also reads what the log has yet to reach, to see that no frame is there. If the disk refused a block of that, the start
-//! could not tell where the log ends. So that is read too, and a segment with such a block is left behind.
+//! Damage to the [end record](crate::end) is healed by two more frames, since each overwrites one of its slots.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,6 +12,7 @@ use holdfast_wire::disk::{DiskEvent, FileId, Scrub};
 use holdfast_wire::{GroupId, Now};
 
 use crate::buffer::Buffer;
+use crate::end;
 use crate::frame::{Kind, Reader};
 use crate::ledger::SharedLedger;
 use crate::names::{Directory, Name, SegmentNumber};
@@ -27,15 +27,13 @@ const LEAST_REST: Duration = Duration::from_secs(2);
 enum Task {
     Checkpoint(GroupId, FileId),
     Segment(SegmentNumber),
-    /// A spare segment, or the rest of the head. Any bytes will do there, as long as they can be read.
-    Unwritten(SegmentNumber),
 }
 
 impl Task {
     fn name(self) -> Name {
         match self {
             Task::Checkpoint(_, file) => Name::Checkpoint(file),
-            Task::Segment(number) | Task::Unwritten(number) => Name::Segment(number),
+            Task::Segment(number) => Name::Segment(number),
         }
     }
 }
@@ -123,7 +121,7 @@ impl Scrubber {
                 self.begin(task);
             } else {
                 let took = now - self.pass_began.take().expect("a pass is under way");
-                self.check_mark();
+                self.check_end_record();
                 self.scrub.passes += 1;
                 self.due = now + (took * REST_FACTOR).max(LEAST_REST);
                 return;
@@ -140,8 +138,6 @@ impl Scrubber {
         if let (Some((_, oldest)), Some(head)) = (ledger.catalogue.oldest(), ledger.written.back()) {
             self.tasks.extend((oldest.place.spot.segment..=head.number).map(Task::Segment));
         }
-        let ahead = ledger.written.back().into_iter().chain(&ledger.spare);
-        self.tasks.extend(ahead.map(|segment| Task::Unwritten(segment.number)));
     }
 
     fn begin(&mut self, task: Task) {
@@ -151,12 +147,6 @@ impl Scrubber {
                 (Name::Checkpoint(file), ledger.checkpoint_bytes.get(&file).copied())
             }
             Task::Segment(number) => (Name::Segment(number), ledger.segment_bytes(number)),
-            Task::Unwritten(number) => {
-                let unwritten = ledger.unwritten_part(number);
-                self.progress =
-                    unwritten.map(|part| Progress { task, file_bytes: part.end, offset: part.start });
-                return;
-            }
         };
         // Only what is flushed now is read, since the reader looks ahead.
         let is_head = ledger.written.back().is_some_and(|head| name == Name::Segment(head.number));
@@ -185,18 +175,11 @@ impl Scrubber {
         if !matches!(task, Task::Checkpoint(..)) && *offset >= reader.file_bytes() {
             return Outcome::Done;
         }
-        if let Task::Unwritten(_) = task {
-            let part = *offset..reader.file_bytes().min(*offset + STEP_BYTES);
-            reader.bytes(part.start, part.end - part.start);
-            self.scrub.checked_bytes += part.end - part.start;
-            *offset = part.end;
-            return if reader.was_refused(part) { Outcome::Damaged } else { Outcome::More };
-        }
         let Some(header) = reader.header(*offset) else { return Outcome::Damaged };
         let (is_whole, bytes) = match task {
             Task::Checkpoint(..) => (reader.payload(*offset, header).is_some(), header.frame_bytes()),
-            Task::Segment(_) | Task::Unwritten(_) => (
-                header.kind != Kind::Mark && reader.cells(*offset, header).is_some(),
+            Task::Segment(_) => (
+                reader.cells(*offset, header).is_some(),
                 header.frame_bytes().next_multiple_of(self.directory.block_bytes()),
             ),
         };
@@ -208,17 +191,17 @@ impl Scrubber {
         if matches!(header.kind, Kind::Seal | Kind::Next) { Outcome::Done } else { Outcome::More }
     }
 
-    /// An idle log's mark is all that says where it ends. If a frame is overwriting it just now, a new one does no harm.
-    fn check_mark(&mut self) {
-        let ledger = self.ledger.lock();
-        let Some(mark) = ledger.mark.filter(|_| ledger.mark == ledger.head_spot()) else { return };
-        let bytes = ledger.segment_bytes(mark.segment).unwrap_or(0);
-        drop(ledger);
-        let reader = Reader::open(&self.directory, Name::Segment(mark.segment), bytes);
-        let is_whole = reader.map(Reader::in_small_steps).is_ok_and(|mut reader| {
-            reader.header(mark.offset).is_some_and(|header| reader.cells(mark.offset, header).is_some())
-        });
-        self.ledger.lock().mark.take_if(|now| *now == mark && !is_whole);
+    /// A record that the log has touched meanwhile may look damaged, and is being overwritten anyway.
+    fn check_end_record(&mut self) {
+        let Some(recorder) = self.ledger.lock().recorder else { return };
+        let recorded = end::read(&self.directory, recorder.log, recorder.slot_bytes);
+        let mut ledger = self.ledger.lock();
+        let is_intact = matches!(recorded, Ok(Some(it)) if it.is_intact && it.is_latest);
+        if !is_intact && ledger.recorder == Some(recorder) && ledger.owed_frames == 0 {
+            tracing::warn!("the record of the log's end is damaged; it is being written again");
+            self.scrub.damage_found += 1;
+            ledger.owed_frames = 2;
+        }
     }
 
     /// A file that was replaced meanwhile looks damaged too, but then no base depends on it.
@@ -230,16 +213,9 @@ impl Scrubber {
                 Task::Checkpoint(of, file) => of == group && base.file() == Some(file),
                 // The rest of the segment goes unchecked. A group whose records end before the damage will log behind it.
                 Task::Segment(segment) => base.place.spot.segment <= segment,
-                Task::Unwritten(_) => false,
             };
             is_news |= is_hit && !base.is_rotten;
             base.is_rotten |= is_hit;
-        }
-        if let Task::Unwritten(number) = task
-            && ledger.avoid(number)
-        {
-            tracing::warn!(file = %task.name(), "a bad block lies ahead of the log, which goes round it");
-            self.scrub.damage_found += 1;
         }
         if !is_news {
             return;

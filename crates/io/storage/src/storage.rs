@@ -1,5 +1,6 @@
 //! Opening a directory, and driving storage's parts from one thread.
 
+use std::io::ErrorKind::StorageFull;
 use std::sync::Arc;
 
 use holdfast_wire::Now;
@@ -9,18 +10,17 @@ use parking_lot::Mutex;
 use crate::budget::Config;
 use crate::checkpoint::{self, Checkpoints};
 use crate::disk::Disk;
-use crate::error::Result;
-use crate::floor::{self, START};
+use crate::end;
+use crate::error::{Doing, Result};
 use crate::identity::Identity;
 use crate::keeper::Keeper;
 use crate::ledger::{Ledger, Meter, Segment};
 use crate::log::{Head, Log};
-use crate::names::{Listing, Name, SegmentNumber};
+use crate::names::{Directory, Listing, Name, SegmentNumber};
 use crate::recall::Recall;
-use crate::remnants::Remnants;
+use crate::remnants;
 use crate::replay::{Replayed, replay};
-use crate::rescue::{Rescue, remnants_behind};
-use crate::scan::{Tail, last_catalogue, may_end_with_beginning};
+use crate::scan::{KnownEnd, START, Tail};
 use crate::scrub::Scrubber;
 
 /// After any error from any part, drop it all: only a new [`Storage::open`] knows what is on the disk.
@@ -50,37 +50,8 @@ impl Storage {
         let directory = identity.directory(Arc::new(disk));
         let mut listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
-        let mut floor = floor::found_in(&listing);
         let reading = directory.for_a_start();
-        let (mut last, remnants) = reading.read_steadily(|| {
-            let last = last_catalogue(&reading, &listing, SegmentNumber::MAX, floor)?;
-            let Tail::At(end) = last.1 else { return Ok((last, Remnants::default())) };
-            Ok((last, remnants_behind(&reading, &listing, end)?))
-        })?;
-        // A rescue could lengthen the segment, and after a power loss nothing would show that frames are missing.
-        if let (Tail::At(end), true) = (last.1, remnants.is_cut_short) {
-            last.1 = Tail::Unknown(end);
-        }
-        let mut lacked_room = false;
-        let mut postponed = None;
-        if let (Some(catalogue), Tail::At(end)) = &last
-            && let Some(rescue) = Rescue::of(catalogue, *end, &remnants)
-        {
-            tracing::info!("the log's last frame is not whole; keeping the entries that are");
-            let segment = Segment { number: end.segment, bytes: listing.segments[&end.segment] };
-            if Log::write_rescue(&directory, &rescue, segment, end.offset)?.is_some() {
-                listing = Listing::read(&*directory.disk)?;
-                last = last_catalogue(&reading, &listing, SegmentNumber::MAX, floor)?;
-            } else if let Some(rescue) = Rescue::for_later(catalogue, *end, &remnants) {
-                postponed = Some(rescue);
-            } else {
-                lacked_room = true;
-                last.1 = Tail::Unknown(*end);
-            }
-        }
-        let had_damage = last.0.as_ref().is_some_and(|it| it.has_damage() || it.follows_damage);
-        let unwritten = postponed.as_ref().map_or(&[][..], |rescue| &rescue.records);
-        let Replayed { catalogue, holes, tail } = replay(&reading, &listing, last, unwritten, into)?;
+        let Replayed { catalogue, holes, tail, known, earlier } = replay(&reading, &listing, into)?;
         for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");
         }
@@ -94,10 +65,20 @@ impl Storage {
             }
         };
 
-        let written =
-            listing.segments.range(..next_number).map(|(&number, &bytes)| Segment { number, bytes });
+        let mut leftovers = Vec::new();
+        let newest = known.iter().map(|known| (known, SegmentNumber::MAX));
+        for (known, next_log) in earlier.iter().map(|(known, next_log)| (known, *next_log)).chain(newest) {
+            leftovers.extend(clear_behind(&reading, &mut listing, known, next_log)?);
+        }
+        if let Tail::At(end) = tail {
+            // The log goes on where it ended, even if that file is gone.
+            directory.open_or_create(Name::Segment(end.segment))?;
+            listing.segments.entry(end.segment).or_default();
+        }
+
+        let written = listing.segments.iter().map(|(&number, &bytes)| Segment { number, bytes });
         let mut ledger = Ledger { catalogue, written: written.collect(), next_number, ..Ledger::default() };
-        ledger.start_lacked_room = lacked_room;
+        ledger.log = known.as_ref().map_or(next_number, |known| known.recorder.log);
         let mut unnamed = Vec::new();
         for (&file, &bytes) in &listing.checkpoints {
             if ledger.catalogue.names(file) {
@@ -109,9 +90,14 @@ impl Storage {
                 unnamed.push(Name::Checkpoint(file));
             }
         }
-        if let Tail::At(end) = tail {
-            ledger.ends_with_beginning =
-                may_end_with_beginning(&directory, &listing, &ledger.catalogue, end)?;
+        let newest_log = end::newest_log(&listing, SegmentNumber::MAX);
+        for (&(log, slot), &bytes) in &listing.ends {
+            if log == 0 || Some(log) > newest_log {
+                // That log never began.
+                unnamed.push(Name::End { log, slot });
+            } else if log < ledger.log {
+                ledger.kept.insert(Name::End { log, slot }, bytes);
+            }
         }
 
         // A killed process leaves its last frame readable but perhaps not durable, and the node is about to
@@ -124,40 +110,31 @@ impl Storage {
         for segment in &ledger.written {
             head.insert(Head::open(&directory, *segment, ledger.head_offset)?).flush()?;
         }
-        if let Tail::At(end) = tail {
-            floor::raise(&directory, &mut floor, end)?;
-        }
-        let ledger = Arc::new(Mutex::new(ledger));
-        let begins_anew = matches!(tail, Tail::Unknown(_));
-        let mut log =
-            Log::new(directory.clone(), ledger.clone(), head.filter(|_| !begins_anew), floor, begins_anew);
-        if had_damage && !begins_anew {
-            log.owe_catalogue();
-        }
-        log.owe_rescue(postponed);
-        log.clear_end()?;
-
-        // The spares have no frame of this log, but may have some of an earlier one.
-        for (&number, _) in listing.segments.range(next_number..) {
-            directory.remove(Name::Segment(number))?;
-        }
-        let keeper = Keeper::new(directory.clone(), ledger.clone(), config);
-        // The node stopped between the two flushes of a base or of a term's first entry.
-        // The mark will not do for the second, since a torn write can destroy it.
-        if ledger.lock().ends_with_beginning {
-            // The frame may not fit in the head segment.
-            keeper.prepare_first_segment()?;
-            log.write_empty_frame()?;
-            log.mark_end()?;
+        if let Some(KnownEnd { end, mut recorder, is_ahead, is_intact, .. }) = known {
+            let record = end::encode(end, &ledger.catalogue);
+            if is_ahead
+                && !(recorder.reserve(&directory, &record)? && recorder.record(&directory, &record)?)
+            {
+                return Err(StorageFull.into()).doing("record", "the log's end");
+            }
+            ledger.recorder = Some(recorder);
+            ledger.owed_frames = if is_intact { u8::from(!earlier.is_empty()) } else { 2 };
         }
         unnamed.into_iter().try_for_each(|name| directory.remove(name))?;
         directory.flush_names()?;
 
+        // A frame shows whose the directory is, should the identity file be lost.
+        let lacks_a_frame = matches!(tail, Tail::Unused | Tail::At(START));
+        ledger.owed_frames = ledger.owed_frames.max(lacks_a_frame.into());
+        let head = head.filter(|_| ledger.recorder.is_some());
+        let ledger = Arc::new(Mutex::new(ledger));
+        let mut log = Log::new(directory.clone(), ledger.clone(), head, leftovers);
+        let keeper = Keeper::new(directory.clone(), ledger.clone(), config);
         if tail == Tail::Unused {
             keeper.prepare_first_segment()?;
         }
-        if tail == Tail::Unused || tail == Tail::At(START) {
-            log.write_empty_frame()?;
+        if lacks_a_frame {
+            log.flush()?;
         }
         Ok(Storage {
             log,
@@ -195,4 +172,23 @@ impl Storage {
             }
         }
     }
+}
+
+/// Makes a log's end record durable, and removes all that lies behind its end, up to the next log. None of that was reported.
+/// Returns the blocks that the disk is too full to erase.
+fn clear_behind(
+    directory: &Directory,
+    listing: &mut Listing,
+    known: &KnownEnd,
+    next_log: SegmentNumber,
+) -> Result<Vec<(Name, u64)>> {
+    known.recorder.flush(directory)?;
+    let is_spare = |number: &SegmentNumber| known.end.segment < *number && *number < next_log;
+    let spares: Vec<SegmentNumber> = listing.segments.keys().copied().filter(is_spare).collect();
+    for number in spares.into_iter().rev() {
+        directory.remove(Name::Segment(number))?;
+        listing.segments.remove(&number);
+    }
+    let behind = remnants::leftovers_behind(directory, listing, known.end)?;
+    remnants::erase(directory, &[&known.leftovers[..], &behind].concat())
 }

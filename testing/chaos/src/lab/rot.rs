@@ -1,4 +1,4 @@
-//! Flips a bit in every file of every disk, but never in the last copy of an entry or of a page.
+//! Flips a bit in every file of every disk, but never in the last usable copy of an entry or of a page.
 //!
 //! Places in a file do not ensure that. An entry may fill a third of a segment, and each node cuts its log into segments of its own.
 //! So this reads the disk format far enough to tell what a byte belongs to, with none of storage's code.
@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use holdfast_wire::GroupId;
 use holdfast_wire::chunk::ChunkContent;
-use holdfast_wire::disk::Record;
+use holdfast_wire::disk::{FileId, Record};
 use holdfast_wire::ids::Position;
 use holdfast_wire::space::PageNo;
 use rand::Rng;
@@ -33,7 +33,7 @@ pub fn rot(dirs: &[PathBuf], rng: &mut impl Rng) -> Result<u64> {
     for (disk, dir) in dirs.iter().enumerate() {
         for path in files(dir)? {
             let bytes = fs::read(&path)?;
-            if let Some(at) = plan.choose(disk, &bytes, rng) {
+            if let Some(at) = plan.choose(disk, checkpoint_in(&path), &bytes, rng) {
                 let file = File::options().write(true).open(path)?;
                 file.write_all_at(&[bytes[at] ^ 1], at as u64)?;
                 file.sync_all()?;
@@ -55,6 +55,10 @@ fn files(dir: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
+fn checkpoint_in(path: &Path) -> Option<FileId> {
+    FileId::from_str_radix(path.file_name()?.to_str()?.strip_prefix("checkpoint-")?, 16).ok()
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Datum {
     Entry(GroupId, Position),
@@ -65,7 +69,7 @@ enum Datum {
 struct Content {
     /// One bad bit in these bytes costs the disk that datum. Elsewhere in a file it costs none.
     data: Vec<(Range<usize>, Datum)>,
-    bases: Vec<(GroupId, Position)>,
+    bases: Vec<(GroupId, Position, Option<FileId>)>,
 }
 
 impl Content {
@@ -94,7 +98,7 @@ impl Content {
                         Record::Entry { group, entry } => {
                             self.data.push((at..end, Datum::Entry(group, entry.at)))
                         }
-                        Record::Base { group, at, .. } => self.bases.push((group, at)),
+                        Record::Base { group, at, file, .. } => self.bases.push((group, at, file)),
                         _ => {}
                     }
                     payload = later;
@@ -116,68 +120,135 @@ impl Content {
     }
 }
 
+/// One disk's replica of a group.
 #[derive(Default)]
-struct Holdings {
-    held: BTreeSet<Datum>,
-    damaged: BTreeSet<Datum>,
-    /// The index of each group's last base.
-    bases: BTreeMap<GroupId, u64>,
+struct Holding {
+    /// The index of its last base.
+    base: u64,
+    /// The checkpoints that bases of that index name.
+    files: BTreeSet<FileId>,
+    /// Those that are intact.
+    entries: BTreeSet<Position>,
+    lost_pages: BTreeSet<PageNo>,
 }
 
-impl Holdings {
+impl Holding {
     /// A node reads no entry that its checkpoint has replaced.
-    fn can_lend(&self, group: GroupId, at: Position) -> bool {
-        let entry = Datum::Entry(group, at);
-        self.held.contains(&entry)
-            && !self.damaged.contains(&entry)
-            && Some(&at.index) > self.bases.get(&group)
+    fn can_lend(&self, at: Position) -> bool {
+        at.index > self.base && self.entries.contains(&at)
+    }
+}
+
+#[derive(Default)]
+struct Group {
+    /// By disk.
+    holdings: BTreeMap<usize, Holding>,
+    /// The latest term that any disk has at each index.
+    terms: BTreeMap<u64, u64>,
+}
+
+impl Group {
+    fn newest_base(&self) -> u64 {
+        self.holdings.values().map(|it| it.base).max().unwrap_or(0)
+    }
+
+    /// The last index that a checkpoint has replaced and that no disk can lend. The pages of older checkpoints are of no use.
+    fn gap(&self) -> u64 {
+        let is_lent = |index| {
+            let at = self.terms.get(&index).map(|&term| Position { term, index });
+            at.is_some_and(|at| self.holdings.values().any(|it| it.can_lend(at)))
+        };
+        (1..=self.newest_base()).rfind(|&index| !is_lent(index)).unwrap_or(0)
+    }
+
+    fn has_page(&self, page: PageNo, gap: u64, without: Option<usize>) -> bool {
+        let mut others = self.holdings.iter().filter(|&(&disk, _)| Some(disk) != without);
+        others.any(|(_, it)| it.base >= gap && !it.lost_pages.contains(&page))
+    }
+
+    fn needs_entry(&self, disk: usize, at: Position, gap: u64) -> bool {
+        let is_last_copy = self.holdings.iter().all(|(&other, it)| it.can_lend(at) == (other == disk));
+        let mut lost_pages = self.holdings.values().flat_map(|it| &it.lost_pages);
+        is_last_copy
+            && (at.index > self.newest_base()
+                || lost_pages.any(|&page| !self.has_page(page, gap.max(at.index), None)))
     }
 }
 
 struct Plan {
-    disks: Vec<Holdings>,
+    disks: usize,
+    groups: BTreeMap<GroupId, Group>,
 }
 
 impl Plan {
     fn new(disks: usize) -> Plan {
-        Plan { disks: (0..disks).map(|_| Holdings::default()).collect() }
+        Plan { disks, groups: BTreeMap::new() }
     }
 
     /// Every file is surveyed before any bit is chosen.
     fn survey(&mut self, disk: usize, file: &[u8]) {
         let Content { data, bases } = Content::of(file);
-        let holdings = &mut self.disks[disk];
-        holdings.held.extend(data.into_iter().map(|(_, datum)| datum));
-        for (group, at) in bases {
-            let index = holdings.bases.entry(group).or_default();
-            *index = at.index.max(*index);
+        for (_, datum) in data {
+            let Datum::Entry(group, at) = datum else { continue };
+            let group = self.groups.entry(group).or_default();
+            let term = group.terms.entry(at.index).or_default();
+            *term = at.term.max(*term);
+            group.holdings.entry(disk).or_default().entries.insert(at);
+        }
+        for (group, at, file) in bases {
+            let holding = self.groups.entry(group).or_default().holdings.entry(disk).or_default();
+            if at.index > holding.base {
+                holding.base = at.index;
+                holding.files.clear();
+            }
+            holding.files.extend(file.filter(|_| at.index == holding.base));
         }
     }
 
-    /// The first copy may always go: if it is the only one, then it is not committed, or the other disks have it in another form.
-    /// A second copy of a page may not, since a third may be of no use without an entry that has gone that way.
-    fn must_stay(&self, disk: usize, datum: Datum) -> bool {
-        let others = || self.disks.iter().enumerate().filter(|&(other, _)| other != disk).map(|(_, it)| it);
-        others().any(|other| other.damaged.contains(&datum))
-            && match datum {
-                Datum::Entry(group, at) => !others().any(|other| other.can_lend(group, at)),
-                Datum::Page(_) => true,
-            }
+    /// The group whose state the disk has in that checkpoint, unless a later one has replaced it.
+    fn owner(&self, disk: usize, checkpoint: FileId) -> Option<GroupId> {
+        let owns = |group: &Group| group.holdings.get(&disk).is_some_and(|it| it.files.contains(&checkpoint));
+        self.groups.iter().find(|(_, group)| owns(group)).map(|(&id, _)| id)
     }
 
     /// A byte that is not zero, within the middle half of the disk's own part of those bytes. If that one must stay, any other.
-    fn choose(&mut self, disk: usize, file: &[u8], rng: &mut impl Rng) -> Option<usize> {
+    fn choose(
+        &mut self,
+        disk: usize,
+        checkpoint: Option<FileId>,
+        file: &[u8],
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
         let data = Content::of(file).data;
-        let must_stay = |(_, datum): &&(Range<usize>, Datum)| self.must_stay(disk, *datum);
+        let owner = checkpoint.and_then(|file| self.owner(disk, file));
+        let gaps: BTreeMap<GroupId, u64> = self.groups.iter().map(|(&id, group)| (id, group.gap())).collect();
+        let must_stay = |(_, datum): &&(Range<usize>, Datum)| match *datum {
+            Datum::Entry(id, at) => self.groups[&id].needs_entry(disk, at, gaps[&id]),
+            Datum::Page(page) => {
+                owner.is_some_and(|id| !self.groups[&id].has_page(page, gaps[&id], Some(disk)))
+            }
+        };
         let spared: Vec<&Range<usize>> = data.iter().filter(must_stay).map(|(bytes, _)| bytes).collect();
         let may_go = |at: &usize| !spared.iter().any(|bytes| bytes.contains(at));
         let used = || (0..file.len()).filter(|&at| file[at] != 0);
         let draw: f64 = rng.random_range(0.25..0.75);
-        let first = share_of(used(), (disk as f64 + draw) / self.disks.len() as f64);
+        let first = share_of(used(), (disk as f64 + draw) / self.disks as f64);
         let at = first.filter(may_go).or_else(|| share_of(used().filter(may_go), 2.0 * (draw - 0.25)))?;
-        let lost = data.iter().filter(|(bytes, _)| bytes.contains(&at)).map(|&(_, datum)| datum);
-        self.disks[disk].damaged.extend(lost);
+        for &(_, datum) in data.iter().filter(|(bytes, _)| bytes.contains(&at)) {
+            self.note_loss(disk, owner, datum);
+        }
         Some(at)
+    }
+
+    fn note_loss(&mut self, disk: usize, owner: Option<GroupId>, datum: Datum) {
+        let group = if let Datum::Entry(group, _) = datum { Some(group) } else { owner };
+        let Some(holding) = group.and_then(|id| self.groups.get_mut(&id)?.holdings.get_mut(&disk)) else {
+            return;
+        };
+        match datum {
+            Datum::Entry(_, at) => holding.entries.remove(&at),
+            Datum::Page(page) => holding.lost_pages.insert(page),
+        };
     }
 }
 
@@ -231,7 +302,6 @@ mod tests {
             storage.log.append(batch, vec![record]);
             storage.run(Default::default()).unwrap();
         }
-        storage.log.mark_end().unwrap();
         disk
     }
 
@@ -246,16 +316,54 @@ mod tests {
         let mut rng = SmallRng::seed_from_u64(seed);
         for (nth, disk) in disks.iter().enumerate() {
             for name in names(disk).filter(|name| disk.peek(name).iter().any(|&byte| byte != 0)) {
-                let at = plan.choose(nth, &disk.peek(&name), &mut rng).expect("every file loses a bit");
+                let sound = disk.peek(&name);
+                let at = plan.choose(nth, None, &disk.peek(&name), &mut rng).expect("every file loses a bit");
                 disk.tamper(&name, |bytes| bytes[at] ^= 1);
                 if forgets {
-                    plan.disks[nth].damaged.clear();
+                    plan.survey(nth, &sound);
                 }
             }
         }
         let mut opened = disks.each_ref().map(open);
         let lacks = |storage: &mut Storage, index| matches!(storage.recall.read(GROUP, index, 1), DiskEvent::Read { entries, .. } if entries.is_empty());
         (1..=ENTRIES).map(|index| opened.iter_mut().map(|it| usize::from(lacks(it, index))).sum()).collect()
+    }
+
+    /// Three disks with checkpoints at these indexes, and logs from there up to those.
+    fn group_with(logs: [(u64, u64); 3]) -> Group {
+        let holding = |(base, last)| {
+            let entries = (base + 1..=last).map(|index| Position { term: 1, index }).collect();
+            Holding { base, entries, ..Holding::default() }
+        };
+        Group {
+            holdings: (0..).zip(logs.map(holding)).collect(),
+            terms: (1..=30).map(|index| (index, 1)).collect(),
+        }
+    }
+
+    fn lose_page(group: &mut Group, disk: usize) {
+        group.holdings.get_mut(&disk).unwrap().lost_pages.insert(7);
+    }
+
+    #[test]
+    fn a_page_may_go_bad_twice_if_the_third_copy_can_be_brought_up_to_date() {
+        let mut group = group_with([(20, 30), (20, 30), (10, 30)]);
+        lose_page(&mut group, 0);
+        assert!(group.has_page(7, group.gap(), Some(1)));
+        lose_page(&mut group, 1);
+        assert!(!group.has_page(7, group.gap(), Some(2)));
+        assert!(group.needs_entry(2, Position { term: 1, index: 15 }, group.gap()));
+        assert!(!group.needs_entry(2, Position { term: 1, index: 25 }, group.gap()));
+    }
+
+    /// Disk 0 has checkpointed beyond the end of disk 1's log, and disk 2 loses an entry in between.
+    #[test]
+    fn even_the_first_copy_of_a_page_stays_if_no_other_is_of_use() {
+        let mut group = group_with([(20, 30), (5, 12), (10, 30)]);
+        let between = Position { term: 1, index: 15 };
+        assert!(group.has_page(7, group.gap(), Some(0)) && !group.needs_entry(2, between, group.gap()));
+        group.holdings.get_mut(&2).unwrap().entries.remove(&between);
+        assert!(!group.has_page(7, group.gap(), Some(0)));
     }
 
     #[test]

@@ -98,9 +98,6 @@ impl Drive {
             Chore::Tend if self.flushing => storage.keeper.tend(now),
             Chore::Tend => {
                 let mut events = storage.run(now)?;
-                if storage.log.is_idle() {
-                    storage.log.mark_end_lazily()?;
-                }
                 events.extend(storage.scrubber.step(now));
                 Ok(events)
             }

@@ -1399,19 +1399,18 @@ fn a_candidate_does_not_win_without_a_commit_that_a_damaged_disk_shows() {
     assert!(!Puppets::around_restarted(0).elect(|_, account| account.unsalvaged_commit = after(last)));
 }
 
-/// A power loss may tear every last frame, and a bad bit may hit an entry that was never committed. Only both together stop a group.
+/// Each disk that has acknowledged an entry says so, however damaged. So the group goes on only while such disks are no quorum.
 #[test]
-fn torn_disks_count_as_whole_unless_a_damaged_one_shows_an_entry_that_no_log_has() {
+fn a_candidate_does_not_win_if_a_quorum_of_damaged_disks_shows_an_entry_that_no_log_has() {
     let last = Puppets::around(0).last;
-    let wins = |torn_entry, entry| {
-        Puppets::around_restarted(0).elect_spoiling(&[1, 2], |_, account| {
-            account.torn_entry = torn_entry;
-            account.unsalvaged_entry = entry;
+    let wins = |damaged: &[NodeId]| {
+        Puppets::around_restarted(0).elect_spoiling(damaged, |_, account| {
+            account.blank = true;
+            account.unsalvaged_entry = after(last);
         })
     };
-    assert!(wins(after(last), last));
-    assert!(wins(last, after(last)));
-    assert!(!wins(after(last), after(last)));
+    assert!(wins(&[]));
+    assert!(!wins(&[1, 2]));
 }
 
 /// It would otherwise wait for a member that was removed because it is dead.

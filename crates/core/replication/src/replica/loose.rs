@@ -1,8 +1,7 @@
-//! Entries that were intact in a damaged last frame, but do not continue the log.
+//! Entries that were intact behind a log's unknown end, where nothing says what they follow.
 //!
-//! Nothing tells whether that frame was torn or had been flushed, so they may have been acknowledged. The replica counts as whole
-//! without them, or an ordinary power loss would leave groups lost. But it names them in its account, and the replica with the best
-//! log does not stand while anybody has the entry that comes next in the same term. It takes that entry first.
+//! They may have been acknowledged, and may be the only copies. So the replica names them in its account, and the replica with the
+//! best log does not stand while anybody has the entry that comes next in the same term. It takes that entry first.
 //!
 //! That is always safe. One leader's entries follow each other, so the log is still a beginning of that leader's.
 
@@ -11,32 +10,21 @@ use std::collections::BTreeMap;
 use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::Position;
 
-/// A group's loose entries, by position: one frame's worth at most. They go once a new term begins in the log.
+/// A group's loose entries, by position. They go once a new term begins in the log.
 pub type LooseEntries = BTreeMap<Position, Entry>;
 
 #[derive(Debug, Default)]
 pub(super) struct Loose {
     entries: LooseEntries,
-    /// The last entry that the damaged frame may have held, until the replica has caught up.
-    torn: Option<Position>,
 }
 
 impl Loose {
-    pub fn new(entries: LooseEntries, torn: Option<Position>) -> Loose {
-        Loose { entries, torn }
+    pub fn new(entries: LooseEntries) -> Loose {
+        Loose { entries }
     }
 
-    pub fn take(&mut self) -> (LooseEntries, Option<Position>) {
-        (std::mem::take(&mut self.entries), self.torn.take())
-    }
-
-    pub fn torn_entry(&self) -> Position {
-        self.torn.unwrap_or_default()
-    }
-
-    /// Returns whether there was one.
-    pub fn forget_torn_frame(&mut self) -> bool {
-        self.torn.take().is_some()
+    pub fn take(&mut self) -> LooseEntries {
+        std::mem::take(&mut self.entries)
     }
 
     /// `entry` is about to join a log that ends at `last`.

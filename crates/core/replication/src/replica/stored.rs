@@ -27,10 +27,8 @@ pub struct Stored<M> {
     /// The disk does not hold this state, or not readably.
     pub(super) needs_base: bool,
     pub(super) damage: Option<Damage<M>>,
-    /// What a damaged last frame still held.
+    /// What was intact behind an unknown end of the log.
     pub loose: LooseEntries,
-    /// The last entry that such a frame may have held.
-    pub torn: Option<Position>,
     /// The state came from a peer, and has not been compared with all voters' since.
     pub is_borrowed: bool,
 }
@@ -102,7 +100,6 @@ impl<M: StateMachine> Stored<M> {
             needs_base: false,
             damage: None,
             loose: LooseEntries::new(),
-            torn: None,
             is_borrowed: false,
         }
     }

@@ -7,7 +7,7 @@ use holdfast_replication::LooseEntries;
 use holdfast_replication::host::PAGE_MEMORY_BYTES;
 use holdfast_wire::disk::{Entry, Record, Remains, Replay};
 use holdfast_wire::identity::Kinship;
-use holdfast_wire::ids::{GroupId, Position};
+use holdfast_wire::ids::GroupId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
 use holdfast_wire::time::Now;
 
@@ -38,7 +38,6 @@ pub struct Restore {
     spoilt: BTreeSet<GroupId>,
     lost_pages: BTreeMap<GroupId, BTreeSet<PageNo>>,
     loose: BTreeMap<GroupId, LooseEntries>,
-    torn: BTreeMap<GroupId, Position>,
 }
 
 impl Restore {
@@ -53,7 +52,6 @@ impl Restore {
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
             loose: BTreeMap::new(),
-            torn: BTreeMap::new(),
         }
     }
 
@@ -73,7 +71,6 @@ impl Restore {
         }
         for (group, stored) in &mut self.groups {
             stored.loose = self.loose.remove(group).unwrap_or_default();
-            stored.torn = self.torn.remove(group);
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
@@ -140,10 +137,6 @@ impl Replay for Restore {
 
     fn loose_entry(&mut self, group: GroupId, entry: Entry) {
         self.loose.entry(group).or_default().insert(entry.at, entry);
-    }
-
-    fn torn(&mut self, group: GroupId, last: Position) {
-        self.torn.insert(group, last);
     }
 
     fn chunk(&mut self, group: GroupId, bytes: Bytes) {

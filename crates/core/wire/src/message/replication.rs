@@ -164,8 +164,6 @@ pub struct Account {
     pub unsalvaged_entry: Position,
     /// The last entry of the log that it can make of its damaged disk. It votes for no shorter one.
     pub salvaged_entry: Position,
-    /// The last entry that a last frame may have held, if it has dropped one that was not whole and has not caught up since.
-    pub torn_entry: Position,
     /// Its [loose entries](crate::disk::Record::Loose).
     pub loose: Vec<Position>,
     /// The term in which it has voted for the asker, durably.

@@ -11,7 +11,6 @@ fn stopped(seed: u64) -> (MemoryDisk, Contents) {
     let mut driver = Driver::open(disk.clone(), Config::tiny(), seed).unwrap();
     driver.checkpoint_all().unwrap();
     driver.load(20 + seed as usize % 120).unwrap();
-    driver.storage.log.mark_end().unwrap();
     (disk, driver.contents().clone())
 }
 

@@ -1,10 +1,15 @@
 //! Damage that takes a log's end away, and leaves something that looks like an earlier one.
 
+use std::time::Duration;
+
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::disk::{ANY_ENTRY, DiskEvent, Entry, Record};
 
 use crate::harness::names;
-use crate::salvage::{GROUP, doubts, entry, open, queue_base};
+use crate::salvage::{
+    GROUP, all_files, before_its_record, doubts, entry, flip_in, known_to_lack, logged, lose_the_record,
+    open, queue_base, recall, with_entries,
+};
 
 fn starts_of(tag: &[u8], bytes: &[u8]) -> Vec<usize> {
     (0..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect()
@@ -15,12 +20,11 @@ fn assert_first_base_is_missed(disk: &MemoryDisk, harm: impl Fn(&mut [u8])) {
     disk.tamper(&names(disk, "log")[0], |bytes| {
         let base = starts_of(b"CELL", bytes)[0];
         bytes[base + 26] ^= 1;
-        let behind = starts_of(b"MFST", bytes).into_iter().find(|&at| at > base).unwrap() + 40;
-        harm(&mut bytes[behind.next_multiple_of(256)..]);
+        harm(&mut bytes[(base + 60).next_multiple_of(256)..]);
     });
     // A start may write, and the next must be no surer for it.
     for _ in 0..2 {
-        assert!(doubts(disk).may_hide_entries);
+        assert_eq!(known_to_lack(disk), Some(50));
     }
 }
 
@@ -39,6 +43,8 @@ fn a_first_base_is_missed_whatever_befalls_the_frame_behind_it() {
         let (mut storage, _) = open(&disk);
         queue_base(&mut storage, 1);
         storage.run(Default::default()).unwrap();
+        storage.log.append(2, Vec::new());
+        storage.run(Default::default()).unwrap();
         assert_first_base_is_missed(&disk, harm);
     }
 }
@@ -49,6 +55,8 @@ fn two_bad_bits_in_its_kind_do_not_hide_the_frame_behind_a_base() {
     let (mut storage, _) = open(&disk);
     queue_base(&mut storage, 1);
     storage.run(Default::default()).unwrap();
+    storage.log.append(2, Vec::new());
+    storage.run(Default::default()).unwrap();
     disk.tamper(&names(&disk, "log")[0], |bytes| {
         let [base, behind] = [starts_of(b"CELL", bytes)[0], *starts_of(b"RECS", bytes).last().unwrap()];
         bytes[base + 26] ^= 1;
@@ -57,20 +65,15 @@ fn two_bad_bits_in_its_kind_do_not_hide_the_frame_behind_a_base() {
     assert_eq!(doubts(&disk).set_aside, Some(entry(3, 50).at));
 }
 
-/// The node stops right after the base's own flush. Its next start may have no room for another frame, and vouches for the base.
+/// The node stops right after the base's own flush. Its next start vouches for the base.
 #[test]
 fn a_first_base_that_a_start_has_found_is_missed() {
-    let stop_after = |changes| {
+    let (disk, _) = before_its_record(|| {
         let disk = MemoryDisk::new(0);
         let (mut storage, _) = open(&disk);
         queue_base(&mut storage, 1);
-        let flushes = storage.meter.usage().flushes;
-        disk.fail_after(changes);
-        assert!(storage.log.flush().is_err());
-        disk.mend();
-        (storage.meter.usage().flushes > flushes).then_some(disk)
-    };
-    let disk = (0..).find_map(stop_after).unwrap();
+        (disk, storage)
+    });
     assert!(open(&disk).1.contents.contains_key(&GROUP));
     assert_first_base_is_missed(&disk, |behind| behind.fill(0));
 }
@@ -81,7 +84,6 @@ fn a_new_log_that_has_vanished_is_missed() {
     let (mut storage, _) = open(&disk);
     queue_base(&mut storage, 1);
     storage.run(Default::default()).unwrap();
-    storage.log.mark_end().unwrap();
     let earlier = names(&disk, "log");
     disk.fail_reads_after(0);
     let (mut storage, _) = open(&disk);
@@ -90,10 +92,16 @@ fn a_new_log_that_has_vanished_is_missed() {
     storage.run(Default::default()).unwrap();
     names(&disk, "log").iter().filter(|it| !earlier.contains(it)).for_each(|it| disk.remove(it).unwrap());
 
-    // The second start finds a third log, and the floor in that.
-    for batch in 1..3 {
-        assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
-        let (mut storage, _) = open(&disk);
+    let unrecorded = disk.copy();
+    let record = names(&disk, "end").split_off(2);
+    record.iter().for_each(|name| unrecorded.tamper(name, Vec::clear));
+
+    // Without the record, the second start finds a third log.
+    for (batch, (disk, expected)) in (1..3)
+        .flat_map(|batch| [(&disk, entry(3, 51).at), (&unrecorded, ANY_ENTRY)].map(|case| (batch, case)))
+    {
+        assert_eq!(doubts(disk).set_aside, Some(expected));
+        let (mut storage, _) = open(disk);
         storage.log.append(batch, Vec::new());
         storage.run(Default::default()).unwrap();
     }
@@ -116,7 +124,7 @@ fn a_last_segment_that_has_vanished_is_missed_though_the_frame_before_it_has_bad
         bytes[next..next + 24].iter_mut().step_by(2).for_each(|byte| *byte ^= 1);
     });
     disk.remove(&names(&disk, "log")[1]).unwrap();
-    assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
+    assert_eq!(known_to_lack(&disk), Some(last));
 }
 
 #[test]
@@ -138,38 +146,141 @@ fn a_segment_that_is_cut_short_at_any_byte_may_have_held_what_is_gone() {
     }
 }
 
-/// The last frame is so near the segment's end that no copy of it fits behind it.
 #[test]
-fn a_torn_frame_on_a_full_disk_is_no_damage_and_is_rescued_once_there_is_room() {
-    let disk = MemoryDisk::new(0);
-    let (mut storage, _) = open(&disk);
-    queue_base(&mut storage, 1);
-    storage.run(Default::default()).unwrap();
-    let long = Entry { data: vec![7; 1900].into(), ..entry(3, 51) };
-    storage
-        .log
-        .append(2, [long.clone(), entry(3, 52)].map(|entry| Record::Entry { group: GROUP, entry }).into());
-    storage.run(Default::default()).unwrap();
-    disk.tamper(&names(&disk, "log")[0], |bytes| {
-        let last = starts_of(b"<3/52>", bytes)[0];
-        bytes[last] ^= 1;
+fn a_torn_frame_on_a_full_disk_is_no_damage_and_the_log_goes_on() {
+    let (disk, _) = before_its_record(|| {
+        let (disk, mut storage) = with_entries(0);
+        let long = Entry { data: vec![7; 1900].into(), ..entry(3, 51) };
+        storage.log.append(2, [long, entry(3, 52)].map(|entry| Record::Entry { group: GROUP, entry }).into());
+        (disk, storage)
     });
+    flip_in(&disk, &names(&disk, "log")[0], b"<3/52>");
 
     disk.set_capacity(0);
     let (mut storage, found) = open(&disk);
-    assert!(found.damaged.is_empty() && !found.end_is_unknown);
-    assert_eq!(found.loose, [(GROUP, long.clone())]);
-    storage
-        .log
-        .append(1, vec![Record::State { group: GROUP, term: 4, vote: None, commit: 50, blank: false }]);
-    let flushed = DiskEvent::Flushed { batch: 1 };
-    assert!(!storage.run(Default::default()).unwrap().contains(&flushed));
-    disk.set_capacity(u64::MAX);
-    assert!(storage.run(Default::default()).unwrap().contains(&flushed));
+    assert!(found.damaged.is_empty() && !found.end_is_unknown && found.loose.is_empty());
+    let state = Record::State { group: GROUP, term: 4, vote: None, commit: 50, blank: false };
+    storage.log.append(1, vec![state.clone()]);
+    assert!(storage.run(Default::default()).unwrap().contains(&DiskEvent::Flushed { batch: 1 }));
 
     disk.crash();
     let (_, found) = open(&disk);
     assert!(found.damaged.is_empty() && !found.end_is_unknown);
-    assert_eq!(found.loose, [(GROUP, long)]);
-    assert_eq!(doubts(&disk).torn, Some(entry(3, 52).at));
+    assert_eq!(found.contents[&GROUP].records[1..], [state]);
+}
+
+#[test]
+fn a_log_that_reads_as_zeros_from_any_block_on_is_known_to_lack_what_was_there() {
+    let (original, _) = logged();
+    let mut tried = 0;
+    for (name, bytes) in all_files(&original).into_iter().filter(|(name, _)| name.starts_with("log")) {
+        for start in (0..bytes.len()).step_by(256).filter(|&at| bytes[at..].iter().any(|&byte| byte != 0)) {
+            let disk = original.copy();
+            disk.tamper(&name, |bytes| bytes[start..].fill(0));
+            let later = names(&disk, "log").into_iter().filter(|other| *other > name);
+            later.for_each(|other| disk.tamper(&other, |bytes| bytes.fill(0)));
+            assert_eq!(known_to_lack(&disk), Some(39), "{name} from {start}");
+            tried += 1;
+        }
+    }
+    assert!(tried > 20);
+}
+
+/// The log with its last frame zeroed, and the slot that has its last record.
+fn without_its_last_frame(entries: u64) -> (MemoryDisk, String) {
+    let before = all_files(&with_entries(entries - 1).0);
+    let (disk, _) = with_entries(entries);
+    let slot = names(&disk, "end").into_iter().find(|name| disk.peek(name) != before[name]).unwrap();
+    for name in names(&disk, "log") {
+        disk.tamper(&name, |bytes| match before.get(&name) {
+            Some(old) => bytes.clone_from(old),
+            None => bytes.fill(0),
+        });
+    }
+    (disk, slot)
+}
+
+#[test]
+fn a_last_frame_that_is_gone_with_its_record_does_not_pass_for_unwritten() {
+    for entries in 1..30 {
+        let (disk, slot) = without_its_last_frame(entries);
+        assert_eq!(known_to_lack(&disk.copy()), Some(50 + entries));
+        disk.tamper(&slot, |bytes| bytes.fill(0));
+        assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
+    }
+}
+
+#[test]
+fn one_bad_block_in_each_slot_costs_nothing_and_the_record_is_healed() {
+    let (original, _) = with_entries(3);
+    let slots = names(&original, "end");
+    for (at, is_running) in
+        (0..original.peek(&slots[0]).len()).step_by(256).flat_map(|at| [(at, true), (at, false)])
+    {
+        let (disk, mut storage) = with_entries(3);
+        let mut spoil = |at: usize| {
+            slots.iter().for_each(|slot| disk.tamper(slot, |bytes| bytes[at..][..256].fill(0xa5)));
+            assert!(holdfast_storage::inspect(disk.copy()).unwrap().is_sound(), "at {at}");
+            if is_running {
+                (1..4).for_each(|step| drop(storage.scrubber.step(Duration::from_secs(1000 * step))));
+            } else {
+                storage = open(&disk).0;
+            }
+            storage.run(Default::default()).unwrap();
+        };
+        let half = original.peek(&slots[0]).len() / 2;
+        spoil(at);
+        // The other copy.
+        spoil((at + half) % (2 * half));
+    }
+}
+
+#[test]
+fn a_record_that_vanishes_while_the_node_runs_is_written_again() {
+    let (disk, mut storage) = with_entries(3);
+    lose_the_record(&disk);
+    storage.scrubber.step(Duration::ZERO);
+    storage.run(Default::default()).unwrap();
+    disk.crash();
+    assert_eq!(doubts(&disk).set_aside, None);
+}
+
+/// Other files use up the disk, and entries the log, until the base's frame is the last that fits. The power fails at any point.
+#[test]
+fn a_base_on_a_full_disk_that_goes_bad_has_not_cost_what_it_replaces() {
+    let mut unrecorded = 0;
+    for (entries, changes) in (1..50).flat_map(|entries| (0..10).map(move |changes| (entries, changes))) {
+        let (disk, mut storage) = with_entries(0);
+        disk.set_capacity(0);
+        let mut last = 50;
+        while last < 50 + entries && storage.log.is_idle() {
+            last += 1;
+            storage.log.append(last, vec![Record::Entry { group: GROUP, entry: entry(3, last) }]);
+            storage.run(Default::default()).unwrap();
+        }
+        if !storage.log.is_idle() {
+            continue;
+        }
+        let before = all_files(&disk);
+        storage.log.append(100, vec![empty_base(last)]);
+        disk.fail_after(changes);
+        _ = storage.run(Default::default());
+        disk.crash();
+        for name in names(&disk, "log").into_iter().filter(|name| before.contains_key(name)) {
+            disk.tamper(&name, |bytes| bytes.clone_from(&before[&name]));
+        }
+
+        let (mut storage, found) = open(&disk);
+        if found.contents[&GROUP].records[0] == empty_base(last) {
+            continue;
+        }
+        unrecorded += 1;
+        assert_eq!(found.contents[&GROUP].chunks, [vec![1; 100]], "{entries} entries, {changes} changes");
+        assert!((51..=last).all(|index| recall(&mut storage, index) == [entry(3, index)]));
+    }
+    assert!(unrecorded > 20, "only {unrecorded} bases were lost");
+}
+
+fn empty_base(index: u64) -> Record {
+    Record::Base { group: GROUP, file: None, at: entry(3, index).at, members: Box::default() }
 }

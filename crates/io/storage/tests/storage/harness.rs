@@ -253,7 +253,7 @@ impl Driver {
                     self.storage.submit(DiskOp::Chunk { file, bytes })?;
                     self.storage.submit(DiskOp::Discard { file })?;
                 }
-                66..68 => self.storage.log.mark_end()?,
+                66..68 => drop(self.storage.scrubber.step(self.now)),
                 _ => self.run()?,
             }
         }

@@ -25,9 +25,12 @@ use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
 /// These have failed before, and are too rare for the sample.
-const REGRESSIONS: [u64; 5] = [160_998, 237_527, 1_008_078, 1_157_731, 1_000_117_090];
+const REGRESSIONS: [u64; 7] =
+    [160_998, 237_527, 1_008_078, 1_157_731, 2_422_212, 1_000_117_090, 2_000_000_930];
 /// From this seed on, segments are also cut short. The earlier ones must keep their stories.
 const FIRST_WITH_CUTS: u64 = 1_000_000_000;
+/// From this one on, blocks are also zeroed, and all faults also befall the end record.
+const FIRST_WITH_ZEROS: u64 = 2_000_000_000;
 const THREADS: usize = 4;
 const STARTS: usize = 8;
 const GROUPS: [GroupId; 2] = [GroupId::Home(0), GroupId::Home(1)];
@@ -67,7 +70,6 @@ struct Said {
     /// The base's index and the last entry's, if it mentions the group.
     log: Option<(u64, u64)>,
     loose: BTreeSet<u64>,
-    torn: Option<Position>,
     remains: Option<Remains>,
 }
 
@@ -106,10 +108,6 @@ impl Replay for Start {
         self.groups[number_of(group)].loose.insert(found.at.index);
     }
 
-    fn torn(&mut self, group: GroupId, last: Position) {
-        self.groups[number_of(group)].torn = Some(last);
-    }
-
     fn chunk(&mut self, _: GroupId, _: Bytes) {}
 
     fn pages_lost(&mut self, _: GroupId, _: Vec<u64>) {}
@@ -140,6 +138,7 @@ struct Faults {
     full: bool,
     lost_files: bool,
     cuts: bool,
+    zeros: bool,
     /// No fault, but the catalogue is too large to be in every frame, as on a node with very many groups.
     crowded: bool,
 }
@@ -150,7 +149,6 @@ struct History {
     faults: Faults,
     promised: [Promised; 2],
     is_refusing: bool,
-    is_full: bool,
     has_flipped: bool,
     has_lost_a_segment: bool,
     story: Vec<String>,
@@ -162,7 +160,6 @@ struct Life {
     now: Now,
     /// The base and the last entry of each group that may log.
     logs: [Option<(u64, u64)>; 2],
-    is_torn: [bool; 2],
     is_in_doubt: bool,
     batches: u64,
     unflushed: VecDeque<(u64, Vec<Record>)>,
@@ -193,11 +190,11 @@ impl History {
                 full,
                 lost_files,
                 cuts: seed >= FIRST_WITH_CUTS,
+                zeros: seed >= FIRST_WITH_ZEROS,
                 crowded,
             },
             promised: Default::default(),
             is_refusing: false,
-            is_full: false,
             has_flipped: false,
             has_lost_a_segment: false,
             story: Vec::new(),
@@ -259,7 +256,6 @@ impl History {
             storage,
             now: Now::ZERO,
             logs,
-            is_torn: start.groups.each_ref().map(|said| said.torn.is_some()),
             is_in_doubt: start.end_is_unknown,
             batches: 0,
             unflushed: VecDeque::new(),
@@ -275,7 +271,6 @@ impl History {
             (None, None) if start.may_hide_entries => u64::MAX,
             (None, None) => 0,
         };
-        let admitted = admitted.max(said.torn.map_or(0, |at| at.index));
         if admitted >= self.promised[group].last {
             return Ok(());
         }
@@ -313,8 +308,7 @@ impl History {
         for _ in 0..steps {
             let group = self.random.random_range(0..GROUPS.len());
             match (self.random.random_range(0..100), life.logs[group]) {
-                (0..8, _) => life.storage.log.mark_end_lazily()?,
-                (8..12, _) => life.storage.log.mark_end()?,
+                (0..12, _) => drop(life.storage.scrubber.step(life.now)),
                 (12..22, _) | (22..50, None) => self.rebase(life, group)?,
                 (_, Some((base, last))) => {
                     let next = last + self.random.random_range(1..4);
@@ -348,10 +342,6 @@ impl History {
         let members = Box::new(Members { voters, ..Members::default() });
         let base = Record::Base { group: GROUPS[group], file, at: position(at), members };
         life.logs[group] = Some((at, last));
-        // A stated limit: what a base replaces may have to make room for the frame behind it.
-        if self.is_full {
-            self.promised[group].intact.clear();
-        }
         life.append([base].into_iter().chain(records(group, at, last)).collect());
         Ok(())
     }
@@ -370,13 +360,6 @@ impl History {
         }
         if !life.unflushed.is_empty() {
             return Ok(());
-        }
-        for (number, group) in GROUPS.into_iter().enumerate() {
-            let has_caught_up = life.logs[number].is_some_and(|(_, last)| last >= self.promised[number].last);
-            if has_caught_up && std::mem::take(&mut life.is_torn[number]) {
-                self.story.push(format!("caught up {number}"));
-                life.append(vec![Record::Torn { group, last: None }]);
-            }
         }
         if life.is_in_doubt && life.logs.iter().all(Option::is_some) && self.chance(0.3) {
             self.story.push("forget".into());
@@ -408,7 +391,6 @@ impl History {
         if self.faults.full {
             let room = *[0, 256, 600, 5000, 1 << 30, 1 << 30].choose(&mut self.random).unwrap();
             self.story.push(format!("room {room}"));
-            self.is_full = room < 1 << 30;
             self.disk.set_capacity(self.disk.used_bytes() + room);
         }
         while self.faults.flips && self.chance(0.4) {
@@ -429,6 +411,12 @@ impl History {
         }
         if self.faults.cuts && self.chance(0.2) {
             self.cut();
+        }
+        while self.faults.zeros && self.chance(0.3) {
+            self.zero();
+        }
+        while self.faults.zeros && self.chance(0.4) {
+            self.harm_the_record();
         }
     }
 
@@ -457,11 +445,8 @@ impl History {
     }
 
     fn flip_near(&mut self, name: &str, bytes: &[u8], mut at: usize) {
-        let is_header = |&at: &usize| {
-            [b"RECS", b"ANEW", b"NEXT", b"MARK", b"MFST", b"CTLG"]
-                .iter()
-                .any(|it| bytes[at..].starts_with(*it))
-        };
+        let is_header =
+            |&at: &usize| [b"RECS", b"NEXT", b"CTLG"].iter().any(|it| bytes[at..].starts_with(*it));
         if self.chance(0.5) {
             at = (0..=at).rfind(is_header).map_or(at, |start| (start + 10).min(bytes.len() - 1));
         }
@@ -509,6 +494,39 @@ impl History {
         self.disk.tamper(&name, |bytes| bytes.truncate(at));
     }
 
+    /// One block, a few, or all the rest of the segment.
+    fn zero(&mut self) {
+        let Some((name, bytes, at)) = self.pick_place() else { return };
+        let start = at - at % 256;
+        let end = bytes.len().min(start + 256 * *[1, 1, 3, 1000].choose(&mut self.random).unwrap());
+        self.spoil_cell_at(&bytes, start);
+        self.spoil_cell_at(&bytes, end - 1);
+        self.spoil(&bytes[start..end]);
+        self.story.push(format!("zero {name} at {start}..{end}"));
+        self.has_flipped = true;
+        self.disk.tamper(&name, |bytes| bytes[start..end].fill(0));
+    }
+
+    fn harm_the_record(&mut self) {
+        let Some(name) = names(&self.disk, "end").choose(&mut self.random).cloned() else { return };
+        let length = self.disk.peek(&name).len();
+        let at = self.random.random_range(0..length.max(1));
+        let how = self.random.random_range(0..6);
+        self.story.push(format!("harm {how} to {name} at {at}"));
+        self.has_flipped |= how > 1;
+        self.is_refusing |= how <= 1;
+        match how {
+            0 => self.disk.refuse_block(&name, at),
+            1 => (0..length).step_by(256).for_each(|at| self.disk.refuse_block(&name, at)),
+            2 => {
+                self.disk.tamper(&name, |bytes| bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1))
+            }
+            3 => self.disk.tamper(&name, |bytes| bytes.fill(0)),
+            4 => self.disk.tamper(&name, |bytes| bytes.truncate(at)),
+            _ => self.disk.remove(&name).and_then(|()| self.disk.flush_names()).unwrap(),
+        }
+    }
+
     fn spoil_cell_at(&mut self, bytes: &[u8], at: usize) {
         for cell in (0..=at).filter(|&start| bytes[start..].starts_with(b"CELL")) {
             let length = bytes[cell + 4..].first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
@@ -529,7 +547,7 @@ fn records(group: usize, after: u64, last: u64) -> impl Iterator<Item = Record> 
 }
 
 fn headers_in(bytes: &[u8]) -> Vec<String> {
-    let tags = ["RECS", "ANEW", "NEXT", "MARK", "MFST", "CTLG", "CELL"];
+    let tags = ["RECS", "NEXT", "CTLG", "CELL"];
     let tag_at = |at: usize| tags.iter().find(|tag| bytes[at..].starts_with(tag.as_bytes()));
     (0..bytes.len()).filter_map(|at| Some(format!("{}@{at}", tag_at(at)?))).collect()
 }
@@ -563,6 +581,11 @@ fn no_history_of_starts_denies_or_deletes_an_acknowledged_entry() {
 #[test]
 fn nor_does_one_in_which_segments_are_cut_short() {
     assert_all_pass(FIRST_WITH_CUTS..FIRST_WITH_CUTS + SAMPLE.end);
+}
+
+#[test]
+fn nor_does_one_in_which_blocks_are_zeroed_and_the_end_record_is_damaged() {
+    assert_all_pass(FIRST_WITH_ZEROS..FIRST_WITH_ZEROS + SAMPLE.end);
 }
 
 fn assert_all_pass(seeds: Range<u64>) {

@@ -41,7 +41,8 @@ fn a_checkpoint_overwrites_the_spare_one_which_goes_when_room_is_short() {
         driver.run().unwrap();
         assert!(has_taken_over && names(&disk, "checkpoint").len() == GROUPS.len() + 1);
         let usage = driver.storage.meter.usage();
-        assert_eq!(usage.checkpoint_bytes + usage.log_bytes, disk.used_bytes());
+        let end_bytes: usize = names(&disk, "end").iter().map(|name| disk.peek(name).len()).sum();
+        assert_eq!(usage.checkpoint_bytes + usage.log_bytes + end_bytes as u64, disk.used_bytes());
         let crashed = disk.copy();
         crashed.crash();
         assert!(Driver::open(crashed, Config::tiny(), 0).unwrap().contents() == driver.contents());

@@ -1,7 +1,6 @@
 //! What is kept of a damaged directory, and what can still be read of it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_storage::{Config, Disk, MemoryDisk, Storage};
@@ -29,7 +28,7 @@ pub fn open(disk: &MemoryDisk) -> (Storage, Collected) {
 }
 
 /// A log of many segments, whose base is in a frame with entries that it restates, and in which a term replaces another's entries.
-fn logged() -> (MemoryDisk, Vec<Entry>) {
+pub fn logged() -> (MemoryDisk, Vec<Entry>) {
     let record = |term, index| Record::Entry { group: GROUP, entry: entry(term, index) };
     let base = |at| Record::Base { group: GROUP, file: None, at, members: Box::default() };
     let mut batches = vec![vec![base(Position::default()), record(1, 1), record(1, 2)]];
@@ -44,19 +43,43 @@ fn logged() -> (MemoryDisk, Vec<Entry>) {
         storage.log.append(batch, records);
         storage.run(Default::default()).unwrap();
     }
-    storage.log.mark_end().unwrap();
     (disk, (2..40).map(|index| entry(if index < 16 { 1 } else { 3 }, index)).collect())
 }
 
-fn recall(storage: &mut Storage, from: u64) -> Vec<Entry> {
+pub fn recall(storage: &mut Storage, from: u64) -> Vec<Entry> {
     match storage.submit(DiskOp::Read { group: GROUP, from, most_bytes: 1 }).unwrap() {
         Some(DiskEvent::Read { entries, .. }) => entries,
         other => panic!("{other:?} answers no read"),
     }
 }
 
-fn all_files(disk: &MemoryDisk) -> BTreeMap<String, Vec<u8>> {
+pub fn all_files(disk: &MemoryDisk) -> BTreeMap<String, Vec<u8>> {
     names(disk, "").into_iter().map(|name| (name.clone(), disk.peek(&name))).collect()
+}
+
+/// The last entry that a start knows the group to have had, if it takes the group for damaged and is sure of that entry.
+pub fn known_to_lack(disk: &MemoryDisk) -> Option<u64> {
+    let (_, found) = open(disk);
+    let is_sure = |it: &&Remains| it.is_final && it.may_have_held == it.outline.last && !found.end_is_unknown;
+    found.remains.get(&GROUP).filter(is_sure).map(|it| it.outline.last.index)
+}
+
+pub fn lose_the_record(disk: &MemoryDisk) {
+    names(disk, "end").iter().for_each(|name| disk.remove(name).unwrap());
+}
+
+/// Stages a log with something queued, whose writer then stops as soon as that frame is flushed, before its end is recorded.
+pub fn before_its_record(stage: impl Fn() -> (MemoryDisk, Storage)) -> (MemoryDisk, Storage) {
+    let stop_after = |changes| {
+        let (disk, mut storage) = stage();
+        disk.fail_after(changes);
+        let has_stopped = storage.log.flush().is_err();
+        disk.mend();
+        has_stopped.then_some((disk, storage))
+    };
+    let all_changes = (0..).find(|&changes| stop_after(changes).is_none()).unwrap();
+    // The record is one write and one flush.
+    stop_after(all_changes - 2).unwrap()
 }
 
 #[test]
@@ -85,33 +108,29 @@ fn a_bad_bit_anywhere_in_the_log_costs_at_most_one_entry_and_it_is_known_which()
     assert!(costly > 200, "only {costly} flips hit an entry");
 }
 
-/// It was flushed, and no mark follows it. Its entries are 40 to 43 of one group, and one of a new term in another.
+/// Its entries are 40 to 43 of one group, one of another, and two of a new term in a third.
 #[test]
-fn a_bad_bit_in_the_last_frame_costs_no_entry_before_it_and_none_of_another_group() {
+fn a_bad_bit_in_the_last_frame_costs_no_other_entry_and_it_is_known_what_the_frame_held() {
     let (original, _) = logged();
     let (mut storage, _) = open(&original);
     let others = [GroupId::Home(1), GroupId::Home(2)];
-    let base = |group| Record::Base { group, file: None, at: entry(3, 50).at, members: Box::default() };
-    let record = |group, term, index| Record::Entry { group, entry: entry(term, index) };
+    let base = |group| Record::Base { group, file: None, at: entry(3, 49).at, members: Box::default() };
     storage.log.append(1, others.map(base).into());
     storage.run(Default::default()).unwrap();
-    let own: Vec<Record> = (40..44).map(|index| record(GROUP, 3, index)).collect();
-    // The entry of term 4 may follow one that has replaced entry 50.
-    let rest = [record(others[0], 3, 51), record(others[1], 4, 50), record(others[1], 4, 51)];
-    storage.log.append(2, [&own[..], &rest].concat());
-    // The node stops after one write and one flush, before the frame that a new term calls for.
-    original.fail_after(2);
-    assert!(storage.log.flush().is_err());
-    original.mend();
-    let earlier = open(&original.copy()).1.contents[&GROUP].records.len() - own.len();
+    let own = (40..44).map(|index| (GROUP, entry(3, index)));
+    let rest = [(others[0], entry(3, 50)), (others[1], entry(4, 50)), (others[1], entry(4, 51))];
+    let entries: Vec<(GroupId, Entry)> = own.chain(rest).collect();
+    storage
+        .log
+        .append(2, entries.iter().cloned().map(|(group, entry)| Record::Entry { group, entry }).collect());
+    assert_eq!(storage.log.flush().unwrap(), Some(DiskEvent::Flushed { batch: 2 }));
 
     let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).position(|it| it == part);
     let (name, bytes) =
         all_files(&original).into_iter().find(|(_, it)| find(it, b"<3/40>").is_some()).unwrap();
-    let place = |term, index| find(&bytes, &entry(term, index).data).unwrap();
-    let header = bytes[..place(3, 40)].windows(4).rposition(|tag| tag == b"RECS").unwrap();
-    let flips = [(header + 5, 4), (header + 60, 4), (place(3, 40), 0), (place(3, 42), 2), (place(4, 50), 4)];
-    for (at, kept) in flips {
+    let place = |nth: usize| (find(&bytes, &entries[nth].1.data).unwrap(), Some(nth));
+    let header = bytes[..place(0).0].windows(4).rposition(|tag| tag == b"RECS").unwrap();
+    for (at, lost) in [(header + 5, None), (header + 60, None), place(0), place(2), place(5)] {
         for changes in 0.. {
             let disk = original.copy();
             disk.tamper(&name, |bytes| bytes[at] ^= 1);
@@ -124,11 +143,16 @@ fn a_bad_bit_in_the_last_frame_costs_no_entry_before_it_and_none_of_another_grou
             } else {
                 disk.mend()
             }
-            let (_, found) = open(&disk);
-            assert!(found.damaged.is_empty() && !found.end_is_unknown);
-            assert_eq!(found.contents[&GROUP].records[earlier..], own[..kept], "at {at}");
-            assert_eq!(found.contents[&others[0]].records[1..], rest[..1]);
-            assert_eq!(found.contents[&others[1]].records[1..], []);
+            let (mut storage, found) = open(&disk);
+            assert!(!found.end_is_unknown);
+            for (nth, (group, entry)) in entries.iter().enumerate() {
+                let remains = &found.remains[group];
+                assert!(remains.is_final && remains.outline.position(entry.at.index) == Some(entry.at));
+                let read = storage.recall.read(*group, entry.at.index, 1);
+                let is_read =
+                    matches!(read, DiskEvent::Read { entries, .. } if entries.first() == Some(entry));
+                assert_eq!(is_read, lost != Some(nth), "entry {nth}, at {at}");
+            }
             if has_started {
                 break;
             }
@@ -171,7 +195,6 @@ fn read_errors_are_never_the_end_and_destroy_nothing() {
     let mut driver = Driver::open(original.clone(), Config::tiny(), 0).unwrap();
     driver.checkpoint_all().unwrap();
     driver.load(60).unwrap();
-    driver.storage.log.mark_end().unwrap();
     let expected = driver.contents().clone();
     for reads in 0.. {
         let disk = original.copy();
@@ -193,7 +216,7 @@ fn read_errors_are_never_the_end_and_destroy_nothing() {
 }
 
 #[test]
-fn a_last_segment_that_is_cut_short_or_unreadable_at_its_end_has_no_known_end() {
+fn a_last_segment_that_is_cut_short_or_unreadable_at_its_end_is_known_to_lack_its_entries() {
     let (original, _) = logged();
     let last = |disk: &MemoryDisk| {
         let mut finds = all_files(disk)
@@ -204,14 +227,14 @@ fn a_last_segment_that_is_cut_short_or_unreadable_at_its_end_has_no_known_end() 
     let (name, at) = last(&original);
     let cut = original.copy();
     cut.tamper(&name, |bytes| bytes.truncate(at));
-    assert!(open(&cut).1.end_is_unknown);
+    assert_eq!(known_to_lack(&cut), Some(39));
 
     let unreadable = original.copy();
     (at..unreadable.peek(&name).len()).for_each(|at| unreadable.refuse_block(&name, at));
-    assert!(open(&unreadable).1.end_is_unknown);
+    assert_eq!(known_to_lack(&unreadable), Some(39));
 }
 
-/// The frames that would prove the damaged one to be flushed are those that the disk refuses.
+/// The disk refuses all the frames behind the damaged one.
 #[test]
 fn a_damaged_frame_before_unreadable_blocks_is_not_taken_for_a_torn_one() {
     let (original, _) = logged();
@@ -219,8 +242,7 @@ fn a_damaged_frame_before_unreadable_blocks_is_not_taken_for_a_torn_one() {
     let files = all_files(&original);
     let mut frames = Vec::new();
     for (name, bytes) in &files {
-        let begins_frame =
-            |&at: &usize| [b"RECS", b"NEXT", b"MARK"].iter().any(|it| bytes[at..].starts_with(*it));
+        let begins_frame = |&at: &usize| [b"RECS", b"NEXT"].iter().any(|it| bytes[at..].starts_with(*it));
         frames.extend((0..bytes.len()).step_by(256).filter(begins_frame).map(|at| (name, at)));
     }
     assert!(frames.len() > 10);
@@ -229,11 +251,11 @@ fn a_damaged_frame_before_unreadable_blocks_is_not_taken_for_a_torn_one() {
         for at in [start + 5, start + 30] {
             let disk = original.copy();
             disk.tamper(name, |bytes| bytes[at] ^= 1);
-            for (other, bytes) in &files {
+            for (other, bytes) in files.iter().filter(|(other, _)| other.starts_with("log")) {
                 let hidden = (0..bytes.len()).step_by(256).filter(|&block| (other, block) >= next);
                 hidden.for_each(|block| disk.refuse_block(other, block));
             }
-            assert!(open(&disk).1.end_is_unknown, "{name} at {at}");
+            assert_eq!(known_to_lack(&disk), Some(39), "{name} at {at}");
             disk.read_well();
             disk.tamper(name, |bytes| bytes[at] ^= 1);
             assert!(open(&disk).1.contents == expected, "{name} at {at}");
@@ -247,6 +269,13 @@ fn checkpoints_are_kept_when_the_log_that_names_them_is_gone() {
     Driver::open(disk.clone(), Config::tiny(), 0).unwrap().checkpoint_all().unwrap();
     let before = names(&disk, "checkpoint");
     names(&disk, "log").iter().for_each(|name| disk.remove(name).unwrap());
+    let recorded = disk.copy();
+    let (mut storage, collected) = open(&recorded);
+    storage.run(Default::default()).unwrap();
+    assert_eq!(collected.damaged, GROUPS.into());
+    assert_eq!(names(&recorded, "checkpoint"), before);
+
+    lose_the_record(&disk);
     for _ in 0..2 {
         let (mut storage, collected) = open(&disk);
         assert!(collected.end_is_unknown);
@@ -261,7 +290,7 @@ fn checkpoints_are_kept_when_the_log_that_names_them_is_gone() {
 }
 
 #[test]
-fn a_large_catalogue_is_not_written_with_every_flush() {
+fn a_large_catalogue_is_not_in_every_frame() {
     let disk = MemoryDisk::new(0);
     let config = Config { min_segment_bytes: 1 << 20, max_segment_bytes: 1 << 20, ..Config::default() };
     let mut storage = Storage::open(disk.clone(), IDENTITY, config, &mut Collected::default()).unwrap();
@@ -285,24 +314,24 @@ fn a_large_catalogue_is_not_written_with_every_flush() {
 
 /// The last frame is whole, and the log's end lies beyond the file's.
 #[test]
-fn a_segment_that_is_cut_short_in_a_frames_padding_and_has_a_bad_block_has_no_known_end() {
+fn a_segment_that_is_cut_short_in_a_frames_padding_and_has_a_bad_block_is_known_to_lack_it() {
     let (original, _) = logged();
     let holds_last = |bytes: &[u8]| bytes.windows(6).any(|it| it == b"<3/39>");
     let (name, bytes) = all_files(&original).into_iter().rfind(|(_, bytes)| holds_last(bytes)).unwrap();
-    let mark = bytes.windows(4).rposition(|tag| tag == b"MARK").unwrap();
-    assert_eq!(bytes[mark - 1], 0, "the frame has no padding");
-    for refused in (0..mark).step_by(256) {
+    let end = bytes.iter().rposition(|&byte| byte != 0).unwrap().next_multiple_of(256);
+    assert_eq!(bytes[end - 1], 0, "the frame has no padding");
+    for refused in (0..end).step_by(256) {
         let disk = original.copy();
-        disk.tamper(&name, |bytes| bytes.truncate(mark - 1));
+        disk.tamper(&name, |bytes| bytes.truncate(end - 1));
         disk.refuse_block(&name, refused);
-        assert!(open(&disk).1.end_is_unknown);
+        assert_eq!(known_to_lack(&disk), Some(39));
     }
 }
 
-/// Unlike those of the other tests of power losses, these entries follow each other, so a start may keep some of a torn frame.
+/// Unlike those of the other tests of power losses, these entries follow each other, so a start could keep some of a torn frame.
 #[test]
-fn power_losses_leave_every_flushed_entry_and_then_a_beginning_of_the_others() {
-    let mut partial = 0;
+fn power_losses_leave_every_flushed_entry_and_then_only_whole_batches() {
+    let mut unreported = 0;
     for seed in 0..300 {
         let disk = MemoryDisk::new(seed);
         let mut random = SmallRng::seed_from_u64(seed);
@@ -323,7 +352,8 @@ fn power_losses_leave_every_flushed_entry_and_then_a_beginning_of_the_others() {
                     assert!(expected.eq(found.contents[&group].records[1..].iter().cloned()), "seed {seed}");
                     assert!((flushed..=written).contains(&last), "seed {seed}");
                 }
-                partial += usize::from(lasts.iter().any(|&last| last != lasts[0]));
+                assert_eq!(lasts, [lasts[0]; 4], "seed {seed}");
+                unreported += usize::from(lasts[0] > flushed);
                 flushed = lasts.into_iter().min().unwrap();
                 for batch in 1.. {
                     written = written.max(flushed + random.random_range(1..4));
@@ -343,12 +373,11 @@ fn power_losses_leave_every_flushed_entry_and_then_a_beginning_of_the_others() {
             if random.random_bool(0.8) { disk.crash() } else { disk.mend() }
         }
     }
-    assert!(partial > 20, "only {partial} starts kept part of a batch");
+    assert!(unreported > 20, "only {unreported} starts kept a batch that was not reported");
 }
 
-/// The frame was flushed, so its intact entries may have been acknowledged. The start writes them again in its place.
 #[test]
-fn a_power_loss_during_the_rescue_of_the_last_frame_costs_no_entry() {
+fn a_power_loss_during_a_start_with_a_damaged_last_frame_costs_no_entry() {
     for seed in 0..40 {
         for changes in 0.. {
             let disk = MemoryDisk::new(seed);
@@ -368,9 +397,9 @@ fn a_power_loss_during_the_rescue_of_the_last_frame_costs_no_entry() {
             let has_started =
                 Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default()).is_ok();
             disk.crash();
-            let (_, found) = open(&disk);
-            assert!(found.damaged.is_empty() && !found.end_is_unknown);
-            assert!(found.contents[&GROUP].records[1..] == entries[..4], "seed {seed}, {changes} changes");
+            assert_eq!(known_to_lack(&disk), Some(5), "seed {seed}, {changes} changes");
+            let (mut storage, _) = open(&disk);
+            assert!((1..5).all(|index| recall(&mut storage, index) == [entry(1, index)]));
             if has_started {
                 break;
             }
@@ -378,26 +407,27 @@ fn a_power_loss_during_the_rescue_of_the_last_frame_costs_no_entry() {
     }
 }
 
-fn flip_in(disk: &MemoryDisk, name: &str, part: &[u8]) {
+pub fn flip_in(disk: &MemoryDisk, name: &str, part: &[u8]) {
     disk.tamper(name, |bytes| {
         let at = bytes.windows(part.len()).position(|it| it == part).unwrap();
         bytes[at] ^= 1;
     });
 }
 
-/// With so many groups, few frames have a catalogue. So one bad bit leaves whole frames that none accounts for.
-#[test]
-fn whole_frames_behind_a_hole_that_no_catalogue_follows_give_loose_entries() {
+fn roomy() -> Config {
+    Config { min_segment_bytes: 1 << 20, ..Config::default() }
+}
+
+fn large_base(home: u32) -> Record {
+    let members = Box::new(Members { voters: (0..200).collect(), ..Members::default() });
+    Record::Base { group: GroupId::Home(home), file: None, at: entry(3, 50).at, members }
+}
+
+/// With so many groups, few frames have a catalogue. So the bad bit in entry 53 leaves whole frames that none accounts for.
+fn with_a_hole_that_no_catalogue_follows() -> MemoryDisk {
     let disk = MemoryDisk::new(0);
-    let config = Config { min_segment_bytes: 1 << 20, ..Config::default() };
-    let mut storage = Storage::open(disk.clone(), IDENTITY, config, &mut Collected::default()).unwrap();
-    let base = |home| Record::Base {
-        group: GroupId::Home(home),
-        file: None,
-        at: entry(3, 50).at,
-        members: Box::new(Members { voters: (0..200).collect(), ..Members::default() }),
-    };
-    storage.log.append(1, (0..200).map(base).collect());
+    let mut storage = Storage::open(disk.clone(), IDENTITY, roomy(), &mut Collected::default()).unwrap();
+    storage.log.append(1, (0..200).map(large_base).collect());
     storage.run(Default::default()).unwrap();
     for index in 51..56 {
         storage.log.append(index, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
@@ -405,15 +435,28 @@ fn whole_frames_behind_a_hole_that_no_catalogue_follows_give_loose_entries() {
     }
     drop(storage);
     flip_in(&disk, &names(&disk, "log")[0], &entry(3, 53).data);
+    disk
+}
 
+#[test]
+fn with_very_many_groups_a_bad_bit_still_harms_only_those_in_its_frame() {
+    let disk = with_a_hole_that_no_catalogue_follows();
+    assert_eq!(open(&disk).1.damaged, [GROUP].into());
+    assert_eq!(known_to_lack(&disk), Some(55));
+}
+
+#[test]
+fn whole_frames_behind_a_hole_that_no_catalogue_follows_give_loose_entries() {
+    let disk = with_a_hole_that_no_catalogue_follows();
+    lose_the_record(&disk);
     // The second start finds a new log behind the old one.
     for _ in 0..2 {
         let mut found = Collected::default();
-        let mut storage = Storage::open(disk.clone(), IDENTITY, config, &mut found).unwrap();
+        let mut storage = Storage::open(disk.clone(), IDENTITY, roomy(), &mut found).unwrap();
         assert!(found.end_is_unknown);
         assert_eq!(found.remains[&GROUP].outline.last.index, 52);
         assert_eq!(found.loose, [54, 55].map(|index| (GROUP, entry(3, index))));
-        storage.log.append(1, vec![base(1)]);
+        storage.log.append(1, vec![large_base(1)]);
         storage.run(Default::default()).unwrap();
     }
 }
@@ -455,27 +498,26 @@ pub fn queue_base(storage: &mut Storage, file: u64) {
     storage.log.append(file, vec![base]);
 }
 
-/// A log with a base and that many entries, whose writer has stopped between the two flushes of a second base.
-fn between_two_flushes(entries: u64) -> (MemoryDisk, Storage) {
-    for changes in 0.. {
-        let disk = MemoryDisk::new(0);
-        let (mut storage, _) = open(&disk);
-        queue_base(&mut storage, 1);
+/// A log with a base and that many entries.
+pub fn with_entries(entries: u64) -> (MemoryDisk, Storage) {
+    let disk = MemoryDisk::new(0);
+    let (mut storage, _) = open(&disk);
+    queue_base(&mut storage, 1);
+    storage.run(Default::default()).unwrap();
+    for index in 51..51 + entries {
+        storage.log.append(1, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
         storage.run(Default::default()).unwrap();
-        for index in 51..51 + entries {
-            storage.log.append(1, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
-            storage.run(Default::default()).unwrap();
-        }
-        queue_base(&mut storage, 2);
-        let flushes = storage.meter.usage().flushes;
-        disk.fail_after(changes);
-        assert!(storage.log.flush().is_err());
-        disk.mend();
-        if storage.meter.usage().flushes > flushes {
-            return (disk, storage);
-        }
     }
-    unreachable!()
+    (disk, storage)
+}
+
+/// The same, whose writer has stopped between the flush of a second base and that of its record.
+fn between_two_flushes(entries: u64) -> (MemoryDisk, Storage) {
+    before_its_record(|| {
+        let (disk, mut storage) = with_entries(entries);
+        queue_base(&mut storage, 2);
+        (disk, storage)
+    })
 }
 
 /// Flips a bit in the header of the frame that was the last in `before`. One of the two bases must come back, with all that follows it.
@@ -491,68 +533,44 @@ fn assert_survives_a_bad_bit(disk: &MemoryDisk, before: &BTreeMap<String, Vec<u8
 
 /// The keeper has a thread of its own. The entries move the base to every place in a segment.
 #[test]
-fn the_keeper_deletes_nothing_that_a_base_replaces_until_a_frame_follows_it() {
+fn the_keeper_deletes_nothing_that_a_base_replaces_until_it_is_recorded() {
     for entries in 0..40 {
         let (disk, mut storage) = between_two_flushes(entries);
         let before = all_files(&disk);
         storage.keeper.tend(Default::default()).unwrap();
         assert_survives_a_bad_bit(&disk.copy(), &before, entries);
 
+        let (disk, mut storage) = with_entries(entries);
+        queue_base(&mut storage, 2);
         storage.run(Default::default()).unwrap();
         assert_eq!(names(&disk, "checkpoint").len(), 1);
     }
 }
 
-/// A start marks the log's end, but the next write may be torn, and take the mark with it.
 #[test]
-fn a_start_deletes_nothing_that_a_base_replaces_until_a_frame_follows_it() {
+fn a_start_deletes_nothing_that_a_base_replaces_until_it_is_recorded() {
     for entries in 0..40 {
         let (disk, _) = between_two_flushes(entries);
         let before = all_files(&disk);
         open(&disk).0.run(Default::default()).unwrap();
         assert_eq!(names(&disk, "checkpoint").len(), 1);
-        for name in names(&disk, "log") {
-            disk.tamper(&name, |bytes| {
-                if let Some(mark) = bytes.windows(4).position(|tag| tag == b"MARK") {
-                    bytes[mark..mark + 64].fill(0);
-                }
-            });
-        }
         assert_survives_a_bad_bit(&disk, &before, entries);
     }
 }
 
-/// The node vouches for the entry once it has started. The next write may be torn, and take the start's mark with it.
+/// The node vouches for the entry once it has started.
 #[test]
-fn a_start_writes_the_frame_behind_a_terms_first_entry() {
+fn a_start_records_a_frame_that_it_finds_behind_the_recorded_end() {
     for entries in 0..40 {
         let first = entry(4, 51 + entries);
-        let stop_after = |changes| {
-            let disk = MemoryDisk::new(0);
-            let (mut storage, _) = open(&disk);
-            queue_base(&mut storage, 1);
-            storage.run(Default::default()).unwrap();
-            for index in 51..51 + entries {
-                storage.log.append(1, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
-                storage.run(Default::default()).unwrap();
-            }
+        let (disk, _) = before_its_record(|| {
+            let (disk, mut storage) = with_entries(entries);
             storage.log.append(2, vec![Record::Entry { group: GROUP, entry: first.clone() }]);
-            let flushes = storage.meter.usage().flushes;
-            disk.fail_after(changes);
-            assert!(storage.log.flush().is_err());
-            disk.mend();
-            (storage.meter.usage().flushes > flushes).then_some(disk)
-        };
-        let disk = (0..).find_map(stop_after).unwrap();
+            (disk, storage)
+        });
         let before = all_files(&disk);
         drop(open(&disk));
-        for name in names(&disk, "log") {
-            disk.tamper(&name, |bytes| {
-                if let Some(mark) = bytes.windows(4).position(|tag| tag == b"MARK") {
-                    bytes[mark..mark + 64].fill(0);
-                }
-            });
-        }
+        disk.crash();
         let last_frame = |bytes: &[u8]| bytes.windows(4).rposition(|tag| tag == b"RECS");
         let (name, at) =
             before.iter().rev().find_map(|(name, bytes)| Some((name, last_frame(bytes)?))).unwrap();
@@ -566,7 +584,7 @@ fn a_start_writes_the_frame_behind_a_terms_first_entry() {
     }
 }
 
-/// To the header that ends a segment. After the first it can still be recognised.
+/// To the header that ends a segment.
 const HARMS: [fn(&mut [u8]); 2] = [|header| header[0] ^= 1, wipe];
 
 fn wipe(header: &mut [u8]) {
@@ -595,14 +613,13 @@ fn with_damage_on_both_sides_of_a_segments_end(harm: fn(&mut [u8])) -> (MemoryDi
 #[test]
 fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {
     for (disk, last) in HARMS.map(with_damage_on_both_sides_of_a_segments_end) {
-        let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
-        assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+        assert_eq!(known_to_lack(&disk), Some(last));
+        assert_eq!(recall(&mut open(&disk).0, last), [entry(3, last)]);
     }
 }
 
-/// A start after a power loss finds no mark. It then cannot tell a block that it is refused, behind the last frame, from a later frame.
 #[test]
-fn a_bad_block_that_the_log_has_yet_to_reach_is_found_and_left_behind() {
+fn a_bad_block_that_the_log_has_yet_to_reach_is_no_damage() {
     let loaded = || {
         let disk = MemoryDisk::new(0);
         let mut driver = Driver::open(disk.clone(), Config::tiny(), 1).unwrap();
@@ -613,29 +630,32 @@ fn a_bad_block_that_the_log_has_yet_to_reach_is_found_and_left_behind() {
         driver.load(1).unwrap();
         (disk, driver)
     };
-    let end_is_unknown = |disk: &MemoryDisk| holdfast_storage::inspect(disk.copy()).unwrap().end_is_unknown;
     let (disk, _) = loaded();
     let segments = names(&disk, "log");
-    let mut harmful = 0;
+    let mut ahead = 0;
     for (name, is_first_block) in segments.iter().flat_map(|name| [(name, true), (name, false)]) {
-        let (disk, mut driver) = loaded();
+        let (disk, driver) = loaded();
+        let before = holdfast_storage::inspect(disk.copy()).unwrap().holes;
         disk.refuse_block(name, if is_first_block { 0 } else { disk.peek(name).len() - 1 });
-        harmful += u32::from(end_is_unknown(&disk));
-        for pass in 0..3 {
-            driver.storage.scrubber.step(Duration::from_secs(10 * pass));
-            driver.load(1).unwrap();
-        }
-        assert!(!end_is_unknown(&disk), "{name}, in its first block: {is_first_block}");
         disk.crash();
-        assert!(Driver::open(disk, Config::tiny(), 0).unwrap().contents() == driver.contents());
+        let report = holdfast_storage::inspect(disk.copy()).unwrap();
+        assert!(!report.end_is_unknown, "{name}, in its first block: {is_first_block}");
+        if report.holes != before {
+            continue;
+        }
+        ahead += 1;
+        let mut next = Driver::open(disk.clone(), Config::tiny(), 0).unwrap();
+        assert!(next.damaged.is_empty() && next.contents() == driver.contents());
+        next.load(40).unwrap();
+        disk.crash();
+        assert!(Driver::open(disk, Config::tiny(), 0).unwrap().contents() == next.contents());
     }
-    assert!(harmful >= 4, "the head segment and three spares should each matter, and {harmful} did");
+    assert!(ahead >= 4, "the head segment and three spares should each have been hit, and {ahead} were");
 }
 
 /// What a start takes the group's log to have held, beyond what it has.
 #[derive(Default)]
 pub struct Doubts {
-    pub torn: Option<Position>,
     pub set_aside: Option<Position>,
     pub may_hide_entries: bool,
 }
@@ -653,10 +673,6 @@ impl Replay for Doubts {
 
     fn checkpoint_damaged(&mut self, _: GroupId) {}
 
-    fn torn(&mut self, _: GroupId, last: Position) {
-        self.torn = Some(last);
-    }
-
     fn set_aside(&mut self, _: GroupId, remains: Remains) {
         self.set_aside = Some(remains.may_have_held);
     }
@@ -668,8 +684,8 @@ pub fn doubts(disk: &MemoryDisk) -> Doubts {
     doubts
 }
 
-/// A log that ends with a frame of entries 51 and 52, and that many empty frames. The parts are the header, a manifest, the
-/// catalogue, the entries and the other manifest, and then those of each empty frame. A bit flips in each that is `bad`.
+/// A log that ends with a frame of entries 51 and 52, and that many empty frames. The parts are the header, the
+/// catalogue and the entries, and then those of each empty frame. A bit flips in each that is `bad`.
 fn with_bad_parts(empty_frames: u64, bad: &[usize]) -> MemoryDisk {
     let disk = MemoryDisk::new(0);
     let (mut storage, _) = open(&disk);
@@ -686,8 +702,7 @@ fn with_bad_parts(empty_frames: u64, bad: &[usize]) -> MemoryDisk {
     disk.tamper(&names(&disk, "log")[0], |bytes| {
         let first = bytes.windows(6).position(|it| it == b"<3/51>").unwrap();
         let frame = bytes[..first].windows(4).rposition(|tag| tag == b"RECS").unwrap();
-        let is_part =
-            |&at: &usize| [b"RECS", b"MFST", b"CTLG", b"CELL"].iter().any(|it| bytes[at..].starts_with(*it));
+        let is_part = |&at: &usize| [b"RECS", b"CTLG", b"CELL"].iter().any(|it| bytes[at..].starts_with(*it));
         let parts: Vec<usize> = (frame..bytes.len()).filter(is_part).collect();
         bad.iter().for_each(|&part| bytes[parts[part] + 10] ^= 1);
     });
@@ -695,57 +710,52 @@ fn with_bad_parts(empty_frames: u64, bad: &[usize]) -> MemoryDisk {
 }
 
 #[test]
-fn a_last_frame_tells_what_it_has_lost_unless_both_manifests_and_one_more_part_are_bad() {
-    for pattern in 0..64 {
-        let bad: Vec<usize> = (0..6).filter(|part| pattern >> part & 1 == 1).collect();
-        let is_bad = |part| bad.contains(&part);
-        let has_lost_an_entry = is_bad(3) || is_bad(4);
-        let expected = match is_bad(1) && is_bad(5) && (is_bad(0) || has_lost_an_entry) {
-            true => Some(ANY_ENTRY),
-            false => has_lost_an_entry.then_some(entry(3, 52).at),
-        };
+fn it_is_known_what_a_last_frame_has_lost_whichever_parts_of_it_are_bad() {
+    for pattern in 1..16 {
+        let bad: Vec<usize> = (0..4).filter(|part| pattern >> part & 1 == 1).collect();
         let disk = with_bad_parts(0, &bad);
-        // The first start overwrites the frame.
         for _ in 0..2 {
-            assert_eq!(doubts(&disk).torn, expected, "{bad:?}");
+            assert_eq!(known_to_lack(&disk), Some(52), "{bad:?}");
         }
     }
 }
 
 #[test]
-fn a_hole_that_no_catalogue_follows_may_have_held_what_its_manifests_name_or_else_anything() {
-    let later_catalogue = 8;
-    let named = entry(3, 52).at;
-    for (bad, expected) in [(&[4][..], named), (&[1, 4], named), (&[0, 4, 5], named), (&[1, 4, 5], ANY_ENTRY)]
-    {
-        let disk = with_bad_parts(1, &[bad, &[later_catalogue]].concat());
-        for _ in 0..2 {
-            assert_eq!(doubts(&disk).set_aside, Some(expected), "{bad:?}");
+fn a_hole_that_no_catalogue_follows_has_held_what_the_record_names_or_else_anything() {
+    let later_catalogue = 5;
+    for bad in [&[3][..], &[1, 3], &[0, 2, 3], &[0, 1, 2, 3, 4]] {
+        for (has_record, expected) in [(true, entry(3, 52).at), (false, ANY_ENTRY)] {
+            let disk = with_bad_parts(1, &[bad, &[later_catalogue]].concat());
+            if !has_record {
+                lose_the_record(&disk);
+            }
+            for _ in 0..2 {
+                assert_eq!(doubts(&disk).set_aside, Some(expected), "{bad:?}");
+            }
         }
     }
 }
 
 #[test]
-fn a_torn_frame_is_remembered_until_the_replica_says_otherwise() {
-    let disk = with_bad_parts(0, &[4]);
+fn a_damaged_last_frame_is_remembered_until_the_replica_has_a_new_base() {
+    let disk = with_bad_parts(0, &[3]);
     let (mut storage, _) = open(&disk);
+    storage.log.append(1, vec![large_base(1)]);
+    storage.run(Default::default()).unwrap();
+    assert_eq!(known_to_lack(&disk.copy()), Some(52));
     queue_base(&mut storage, 2);
     storage.run(Default::default()).unwrap();
-    assert_eq!(doubts(&disk.copy()).torn, Some(entry(3, 52).at));
-    storage.log.append(3, vec![Record::Torn { group: GROUP, last: None }]);
-    storage.run(Default::default()).unwrap();
-    assert_eq!(doubts(&disk).torn, None);
+    assert_eq!(doubts(&disk).set_aside, None);
 }
 
 #[test]
-fn a_mark_that_has_lost_its_header_still_shows_that_the_last_frame_was_flushed() {
+fn a_record_that_has_lost_a_header_still_shows_that_the_last_frame_was_flushed() {
     let (disk, _) = logged();
     let holds_last = |bytes: &[u8]| bytes.windows(6).any(|it| it == b"<3/39>");
-    let (name, bytes) = all_files(&disk).into_iter().rfind(|(_, bytes)| holds_last(bytes)).unwrap();
-    let mark = bytes.windows(4).rposition(|tag| tag == b"MARK").unwrap();
-    disk.tamper(&name, |bytes| bytes[mark..mark + 24].fill(0));
+    let (name, _) = all_files(&disk).into_iter().rfind(|(_, bytes)| holds_last(bytes)).unwrap();
+    names(&disk, "end").iter().for_each(|slot| disk.tamper(slot, |bytes| bytes[..24].fill(0)));
     flip_in(&disk, &name, b"<3/39>");
-    assert_eq!(open(&disk).1.remains[&GROUP].outline.last.index, 39);
+    assert_eq!(known_to_lack(&disk), Some(39));
 }
 
 /// A power loss keeps only the end of a long frame, and a short one with entries 51 and 52 takes its place. Returns where that is,
@@ -756,18 +766,16 @@ fn with_a_short_frame_over_a_torn_one() -> (MemoryDisk, String, usize, Vec<u8>) 
 
 /// The same, where something befalls the segment for the start in between.
 fn with_a_short_frame_after(harm: impl Fn(&MemoryDisk, &str)) -> (MemoryDisk, String, usize, Vec<u8>) {
-    let disk = MemoryDisk::new(0);
-    let (mut storage, _) = open(&disk);
-    queue_base(&mut storage, 1);
-    storage.run(Default::default()).unwrap();
-    storage.log.mark_end().unwrap();
+    let (disk, _) = before_its_record(|| {
+        let (disk, mut storage) = with_entries(0);
+        let long = [(51, 1000), (53, 10)]
+            .map(|(index, bytes)| Entry { data: vec![7; bytes].into(), ..entry(3, index) });
+        storage.log.append(2, long.map(|entry| Record::Entry { group: GROUP, entry }).into());
+        (disk, storage)
+    });
     let segment = names(&disk, "log").remove(0);
-    let marked = disk.peek(&segment);
-    let place = marked.windows(4).rposition(|tag| tag == b"MARK").unwrap();
-    let long = Entry { data: vec![7; 1000].into(), ..entry(3, 51) };
-    storage.log.append(2, vec![Record::Entry { group: GROUP, entry: long }]);
-    storage.run(Default::default()).unwrap();
-    disk.tamper(&segment, |bytes| bytes[place..][..512].copy_from_slice(&marked[place..][..512]));
+    let place = disk.peek(&segment).windows(4).rposition(|tag| tag == b"RECS").unwrap();
+    disk.tamper(&segment, |bytes| bytes[place..][..512].fill(0));
     let torn = disk.peek(&segment);
 
     harm(&disk, &segment);
@@ -780,53 +788,42 @@ fn with_a_short_frame_after(harm: impl Fn(&MemoryDisk, &str)) -> (MemoryDisk, St
     (disk, segment, place, torn)
 }
 
-/// The start could not erase the torn frame's manifest, and the short one loses its entry and both of its own.
+/// The end of the torn frame is still there, and the short one loses an entry.
 #[test]
-fn the_manifest_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place() {
-    let (disk, segment, place, torn) = with_a_short_frame_over_a_torn_one();
-    disk.tamper(&segment, |bytes| {
-        let leftover = torn.windows(4).rposition(|tag| tag == b"MFST").unwrap();
-        bytes[leftover..torn.len()].copy_from_slice(&torn[leftover..]);
-        let starts = |tag: &[u8]| (place..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
-        let [manifests, cells]: [Vec<usize>; 2] = [starts(b"MFST"), starts(b"CELL")];
-        assert_eq!(manifests.len(), 3, "the torn frame's last manifest is left");
-        [manifests[0], cells[1], manifests[1]].into_iter().for_each(|part| bytes[part + 10] ^= 1);
-    });
-    assert!(doubts(&disk).torn >= Some(entry(3, 52).at));
+fn what_is_left_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place() {
+    let (disk, segment, _, torn) = with_a_short_frame_over_a_torn_one();
+    let leftover = torn.windows(4).rposition(|tag| tag == b"CELL").unwrap();
+    disk.tamper(&segment, |bytes| bytes[leftover..torn.len()].copy_from_slice(&torn[leftover..]));
+    flip_in(&disk, &segment, b"<3/52>");
+    assert_eq!(known_to_lack(&disk), Some(52));
+    assert_eq!(open(&disk).1.loose, []);
 }
 
-/// Their new frame does not fit in the first segment, which cannot grow.
 #[test]
-fn a_start_on_a_full_disk_deletes_no_entry_that_it_could_not_rescue() {
+fn a_start_on_a_full_disk_deletes_no_entry_behind_damage() {
     for (disk, last) in HARMS.map(with_damage_on_both_sides_of_a_segments_end) {
         disk.set_capacity(disk.used_bytes());
         open(&disk);
         disk.set_capacity(u64::MAX);
-        let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
-        assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+        assert_eq!(known_to_lack(&disk), Some(last));
+        assert_eq!(recall(&mut open(&disk).0, last), [entry(3, last)]);
     }
 }
 
 #[test]
-fn a_start_without_room_for_a_rescue_asks_for_another_once_there_is_some() {
+fn a_start_on_a_full_disk_finds_all_that_there_is_and_asks_for_no_other() {
     let (disk, last) = with_damage_on_both_sides_of_a_segments_end(wipe);
     disk.set_capacity(disk.used_bytes());
     let (mut storage, _) = open(&disk);
-    let mut asks =
-        || storage.run(Default::default()).unwrap().iter().any(|it| matches!(it, DiskEvent::Readable));
-    assert!(!asks());
+    assert_eq!(recall(&mut storage, last), [entry(3, last)]);
     disk.set_capacity(1 << 30);
-    assert_eq!([asks(), asks()], [true, false]);
-    // Other groups go on in a new log before the node starts again.
-    let base =
-        Record::Base { group: GroupId::Root, file: None, at: Position::default(), members: Box::default() };
-    storage.log.append(1, vec![base]);
-    storage.run(Default::default()).unwrap();
-    drop(storage);
+    // Other groups go on before the node starts again.
+    storage.log.append(1, vec![large_base(1)]);
+    let events = storage.run(Default::default()).unwrap();
+    assert!(events.contains(&DiskEvent::Flushed { batch: 1 }) && !events.contains(&DiskEvent::Readable));
     let (mut storage, found) = open(&disk);
-    assert_eq!(found.damaged, [].into());
-    assert!(found.loose.contains(&(GROUP, entry(3, last))));
-    assert!(!storage.run(Default::default()).unwrap().iter().any(|it| matches!(it, DiskEvent::Readable)));
+    assert_eq!(found.damaged, [GROUP].into());
+    assert_eq!(recall(&mut storage, last), [entry(3, last)]);
 }
 
 #[test]
@@ -846,49 +843,53 @@ fn a_log_that_is_refused_altogether_may_hide_any_entry_also_once_it_is_trimmed()
 }
 
 #[test]
-fn the_manifest_of_a_torn_frame_does_not_speak_for_a_refused_one() {
+fn what_is_left_of_a_torn_frame_does_not_speak_for_a_refused_one() {
     let (disk, segment, place, _) = with_a_short_frame_over_a_torn_one();
     let last = disk.peek(&segment).windows(6).rposition(|it| it == b"<3/52>").unwrap();
     (place..last + 100).for_each(|at| disk.refuse_block(&segment, at));
-    assert!(doubts(&disk).set_aside >= Some(entry(3, 52).at));
+    assert_eq!(known_to_lack(&disk), Some(52));
 }
 
 #[test]
-fn the_manifest_of_a_torn_frame_does_not_speak_for_one_that_has_lost_its_header_too() {
+fn what_is_left_of_a_torn_frame_does_not_speak_for_one_that_has_lost_its_header_too() {
     let (disk, segment, place, _) = with_a_short_frame_over_a_torn_one();
     disk.tamper(&segment, |bytes| {
         let starts = |tag: &[u8]| (place..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
-        let [manifests, cells]: [Vec<usize>; 2] = [starts(b"MFST"), starts(b"CELL")];
-        [place, manifests[0], cells[1], manifests[1]].into_iter().for_each(|part| bytes[part + 10] ^= 1);
+        let cells: Vec<usize> = starts(b"CELL");
+        [place, cells[1]].into_iter().for_each(|part| bytes[part + 10] ^= 1);
     });
-    assert!(doubts(&disk).torn >= Some(entry(3, 52).at));
+    assert_eq!(known_to_lack(&disk), Some(52));
 }
 
-/// One start cannot read the mark, and begins a new log. The next reads the mark, and only the first few blocks of that log.
+/// One start can read nothing, and begins a new log. The next reads the earlier log, and only the first few blocks of the new one.
 #[test]
 fn the_end_of_an_earlier_log_does_not_hide_a_later_one_that_is_refused() {
-    for (is_marked, given_blocks) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+    for (refuses_record, given_blocks) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
         let disk = MemoryDisk::new(0);
         let (mut storage, _) = open(&disk);
         queue_base(&mut storage, 1);
         storage.run(Default::default()).unwrap();
-        let earlier = names(&disk, "log");
-        if is_marked {
-            storage.log.mark_end().unwrap();
-        }
+        let earlier = names(&disk, "");
         disk.fail_reads_after(0);
         let (mut storage, _) = open(&disk);
         disk.read_well();
         queue_base(&mut storage, 2);
+        storage.run(Default::default()).unwrap();
         let record = Record::Entry { group: GROUP, entry: entry(3, 52) };
         storage.log.append(3, vec![record.clone()]);
         storage.run(Default::default()).unwrap();
 
-        for name in names(&disk, "log").into_iter().filter(|name| !earlier.contains(name)) {
+        for name in names(&disk, "").into_iter().filter(|name| !earlier.contains(name)) {
+            let given_blocks = match name.split('-').next() {
+                Some("log") => given_blocks,
+                Some("end") if refuses_record => 0,
+                _ => continue,
+            };
             let refused = given_blocks * disk.block_bytes() as usize..disk.peek(&name).len();
             refused.for_each(|at| disk.refuse_block(&name, at));
         }
-        assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY), "{is_marked}, {given_blocks}");
+        let expected = if refuses_record { ANY_ENTRY } else { entry(3, 52).at };
+        assert_eq!(doubts(&disk).set_aside, Some(expected), "{refuses_record}, {given_blocks}");
         disk.read_well();
         assert_eq!(open(&disk).1.contents[&GROUP].records.last(), Some(&record));
     }
@@ -905,25 +906,28 @@ fn a_log_that_is_refused_behind_an_emptied_first_segment_does_not_pass_for_unuse
 }
 
 #[test]
-fn a_manifest_that_was_refused_when_it_should_be_erased_does_not_speak_for_a_later_frame() {
+fn a_leftover_that_was_refused_when_it_should_be_erased_does_not_speak_for_a_later_frame() {
     let (disk, segment, place, _) = with_a_short_frame_after(|disk, segment| {
-        disk.refuse_block(segment, disk.peek(segment).windows(4).rposition(|tag| tag == b"MFST").unwrap());
+        disk.refuse_block(segment, disk.peek(segment).windows(4).rposition(|tag| tag == b"CELL").unwrap());
     });
+    let unrecorded = disk.copy();
+    lose_the_record(&unrecorded);
+    assert_eq!(open(&unrecorded).1.loose, []);
+
     let last = disk.peek(&segment).windows(6).rposition(|it| it == b"<3/52>").unwrap();
     (place..last + 100).for_each(|at| disk.refuse_block(&segment, at));
-    assert!(doubts(&disk).set_aside >= Some(entry(3, 52).at));
+    assert_eq!(known_to_lack(&disk), Some(52));
 }
 
-/// The last frame is so near the segment's end that no copy of it fits behind it.
 #[test]
-fn a_rescue_without_room_for_its_copy_loses_no_entry_to_a_power_loss() {
+fn a_start_on_a_full_disk_with_a_damaged_last_frame_loses_no_entry_to_a_power_loss() {
     for (seed, changes) in (0..20).flat_map(|seed| (0..6).map(move |changes| (seed, changes))) {
         let disk = MemoryDisk::new(seed);
         let (mut storage, _) = open(&disk);
         queue_base(&mut storage, 1);
         storage.run(Default::default()).unwrap();
         let long = Entry { data: vec![7; 1900].into(), ..entry(3, 51) };
-        let entries = [long, entry(3, 52)].map(|entry| Record::Entry { group: GROUP, entry });
+        let entries = [long.clone(), entry(3, 52)].map(|entry| Record::Entry { group: GROUP, entry });
         storage.log.append(2, entries.to_vec());
         storage.run(Default::default()).unwrap();
         flip_in(&disk, &names(&disk, "log")[0], b"<3/52>");
@@ -933,7 +937,7 @@ fn a_rescue_without_room_for_its_copy_loses_no_entry_to_a_power_loss() {
         _ = Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default());
         disk.crash();
         disk.set_capacity(u64::MAX);
-        assert!(open(&disk).1.contents[&GROUP].records.contains(&entries[0]), "{seed}, {changes}");
+        assert_eq!(recall(&mut open(&disk).0, 51), [long], "{seed}, {changes}");
     }
 }
 
@@ -954,7 +958,6 @@ fn a_group_that_is_whole_again_does_not_depend_on_the_catalogue_beside_its_entry
             .append(1, vec![Record::Base { group: GroupId::Root, file: None, at, members: Box::default() }]);
         storage.run(Default::default()).unwrap();
 
-        // The first of two leaves a mark that says so, which the next frame overwrites.
         (0..starts).for_each(|_| storage = open(&disk).0);
         storage
             .log

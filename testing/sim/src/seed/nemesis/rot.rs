@@ -72,13 +72,6 @@ impl Survey {
         }
         survey
     }
-
-    /// Whether damage has cut the log's end off, in which case the disk counts as an old or empty one.
-    fn is_older_than(&self, before: &Survey) -> bool {
-        let outlines =
-            |survey: &Survey| survey.groups.values().map(|it| it.outline.clone()).collect::<Vec<_>>();
-        self.end_is_unknown || outlines(self) != outlines(before)
-    }
 }
 
 /// Whether no two voters have lost the same page, and each entry that one has lost is in another's log.
@@ -87,7 +80,8 @@ fn is_all_intact_somewhere(
     before: &[Survey],
     after: &[Survey],
 ) -> bool {
-    let older = before.iter().zip(after).filter(|(before, after)| after.is_older_than(before));
+    // A disk that has lost the record of its end may have held anything.
+    let in_doubt = after.iter().filter(|survey| survey.end_is_unknown);
     let is_intact = |(group, voters): (&GroupId, &Vec<NodeId>)| {
         let nothing = Holding { lost_checkpoint: true, ..Holding::default() };
         let now = |node: NodeId| after[node as usize].groups.get(group).unwrap_or(&nothing);
@@ -98,7 +92,7 @@ fn is_all_intact_somewhere(
                 now(node).lost_checkpoint && has_lost_pages(other)
                     || !now(node).lost_pages.is_disjoint(&now(other).lost_pages)
             };
-            // A disk that has lost its last frame may have gone back to an earlier base.
+            // A disk that has lost a frame which was never reported may have gone back to an earlier base.
             let Outline { base, last, .. } = now(node).outline;
             let needed = (base.index + 1..=last.index).filter_map(|index| now(node).outline.position(index));
             let had =
@@ -107,13 +101,13 @@ fn is_all_intact_somewhere(
                 && had.chain(needed).all(|at| voters.iter().any(|&it| now(it).entries.contains(&at)))
         })
     };
-    older.count() <= 1 && voters.iter().all(is_intact)
+    in_doubt.count() <= 1 && voters.iter().all(is_intact)
 }
 
 /// Flips a bit, zeroes a stretch, or makes a block unreadable, where the disk holds something.
 fn decay(disk: &MemoryDisk, rng: &mut impl Rng) {
     let mut files = disk.list().expect("a disk in memory can be listed");
-    let kind = if rng.random() { "log" } else { "checkpoint" };
+    let kind = ["log", "log", "checkpoint", "checkpoint", "end"][rng.random_range(0..5)];
     files.retain(|(name, _)| name.starts_with(kind));
     let Some((name, _)) = files.choose(rng) else { return };
     let bytes = disk.peek(name);

@@ -1,7 +1,8 @@
 //! Damaged disks and read errors: while each page and each entry is intact on some replica, all the data is served again.
 //!
-//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes. Only [`pairs`] reads it.
+//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes. Only [`ends`] and [`pairs`] read it.
 
+mod ends;
 mod pairs;
 
 use holdfast_client::{Failure, Mode, Try};
@@ -291,7 +292,7 @@ fn a_missing_file_on_every_disk_loses_nothing() {
     scene.assert_all_served();
 }
 
-/// Node 1's last frame passes for a torn write, and node 2 never had it. The two are a majority of whole disks.
+/// Node 1's disk is from just before the last commit, and node 2 never had it. The two are a majority of whole disks.
 #[test]
 fn the_others_wait_for_what_only_a_damaged_disk_still_has() {
     let mut scene = Scene::new();
@@ -300,11 +301,12 @@ fn the_others_wait_for_what_only_a_damaged_disk_still_has() {
     scene.commit_to_all();
     scene.world.kill(Peer::Node(2), Death::Killed);
     scene.world.run_for(SECOND);
-    let last = scene.commit_last();
+    let old = scene.world.disk(1).copy();
+    scene.commit_last();
     lose_all_power(&mut scene.world);
     scene.world.stop_intercepting();
-    scene.flip(1, "log", last);
-    assert!(scene.is_sound(1), "the damage was to look like a torn write");
+    scene.world.drive(1).disk = old;
+    assert!(scene.is_sound(1));
     scene.flip(0, "checkpoint", first + 3);
     scene.world.drive(0).latency = 100 * MILLI;
     scene.restart_all();
@@ -432,21 +434,19 @@ fn files_that_a_replica_has_gone_on_without_never_count_as_whole() {
 }
 
 impl Scene {
-    /// So that each log has its end marked.
+    /// So that each log has all that its node knows.
     fn kill_all_in_a_lull(&mut self) {
         self.world.run_for(250 * MILLI);
         self.world.nodes().for_each(|node| self.world.kill(Peer::Node(node), Death::Killed));
     }
 
-    /// The disk refuses the block at which the node's log ends, and gives every entry.
+    /// The disk refuses the record of its log's end, and gives every entry.
     fn hide_log_end(&self, node: NodeId) {
         let disk = self.world.disk(node);
-        for (name, _) in disk.list().unwrap() {
-            if let Some(end) = disk.peek(&name).windows(4).rposition(|bytes| bytes == b"MARK") {
-                disk.refuse_block(&name, end);
-            }
+        for (name, bytes) in disk.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("end")) {
+            (0..bytes as usize).for_each(|at| disk.refuse_block(&name, at));
         }
-        assert!(!self.is_sound(node), "the log has no mark");
+        assert!(inspect(disk.copy()).unwrap().end_is_unknown);
     }
 
     /// Stops all nodes, with the last commits on node 0 alone: node 1's disk is old, and node 2 was away. Returns the first of them.
@@ -875,7 +875,7 @@ fn without_a_majority_a_difference_is_reported_and_nothing_is_given_up() {
     assert_eq!(scene.outvoted(), [0, 0, 0]);
 }
 
-/// The commit is intact on both disks that acknowledged it. The bad bit is in the catalogue of its frame, which no mark follows.
+/// The commit is intact on both disks that acknowledged it. The bad bit is in the catalogue of its frame.
 #[test]
 fn intact_entries_of_a_damaged_last_frame_are_kept() {
     let mut scene = Scene::new();
@@ -909,19 +909,28 @@ fn intact_entries_of_a_damaged_last_frame_are_kept() {
             let catalogue = bytes[..at].windows(4).rposition(|tag| tag == b"CTLG").unwrap();
             bytes[catalogue + 30] ^= 1;
         });
-        assert!(scene.is_sound(node), "node {node}: the damage was to look like a torn write");
+        assert!(!scene.is_sound(node), "node {node}: the damage passes for a torn write");
     }
     scene.restart_all();
     scene.assert_all_served();
 }
 
 impl Scene {
-    /// Three commits reach only nodes 0 and 1, in the last frame of each. The power fails before a mark follows.
+    /// Three commits reach only nodes 0 and 1, in the last frame of each. The power fails before another follows.
     fn with_three_commits_in_the_last_frames() -> (Scene, usize) {
+        let (scene, first, _) = Scene::with_three_commits_and_old_copies();
+        (scene, first)
+    }
+
+    /// The same, with copies of node 1's disk from just before them, and from one commit earlier.
+    fn with_three_commits_and_old_copies() -> (Scene, usize, [MemoryDisk; 2]) {
         let mut scene = Scene::new();
         scene.commit_to_all();
         scene.world.kill(Peer::Node(2), Death::Killed);
+        let older = scene.world.disk(1).copy();
+        scene.commit(PAGES - 1);
         scene.world.run_for(SECOND);
+        let old = [scene.world.disk(1).copy(), older];
         let first = scene.commits.len();
         let until = scene.world.now() + 40 * MILLI;
         (0..2).for_each(|node| scene.world.drive(node).stalled_until = until);
@@ -949,7 +958,7 @@ impl Scene {
         jobs.into_iter().for_each(|job| assert_eq!(scene.world.finish(job), Ok(())));
         lose_all_power(&mut scene.world);
         (0..).zip(copies).for_each(|(node, copy)| scene.world.drive(node).disk = copy.unwrap());
-        (scene, first)
+        (scene, first, old)
     }
 
     /// The last block of the commit's frame that has no part of its entry, and lies before it.
@@ -964,9 +973,18 @@ impl Scene {
         disk.refuse_block(&name, refused);
     }
 
+    /// Only node 0 has the three commits, in a damaged frame behind an unknown end. Node 1's disk lacks them, and that many more.
+    fn with_three_loose_commits(more: usize) -> Scene {
+        let (mut scene, _, old) = Scene::with_three_commits_and_old_copies();
+        scene.world.drive(1).disk = old[more].copy();
+        scene.flip_catalogue(0, 0);
+        scene.hide_log_end(0);
+        scene
+    }
+
     fn flip_in_the_last_frame(&self, node: NodeId, commit: usize) {
         self.flip(node, "log", commit);
-        assert!(self.is_sound(node), "node {node}: the damage was to look like a torn write");
+        assert!(!self.is_sound(node), "node {node}: the damage passes for a torn write");
     }
 }
 
@@ -985,12 +1003,10 @@ fn last_frames_with_different_bad_entries_mend_each_other() {
     }
 }
 
-/// The frame may have held the only record of their term. If that term is used again, they would pass for its entries.
+/// The lost end may have held the only record of their term. If that term is used again, they would pass for its entries.
 #[test]
 fn loose_entries_are_given_up_once_a_later_term_begins() {
-    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
-    scene.flip_in_the_last_frame(0, first);
-    scene.flip_in_the_last_frame(1, first + 1);
+    let mut scene = Scene::with_three_loose_commits(0);
     scene.restart_all();
     let repair_in = |envelope: &Envelope| match &envelope.message {
         Message::Replica(it) if it.group == HOME => match &it.body {
@@ -1018,23 +1034,53 @@ fn loose_entries_are_given_up_once_a_later_term_begins() {
 }
 
 #[test]
-fn entries_behind_a_bad_one_in_the_last_frame_outlast_checkpoints_and_restarts() {
+fn entries_behind_a_bad_one_in_the_last_frame_outlast_restarts() {
     let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
     scene.flip_in_the_last_frame(0, first);
     scene.flip_in_the_last_frame(1, first + 1);
     // The home holds no election meanwhile.
-    scene.world.intercept(|envelope| matches!(&envelope.message, Message::Replica(it) if it.group == HOME));
-    for has_checkpoint in [false, true] {
+    scene.world.intercept(is_of_home);
+    for _ in 0..2 {
         scene.restart_all();
-        scene.world.run_for(2 * SECOND);
-        if has_checkpoint {
-            scene.checkpoint(0);
-        }
+        scene.world.run_for(SECOND);
+        scene.world.ask_for_checkpoint(0, HOME);
+        scene.world.run_for(SECOND);
         lose_all_power(&mut scene.world);
     }
     scene.world.stop_intercepting();
     scene.restart_all();
     scene.assert_all_served();
+}
+
+/// Node 0 saves its draft, which is the best log, and its old files go. The entry that leads up to its loose one is bad there.
+#[test]
+fn loose_entries_outlast_checkpoints_and_restarts() {
+    let mut scene = Scene::with_three_loose_commits(1);
+    let last = scene.commits.len() - 1;
+    scene.flip(0, "log", last - 2);
+    scene.world.dismiss_oracle();
+    // It does not get to stand.
+    scene.world.intercept(|envelope| {
+        matches!(&envelope.message, Message::Replica(it) if it.group == HOME && envelope.from == Peer::Node(0)
+            && matches!(it.body, ReplicaBody::Raft(_) | ReplicaBody::Probe { candidacy: Some(_), .. }))
+    });
+    let loose_in = |envelope: &Envelope| match &envelope.message {
+        Message::Replica(it) if it.group == HOME && envelope.from == Peer::Node(0) => match &it.body {
+            ReplicaBody::Account { account, .. } => Some(account.loose.len()),
+            _ => None,
+        },
+        _ => None,
+    };
+    for _ in 0..3 {
+        scene.restart_all();
+        let is_saved = |world: &World| replica_of(world, 0).repair.is_none();
+        assert!(scene.world.run_until(5 * SECOND, is_saved), "{}", scene.world.describe());
+        scene.checkpoint(0);
+        let account = scene.world.run_until_sent(5 * SECOND, move |it| loose_in(it).is_some()).unwrap();
+        assert_eq!(loose_in(&account), Some(2));
+        lose_all_power(&mut scene.world);
+    }
+    assert!(scene.is_sound(0));
 }
 
 #[test]
@@ -1110,7 +1156,7 @@ fn a_copy_that_has_agreed_with_all_on_every_page_outvotes_like_any_other() {
     scene.assert_all_served();
 }
 
-/// Node 0 knows which entry it lacks, since a mark follows its frame. Only node 1 has that entry, behind a bad one.
+/// Node 0 has been started since. Only node 1 has that entry, behind a bad one.
 #[test]
 fn an_entry_behind_a_bad_one_in_the_last_frame_mends_a_hole_in_another_log() {
     let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
@@ -1260,17 +1306,17 @@ impl Scene {
         (scene, holders)
     }
 
-    /// Flips a bit in the catalogue of a frame, counted from the log's end. A mark is not flushed at once, so it is lost.
+    /// Flips a bit in the catalogue of a frame, counted from the log's end. No segment must have been recycled.
     fn flip_catalogue(&self, node: NodeId, from_end: usize) {
-        let (name, _) = self.find(node, "log", self.commits.len() - 1).pop().unwrap();
-        self.world.disk(node).tamper(&name, |bytes| {
-            let starts = |tag: &[u8]| (0..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
-            let [frames, marks]: [Vec<usize>; 2] = [starts(b"RECS"), starts(b"MARK")];
-            marks.into_iter().for_each(|mark| bytes[mark] = 0);
-            let frame = frames[frames.len() - 1 - from_end];
-            let catalogue = frame + bytes[frame..].windows(4).position(|tag| tag == b"CTLG").unwrap();
-            bytes[catalogue + 30] ^= 1;
-        });
+        let disk = self.world.disk(node);
+        let mut catalogues = Vec::new();
+        for (name, _) in disk.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("log")) {
+            let bytes = disk.peek(&name);
+            let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"CTLG"));
+            catalogues.extend(starts.map(|at| (name.clone(), at)));
+        }
+        let (name, at) = catalogues.into_iter().nth_back(from_end).unwrap();
+        disk.tamper(&name, |bytes| bytes[at + 30] ^= 1);
     }
 }
 
@@ -1307,6 +1353,7 @@ fn intact_entries_of_an_old_last_frame_are_found_when_its_read_errors_have_passe
     let (name, at) = scene.find(0, "log", first).remove(0);
     scene.flip(0, "log", first);
     scene.world.disk(0).refuse_block(&name, at);
+    scene.hide_log_end(0);
     // The home holds no election meanwhile.
     scene.world.intercept(|envelope| matches!(&envelope.message, Message::Replica(it) if it.group == HOME));
     scene.restart_all();
@@ -1326,9 +1373,10 @@ fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
         scene.flip_in_the_last_frame(1, first + 2);
         scene.flip(0, "log", first);
         scene.refuse_the_block_before(0, first + 2);
+        scene.hide_log_end(0);
         for restart in 0..restarts {
             scene.world.start(0);
-            assert_eq!(scene.replica(0).repair.is_some(), restart < 2);
+            assert!(scene.replica(0).repair.is_some());
             scene.world.run_for(if restart < 2 { SECOND } else { 0 });
             scene.world.kill(Peer::Node(0), Death::PowerLoss);
             // From now on the end is known, but the frame is still damaged.
@@ -1341,13 +1389,13 @@ fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
     }
 }
 
-/// Node 0 cannot tell what its last frame but one held, since the catalogue behind it is bad too. So its log's end is unknown,
-/// although the disk refuses nothing.
+/// Node 0 cannot tell what its last frame but one held, since the catalogue behind it is bad too, and the end record is refused.
 #[test]
 fn intact_entries_behind_a_hole_that_no_catalogue_follows_mend_another_last_frame() {
     let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
     scene.flip_in_the_last_frame(1, first + 2);
     (0..2).for_each(|from_end| scene.flip_catalogue(0, from_end));
+    scene.hide_log_end(0);
     scene.restart_all();
     scene.assert_all_served();
 }
@@ -1454,22 +1502,22 @@ fn a_draft_that_lacks_an_uncommitted_entry_still_takes_its_lost_pages() {
     }
 }
 
-/// Otherwise one power loss would count against a disk for as long as it lives.
+/// Otherwise one bad bit would count against a disk for as long as it lives.
 #[test]
-fn a_replica_that_has_caught_up_is_torn_no_longer() {
-    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
-    scene.flip_in_the_last_frame(0, first);
-    let torn_entry = |envelope: &Envelope| match &envelope.message {
+fn a_replica_that_has_caught_up_is_in_doubt_no_longer() {
+    let mut scene = Scene::with_three_loose_commits(0);
+    let unsalvaged_entry = |envelope: &Envelope| match &envelope.message {
         Message::Replica(it) if it.group == HOME && envelope.from == Peer::Node(0) => match &it.body {
-            ReplicaBody::Account { account, .. } => Some(account.torn_entry.index),
+            ReplicaBody::Account { account, .. } => Some(account.unsalvaged_entry.index),
             _ => None,
         },
         _ => None,
     };
-    for is_torn in [true, false] {
+    for is_in_doubt in [true, false] {
         scene.restart_all();
-        let account = scene.world.run_until_sent(5 * SECOND, move |it| torn_entry(it).is_some()).unwrap();
-        assert_eq!(torn_entry(&account) > Some(0), is_torn);
+        let account =
+            scene.world.run_until_sent(5 * SECOND, move |it| unsalvaged_entry(it).is_some()).unwrap();
+        assert_eq!(unsalvaged_entry(&account) > Some(0), is_in_doubt);
         scene.assert_all_served();
         scene.kill_all_in_a_lull();
     }
@@ -1489,10 +1537,11 @@ impl Scene {
 
 /// Node 0 may have held anything behind its last frame. But it has all that node 1 has lost, so the two have committed nothing else.
 #[test]
-fn a_draft_that_has_what_a_torn_frame_held_leaves_no_doubt() {
+fn a_draft_that_has_what_a_damaged_frame_held_leaves_no_doubt() {
     for bad in 0..3 {
         let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
         scene.refuse_the_block_behind(0, first + 2);
+        scene.hide_log_end(0);
         scene.flip_in_the_last_frame(1, first + bad);
         scene.restart_all();
         scene.assert_all_served();
@@ -1519,7 +1568,7 @@ fn a_disk_that_refuses_its_whole_log_may_have_what_a_last_frame_has_lost() {
     }
 }
 
-/// Node 0 still has its earlier log, which ends with a mark, when it refuses the later one. The commit is intact there, and node 1 has lost it.
+/// Node 0 still has its earlier log, whose end is recorded, when it refuses the later one. The commit is intact there, and node 1 has lost it.
 #[test]
 fn an_earlier_log_does_not_pass_for_the_last_while_the_disk_refuses_that() {
     for is_emptied in [true, false] {
@@ -1527,7 +1576,12 @@ fn an_earlier_log_does_not_pass_for_the_last_while_the_disk_refuses_that() {
         scene.commit_to_all();
         scene.world.kill(Peer::Node(0), Death::Killed);
         let logs = |world: &World| {
-            world.disk(0).list().unwrap().into_iter().filter(|(name, _)| name.starts_with("log"))
+            world
+                .disk(0)
+                .list()
+                .unwrap()
+                .into_iter()
+                .filter(|(name, _)| name.starts_with("log") || name.starts_with("end"))
         };
         let earlier: Vec<String> = logs(&scene.world).map(|(name, _)| name).collect();
         scene.hide_log_end(0);

@@ -1,6 +1,6 @@
 //! Damages pairs of places on the two disks that have the last commit, and checks the invariant of `docs/internals/repair.md`.
 //!
-//! A place is a frame's header, a catalogue, a manifest or a cell with a bad bit, a checkpoint's block with one, or a block that the disk refuses.
+//! A place is a frame's header, a catalogue, a cell or a copy of the end record with a bad bit, a checkpoint's block with one, or a block that the disk refuses.
 //! What the damage may cost is worked out from the bytes, so that storage cannot excuse itself.
 //! The ordinary tests take samples. The ignored ones take all pairs, those nearest to the logs' ends first.
 
@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use super::*;
 
 const HEADER_BYTES: usize = 24;
-/// The places in this many frames at a log's end are the ones that can make a frame pass for torn.
+/// The places in this many frames at a log's end are the ones that no later frame speaks for, or hardly any.
 const LAST_FRAMES: usize = 3;
 
 const MAX_COMMITS: usize = 32;
@@ -43,14 +43,14 @@ fn repair_in_a_new_segment() -> (Scene, [NodeId; 2]) {
     static PADDING_BYTES: LazyLock<usize> = LazyLock::new(|| {
         let begins_a_segment = |&bytes: &usize| {
             let survey = Survey::of(&Scene::with_a_commit_beside_a_healing_base_after(bytes).0.world);
-            survey.find((0, "NEXT", 1)).is_some() && survey.find((1, "CELL", 1)).is_some()
+            survey.find((0, "NEXT", 1)).is_some() && survey.find((1, "CELL", 0)).is_some()
         };
         (0..16 << 10).step_by(256).find(begins_a_segment).expect("the commit takes every place in a segment")
     });
     (Scene::with_a_commit_beside_a_healing_base_after(*PADDING_BYTES).0, [0, 1])
 }
 
-/// Some commits are only in the two checkpoints, and one is behind them. Both logs are marked.
+/// Some commits are only in the two checkpoints, and one is behind them.
 fn checkpoint() -> (Scene, [NodeId; 2]) {
     let mut scene = Scene::new();
     scene.world.kill(Peer::Node(2), Death::Killed);
@@ -88,7 +88,7 @@ impl Place {
     }
 
     fn is_header(&self) -> bool {
-        matches!(self.tag, "RECS" | "ANEW" | "MARK" | "NEXT")
+        matches!(self.tag, "RECS" | "NEXT")
     }
 
     fn is_hit_by(&self, damage: &[&Place]) -> bool {
@@ -179,6 +179,20 @@ impl Survey {
                 let block_bytes = disk.block_bytes() as usize;
                 if whole.file.starts_with("log") {
                     survey.add_segment(&whole, &content, block_bytes, &mut depth);
+                } else if whole.file.starts_with("end") {
+                    let blocks = (0..content.len()).step_by(block_bytes);
+                    for start in blocks.filter(|&start| content[start..].starts_with(b"ENDS")) {
+                        let copy = Place {
+                            bytes: frame_at(&content, start),
+                            tag: "ENDS",
+                            depth: 0,
+                            ..whole.clone()
+                        };
+                        let bytes = start..start + block_bytes;
+                        survey
+                            .places
+                            .extend([Place { bytes, tag: "block", is_refused: true, ..copy.clone() }, copy]);
+                    }
                 } else if whole.file.starts_with("checkpoint") {
                     survey.checkpoints.insert((node, whole.file.clone()), Checkpoint::of(&whole, &content));
                     for start in (0..content.len()).step_by(block_bytes) {
@@ -197,7 +211,7 @@ impl Survey {
     fn add_segment(&mut self, segment: &Place, content: &[u8], block_bytes: usize, depth: &mut usize) {
         for at in (0..content.len()).rev() {
             let place = |tag, bytes| Place { bytes, tag, depth: *depth, ..segment.clone() };
-            let tags = ["RECS", "ANEW", "MARK", "NEXT", "CTLG", "MFST", "CELL"];
+            let tags = ["RECS", "NEXT", "CTLG", "CELL"];
             let tag = tags.into_iter().find(|tag| content[at..].starts_with(tag.as_bytes()));
             let is_used = content[at..].iter().take(block_bytes).any(|&byte| byte != 0);
             // Of the blocks that were never written, the first of a segment stands for all.
@@ -205,7 +219,7 @@ impl Survey {
                 self.places.push(Place { is_refused: true, ..place("block", at..at + block_bytes) });
             }
             let Some(tag) = tag else { continue };
-            if !matches!(tag, "CTLG" | "MFST" | "CELL") {
+            if !matches!(tag, "CTLG" | "CELL") {
                 self.places.push(place(tag, at..at + HEADER_BYTES));
                 *depth += 1;
                 continue;
@@ -255,8 +269,8 @@ impl Survey {
         self.checkpoints[&(node, format!("checkpoint-{file:016x}"))].lost_pages(damage)
     }
 
-    /// The group's entries that are intact in no log, and that no intact checkpoint has replaced. Each comes with its copies.
-    fn lost_entries(&self, group: GroupId, damage: &[&Place]) -> Vec<(Position, &[Place])> {
+    /// The group's entries that are intact in no log, and that no intact checkpoint has replaced.
+    fn lost_entries(&self, group: GroupId, damage: &[&Place]) -> Vec<Position> {
         let is_replaced = |at: Position| {
             (0..3).any(|node| {
                 self.base_index(group, node) >= at.index && self.lost_pages(group, node, damage).is_empty()
@@ -264,7 +278,7 @@ impl Survey {
         };
         let entries = self.entries.iter().filter(|((of, at), _)| *of == group && !is_replaced(*at));
         let lost = entries.filter(|(_, cells)| cells.iter().all(|cell| cell.is_hit_by(damage)));
-        lost.map(|(&(_, at), cells)| (at, &cells[..])).collect()
+        lost.map(|(&(_, at), _)| at).collect()
     }
 
     /// Whether both holders have lost one page, and have trimmed an entry that the third disk's copy of it needs.
@@ -281,93 +295,50 @@ impl Survey {
             && holders.iter().all(|&node| self.base_index(group, node) > last_on_third)
     }
 
-    /// Whether the disk refuses a block where a frame could hide, or has a hole that no catalogue follows.
-    fn has_unknown_end(&self, node: NodeId, damage: &[&Place]) -> bool {
-        let own = damage.iter().filter(|place| place.node == node && place.file.starts_with("log"));
-        let is_marked = self.find((node, "MARK", 0)).is_some_and(|mark| !mark.is_hit_by(damage));
-        let hides_the_end = |place: &&Place| match place.depth {
-            0 => place.is_refused && !is_marked,
-            depth => {
-                let mut later = self.places_on(&[node], depth - 1).into_iter();
-                later.all(|it| it.tag != "CTLG" || it.is_hit_by(damage))
-            }
-        };
-        own.clone().any(hides_the_end)
+    /// Whether both copies in one slot of the end record are hit. The disk then looks as if it had lost a later frame too.
+    fn has_lost_a_slot(&self, node: NodeId, damage: &[&Place]) -> bool {
+        let copies = || self.places.iter().filter(|it| it.node == node && it.tag == "ENDS");
+        copies().any(|copy| copies().filter(|it| it.file == copy.file).all(|it| it.is_hit_by(damage)))
     }
 
-    /// Whether the cell's frame looks torn: the disk gives all of it, and all that follows it is a `NEXT` with a bad bit.
-    fn passes_for_torn(&self, cell: &Place, damage: &[&Place]) -> bool {
-        let mut later =
-            self.places_on(&[cell.node], cell.depth).into_iter().filter(|it| it.depth < cell.depth);
-        later.all(|it| !it.is_header() || it.tag == "NEXT" && it.is_hit_by(damage))
-            && !self.has_unknown_end(cell.node, damage)
-    }
-
-    fn excuses(&self, world: &World, holders: [NodeId; 2], damage: &[&Place]) -> Excuses {
+    /// The groups that the invariant allows to block. It allows none to forget anything.
+    fn may_block(&self, world: &World, holders: [NodeId; 2], damage: &[&Place]) -> BTreeSet<GroupId> {
         // Storage may know more than the bytes oblige it to, and is then held to that.
         let has_unknown_end = |node| {
-            self.has_unknown_end(node, damage) && inspect(world.disk(node).copy()).unwrap().end_is_unknown
+            self.has_lost_a_slot(node, damage) && inspect(world.disk(node).copy()).unwrap().end_is_unknown
         };
         let have_unknown_ends = holders.into_iter().all(has_unknown_end);
-        let mut excuses = Excuses::default();
-        for group in GROUPS {
-            let lost = self.lost_entries(group, damage);
-            if !lost.is_empty() || have_unknown_ends || self.has_lost_a_page(group, holders, damage) {
-                excuses.may_block.insert(group);
-            }
-            let torn =
-                lost.iter().find(|(_, cells)| cells.iter().all(|cell| self.passes_for_torn(cell, damage)));
-            excuses.may_forget |= torn.is_some();
-            if let Some(&(torn, _)) = torn.filter(|_| group == HOME) {
-                excuses.may_go_unnoticed = self.commits.values().filter(|&&at| at >= torn).count();
-            }
-        }
-        excuses
+        let may_block = |&group: &GroupId| {
+            have_unknown_ends
+                || !self.lost_entries(group, damage).is_empty()
+                || self.has_lost_a_page(group, holders, damage)
+        };
+        GROUPS.into_iter().filter(may_block).collect()
     }
 }
 
-/// What the invariant and its limits allow.
-#[derive(Debug, Default)]
-struct Excuses {
-    may_block: BTreeSet<GroupId>,
-    /// Some entry is damaged in the last frame of every disk that has it.
-    may_forget: bool,
-    /// How many of the last commits are in such an entry, or behind it.
-    may_go_unnoticed: usize,
-}
-
-fn restart(mut scene: Scene, excuses: &Excuses) -> Result<(), &'static str> {
-    // It panics when it sees a commit go.
-    if excuses.may_forget {
-        scene.world.dismiss_oracle();
-    }
+fn restart(mut scene: Scene, may_block: &BTreeSet<GroupId>) -> Result<(), &'static str> {
     scene.restart_all();
     let is_whole = scene.world.run_until(10 * SECOND, World::is_whole);
     // No home is served without the root.
     let blocked = GROUPS.into_iter().find(|&group| scene.world.leader(group).is_none());
     match blocked {
-        Some(group) if !excuses.may_block.contains(&group) => return Err("blocked"),
+        Some(group) if !may_block.contains(&group) => return Err("blocked"),
         None if !is_whole => return Err("led, but never whole"),
         _ if scene.world.leader(HOME).is_none() => return Ok(()),
         _ => {}
     }
-    for _ in 0..=excuses.may_go_unnoticed {
-        let is_right = |page| scene.has_page(page).unwrap_or(blocked.is_some());
-        if (0..PAGES).all(is_right) {
-            return Ok(());
-        }
-        scene.commits.pop();
-    }
-    Err("a wrong answer, or none")
+    let is_right = |page| scene.has_page(page).unwrap_or(blocked.is_some());
+    if (0..PAGES).all(is_right) { Ok(()) } else { Err("a wrong answer, or none") }
 }
 
-/// Says whether the outcome is one that the invariant and its limits allow, and prints the case if not.
+/// Says whether the outcome is one that the invariant allows, and prints the case if not.
 fn holds(history: History, survey: &Survey, damage: &[&Place]) -> bool {
     let (scene, holders) = history();
     damage.iter().for_each(|place| place.damage(&scene.world));
-    let excuses = survey.excuses(&scene.world, holders, damage);
-    let outcome = catch_unwind(AssertUnwindSafe(|| restart(scene, &excuses))).unwrap_or(Err("a panic"));
-    outcome.inspect_err(|outcome| println!("{outcome}, with {excuses:?}: {damage:?}")).is_ok()
+    let may_block = survey.may_block(&scene.world, holders, damage);
+    let outcome = catch_unwind(AssertUnwindSafe(|| restart(scene, &may_block))).unwrap_or(Err("a panic"));
+    outcome.inspect_err(|outcome| println!("{outcome}, where {may_block:?} may block: {damage:?}")).is_ok()
 }
 
 /// Draws `each` places on either disk, `cases` times.
@@ -480,24 +451,23 @@ fn assert_holds_for(history: History, wanted: &[(NodeId, &str, usize)]) {
 fn bad_headers_on_both_sides_of_a_segments_end_hide_no_commit() {
     assert_holds_for(
         repair_in_a_new_segment,
-        &[(0, "NEXT", 1), (0, "RECS", 0), (1, "CELL", 1), (1, "RECS", 0)],
+        &[(0, "NEXT", 1), (0, "RECS", 0), (1, "CELL", 0), (1, "RECS", 0)],
     );
 }
 
-/// On both disks a term begins in the frame before.
+/// On both disks a term begins in one of these frames.
 #[test]
 fn bad_headers_of_the_last_frames_let_no_rival_log_win() {
-    assert_holds_for(election, &[(0, "CTLG", 2), (0, "RECS", 0), (2, "CTLG", 1), (2, "RECS", 0)]);
+    assert_holds_for(election, &[(0, "CTLG", 1), (0, "RECS", 0), (2, "CTLG", 0), (2, "RECS", 0)]);
 }
 
-/// The commit is intact nowhere. Node 1's catalogue shows the entry, but not that it was committed, and node 0's frame looks torn.
+/// The commit is intact nowhere. The catalogues show the entry, but not that it was committed.
 #[test]
 fn a_commit_that_is_bad_in_one_last_frame_and_in_an_earlier_frame_blocks_its_home() {
     for restarts in 0..3 {
         let (mut scene, commit) = Scene::with_a_commit_beside_a_healing_base();
         scene.flip_in_the_last_frame(0, commit);
         scene.flip(1, "log", commit);
-        // The first start overwrites the frame.
         for _ in 0..restarts {
             scene.restart_all();
             scene.world.run_for(2 * SECOND);

@@ -1,0 +1,98 @@
+//! No damage passes for an earlier end of a log, and none behind its end blocks anything.
+
+use super::*;
+
+impl Scene {
+    /// The log reads as zeros from the block with the commit on.
+    fn blank_from(&self, node: NodeId, commit: usize) {
+        let (first, at) = self.find(node, "log", commit).remove(0);
+        let disk = self.world.disk(node);
+        let start = at - at % disk.block_bytes() as usize;
+        for (name, _) in disk.list().unwrap() {
+            if name.starts_with("log") && name >= first {
+                disk.tamper(&name, |bytes| bytes[if name == first { start } else { 0 }..].fill(0));
+            }
+        }
+    }
+
+    fn assert_home_is_lost(&mut self) {
+        self.restart_all();
+        self.world.run_for(5 * SECOND);
+        assert_eq!(self.world.leader(HOME), None, "an acknowledged commit is gone, so nothing may be served");
+        self.world.dismiss_oracle();
+    }
+}
+
+#[test]
+fn a_commit_that_is_bad_in_every_last_frame_blocks_its_home() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    (0..2).for_each(|node| scene.flip(node, "log", first + 2));
+    scene.assert_home_is_lost();
+}
+
+#[test]
+fn a_commit_that_is_bad_in_a_last_frame_beside_an_empty_disk_blocks_its_home() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip(0, "log", first + 2);
+    scene.world.drive(1).disk = MemoryDisk::new(0);
+    assert!(!scene.is_sound(0));
+    scene.assert_home_is_lost();
+}
+
+#[test]
+fn commits_that_are_zeroed_at_the_end_of_every_log_block_their_home() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    let first = scene.commit_to_all();
+    scene.kill_all_in_a_lull();
+    (0..2).for_each(|node| scene.blank_from(node, first + 4));
+    scene.assert_home_is_lost();
+}
+
+#[test]
+fn two_logs_with_zeroed_ends_are_mended_from_the_third() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    scene.kill_all_in_a_lull();
+    (0..2).for_each(|node| scene.blank_from(node, first + 4));
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn bad_blocks_that_two_logs_have_yet_to_reach_block_nothing() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    (0..2).for_each(|node| scene.refuse_the_block_behind(node, first + 2));
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+/// The power fails while node 0 writes a commit that the others have not begun. Node 1 then lacks its last segment.
+#[test]
+fn a_torn_write_beside_a_missing_file_blocks_nothing() {
+    let mut scene = Scene::new();
+    let last = scene.commit_to_all() + PAGES as usize - 1;
+    scene.world.intercept(|envelope| is_of_home(envelope) && is_raft(envelope, "append"));
+    let before = scene.world.disk(0).copy();
+    let torn = scene.commits.len();
+    scene.world.spawn(scene.peer, async move |program| {
+        run(&program, Mode::Writing, async |attempt| attempt.write(place(torn, 0), &label(torn))).await
+    });
+    assert!((0..1000).any(|_| {
+        scene.world.run_for(50);
+        !scene.find(0, "log", torn).is_empty()
+    }));
+    scene.world.kill(scene.peer, Death::Killed);
+    lose_all_power(&mut scene.world);
+    scene.world.stop_intercepting();
+    // Of all that node 0 has written since, only the log up to the commit's own bytes has reached the disk.
+    let (name, at) = scene.find(0, "log", torn).remove(0);
+    let written = scene.world.disk(0).peek(&name);
+    before.tamper(&name, |bytes| bytes[..at].copy_from_slice(&written[..at]));
+    scene.world.drive(0).disk = before;
+
+    scene.world.disk(1).remove(&scene.find(1, "log", last)[0].0).unwrap();
+    scene.restart_all();
+    scene.assert_all_served();
+}
