@@ -71,9 +71,9 @@ typedef struct hf_statistics {
 hf_status hf_stats(hf_space *space, hf_statistics *into, size_t len);
 
 /* All reads of a try, even one that later fails, see one state that whole sections
- * produced (a prefix of the one serial order), plus the try's own writes. A writing try's
- * state is known to be current only once hf_commit returns HF_OK. A read-only try sees
- * every commit that returned before it began, and for 30 s neither blocks writers nor
+ * produced (a prefix of the one serial order), plus the try's own writes. That state
+ * has every commit that returned before the try began, in whichever process, so it is
+ * safe to follow pointers. For 30 s a read-only try neither blocks writers nor
  * loses to them, unless a home runs out of room for old versions (then HF_CONFLICT).
  * Ranges may have any alignment and may cross pages. Sections conflict only where they
  * touch the same 64-byte line. A try may write at least 16 MiB. A section that keeps

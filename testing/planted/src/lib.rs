@@ -102,8 +102,8 @@ bugs! {
     AddedLineCached,
     /// A try moves up on the word of a cached line that is newer than the one that it read.
     MovesUpOnNewerLine,
-    /// A commit leaves the older copies of what it wrote in its own process's cache.
-    OwnCommitUnseen,
+    /// A writing try reads without waiting for its stamp.
+    ReadFromBeforeStamp,
     /// A home ships a slot for a move that does not start from it.
     AnyHomeShips,
     /// A home takes a slot's pages without checking the move against its view.
@@ -174,6 +174,8 @@ bugs! {
     FetchOvertakesAnAdd,
     /// What a failed run has read is not validated with its batch.
     FailedRunNotValidated,
+    /// An executor runs a call before its time has passed the call's start.
+    CallRunsBeforeItsStamp,
 }
 
 /// Whether the bug is on, which in this build it never is. The compiler removes the code that it guards.

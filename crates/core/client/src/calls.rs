@@ -92,8 +92,6 @@ pub async fn send_call(
         }
         match outcome {
             CallOutcome::Returned { succeeded, result, is_busy } => {
-                // Its writes were made elsewhere, and the caller's next section must see them.
-                shared.cache.doubt();
                 return Ok(Sent::Returned { succeeded, result, is_busy });
             }
             CallOutcome::Declined => return Ok(Sent::Declined),

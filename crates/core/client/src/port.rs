@@ -19,6 +19,9 @@ use crate::ClaimBound;
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 
+/// A try must commit with a stamp this young, so that a compute node which wakes up learns first whether it is fenced.
+pub(super) const STAMP_LIFE: Duration = Duration::from_secs(1);
+
 /// Empty buffers, for a [`Port`] to keep between sections.
 #[derive(Default)]
 pub struct Scratch {

@@ -168,7 +168,6 @@ impl Shared {
     pub(super) fn begin_epoch(&self, epoch: Epoch, view: &View) {
         self.epochs().insert(epoch);
         self.cache.note_epoch(epoch);
-        self.cache.leaps.note_map(view.map_version, || self.latest_seen());
         *self.slot_map.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(SlotMap::new(epoch, view));
         self.copy_slots(view);
         self.epoch.store(epoch, Release);
@@ -182,7 +181,6 @@ impl Shared {
     pub(super) fn follow_map(&self, view: &View) {
         let mut slot_map = self.slot_map.write().unwrap_or_else(PoisonError::into_inner);
         if slot_map.map_version != view.map_version {
-            self.cache.leaps.note_map(view.map_version, || self.latest_seen());
             *slot_map =
                 Arc::new(SlotMap { serials: slot_map.serials.clone(), ..SlotMap::new(slot_map.epoch, view) });
             self.copy_slots(view);

@@ -134,7 +134,7 @@ impl Program {
 
     /// The program has just been told that this try committed.
     pub fn note_committed(&self, id: TryId) {
-        let told = super::Told { process: self.cache_owner, id, at: self.true_time() };
+        let told = super::Told { id, at: self.true_time() };
         self.books.borrow_mut().told.push(told);
     }
 

@@ -46,8 +46,6 @@ pub struct Glimpse {
 
 /// A process has learnt that a try committed: its own, or one that it asked about.
 pub struct Told {
-    /// The [process](super::Program::cache_owner).
-    pub process: u16,
     /// The try.
     pub id: TryId,
     /// By the true time.

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use holdfast_client::{Failure, Mode};
-use holdfast_sim::world::{Death, Envelope};
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES, SPACE_BASE};
@@ -244,7 +244,20 @@ fn a_live_programs_slow_prepare_commits_at_a_home_that_cannot_hear_the_root() {
     assert_eq!(read(&mut world, b, [W]), Ok([1]));
 }
 
-/// The process hears nothing from the root. One try sees the aftermath of the fence and is dropped, and a later one looks at the word.
+/// A writing try that needs no further word from the root to read. It has read nothing yet.
+pub fn open_with_a_stamp(world: &mut World, peer: Peer) -> Try<Program> {
+    world.perform(peer, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        attempt.prefetch(&[(Y, 8)]).await.expect("the prefetch succeeds");
+        attempt
+    })
+}
+
+pub fn get_and_drop(world: &mut World, peer: Peer, mut attempt: Try<Program>, at: u64) -> u64 {
+    world.perform(peer, async move |_| get(&mut attempt, at).await.expect("the read succeeds"))
+}
+
+/// The process hears nothing from the root. One open try sees the aftermath of the fence and is dropped, and another looks at the word.
 #[test]
 fn what_one_try_saw_of_a_fence_closes_the_homes_for_the_whole_process() {
     for is_other_lane in [false, true] {
@@ -255,20 +268,31 @@ fn what_one_try_saw_of_a_fence_closes_the_homes_for_the_whole_process() {
         part_home_2_from_the_root(&mut world);
         world.kill(a, Death::PowerLoss);
         world.run_for(2 * SECOND);
+        let [first, second] = [b, lane].map(|peer| open_with_a_stamp(&mut world, peer));
         world.intercept(move |it| [b, lane].contains(&it.to) && matches!(it.message, Message::FromRoot(_)));
         assert!(world.run_until(P3_BOUND, is_fenced));
         let heir = world.attach();
         write(&mut world, heir, X, 7);
-        assert_eq!(open_and_get(&mut world, b, Mode::Writing, X).1, 7);
-        assert_eq!(open_and_get(&mut world, lane, Mode::Writing, W).1, 5);
+        assert_eq!(get_and_drop(&mut world, b, first, X), 7);
+        assert_eq!(get_and_drop(&mut world, lane, second, W), 5);
         assert_too_late(&mut world, &prepare);
     }
 }
 
 /// A try that reads `near`, waits for that home's notice, and reads `at`. Returns the word, and whether the cache had it.
 fn look_beside(world: &mut World, peer: Peer, near: u64, at: u64) -> (u64, bool) {
+    let attempt = world.perform(peer, async |program| program.begin(Mode::Writing));
+    look_beside_in(world, peer, attempt, near, at)
+}
+
+fn look_beside_in(
+    world: &mut World,
+    peer: Peer,
+    mut attempt: Try<Program>,
+    near: u64,
+    at: u64,
+) -> (u64, bool) {
     world.perform(peer, async move |program| {
-        let mut attempt = program.begin(Mode::Writing);
         get(&mut attempt, near).await.unwrap();
         program.sleep(2 * MILLI).await;
         let before = attempt.footprint().round_trips;
@@ -276,7 +300,7 @@ fn look_beside(world: &mut World, peer: Peer, near: u64, at: u64) -> (u64, bool)
     })
 }
 
-/// A busy process believes a notice for some milliseconds, and a fence can fall within those.
+/// A try that is open believes a notice for some milliseconds, and a fence can fall within those.
 #[test]
 fn a_word_that_was_cached_before_a_fence_is_not_read_after_it_without_closing_its_home() {
     let (mut world, a, b) = stage_nine();
@@ -285,19 +309,19 @@ fn a_word_that_was_cached_before_a_fence_is_not_read_after_it_without_closing_it
     let near = W + PAGE_BYTES as u64;
     look_beside(&mut world, b, near, W);
     assert_eq!(look_beside(&mut world, b, near, W), (5, true));
+    let open = open_with_a_stamp(&mut world, b);
     world.intercept(|it| matches!(it.message, Message::FromHome(2, HomeReply::Notice(..))));
     look_beside(&mut world, b, near, W);
     world.detach(a);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, b, X, 7);
-    let _others = [Z, Y].map(|at| open_and_get(&mut world, b, Mode::Writing, at));
     let notices = world.stop_intercepting();
     assert!(!notices.is_empty());
     notices.iter().for_each(|notice| world.deliver(notice));
     // The try does not wait for the notice that it asks for.
     world.intercept(|it| matches!(it.message, Message::ToHome(2, HomeRequest::AskChanges { .. })));
     world.run_for(MILLI);
-    assert_eq!(open_and_get(&mut world, b, Mode::Writing, W).1, 5);
+    assert_eq!(get_and_drop(&mut world, b, open, W), 5);
     assert_too_late(&mut world, &prepare);
 }
 
@@ -310,13 +334,14 @@ fn what_a_try_saw_of_a_fence_in_the_cache_closes_the_homes_too() {
     part_home_2_from_the_root(&mut world);
     world.kill(a, Death::PowerLoss);
     world.run_for(2 * SECOND);
+    let [first, second] = [(); 2].map(|()| open_with_a_stamp(&mut world, b));
     world.intercept(move |it| it.to == b && matches!(it.message, Message::FromRoot(_)));
     assert!(world.run_until(P3_BOUND, is_fenced));
     let heir = world.attach();
     let taken_over = Z + LINE_BYTES as u64;
     write(&mut world, heir, taken_over, 7);
-    assert_eq!(look_beside(&mut world, b, Z, taken_over), (7, true));
-    assert_eq!(open_and_get(&mut world, b, Mode::Writing, W).1, 5);
+    assert_eq!(look_beside_in(&mut world, b, first, Z, taken_over), (7, true));
+    assert_eq!(get_and_drop(&mut world, b, second, W), 5);
     assert_too_late(&mut world, &prepare);
 }
 
@@ -344,6 +369,21 @@ fn nor_is_a_word_that_was_fetched_before_a_fence_first_read_after_it_without_clo
         assert_eq!(world.perform(b, async move |_| get(&mut attempt, W).await), Ok(5));
         assert_too_late(&mut world, &prepare);
     }
+}
+
+/// The program has heard of the fence by a way of its own, and its process knows of no later time until the try has its stamp.
+#[test]
+fn a_writing_try_that_begins_after_a_fence_closes_the_home_with_its_first_read() {
+    let (mut world, a, b) = stage_nine();
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    world.kill(a, Death::PowerLoss);
+    world.run_for(2 * SECOND);
+    world
+        .intercept(move |it| it.to == b && matches!(it.message, Message::FromRoot(RootReply::Beaten { .. })));
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    assert_eq!(open_and_get(&mut world, b, Mode::Writing, W).1, 5);
+    assert_too_late(&mut world, &prepare);
 }
 
 /// The stamps get as far as two days of constant fences would take them.

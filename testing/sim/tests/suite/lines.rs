@@ -6,7 +6,7 @@ use std::rc::Rc;
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_wire::message::{HomeReply, HomeRequest, RootRequest};
+use holdfast_wire::message::{HomeReply, HomeRequest, RootReply, RootRequest};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, Peer};
@@ -238,7 +238,7 @@ fn a_try_moves_up_without_a_round_trip_where_notices_vouch_for_its_reads() {
 }
 
 #[test]
-pub fn a_busy_process_sees_its_own_commit_before_any_notice() {
+fn a_busy_process_sees_its_own_commit_before_any_notice() {
     let (mut world, a, _) = stage();
     let _others = [Z + 9 * LINE, Z + 19 * LINE].map(|at| open_and_get(&mut world, a, Mode::Writing, at));
     // The second is in a page that a read-only try has fetched.
@@ -249,6 +249,38 @@ pub fn a_busy_process_sees_its_own_commit_before_any_notice() {
         assert_eq!(open_and_get(&mut world, a, Mode::Writing, at).1, 1);
         world.stop_intercepting();
     }
+}
+
+/// One program saves a pointer and tells another, whose next try must not find the null.
+#[test]
+pub fn a_busy_process_sees_anothers_commit_before_any_notice() {
+    let (mut world, a, b) = stage();
+    let _others = [Z + 9 * LINE, Z + 19 * LINE].map(|at| open_and_get(&mut world, a, Mode::Writing, at));
+    for at in [X, stage::X] {
+        warm(&mut world, a, at);
+        world.intercept(is_notice);
+        look(&mut world, a, at);
+        let notices = world.stop_intercepting();
+        write(&mut world, b, at, 1);
+        // The last notice is from before the commit, and has only just come.
+        notices.iter().for_each(|notice| world.deliver(notice));
+        world.intercept(is_notice);
+        world.run_for(MILLI);
+        assert_eq!(open_and_get(&mut world, a, Mode::Writing, at).1, 1);
+        world.stop_intercepting();
+    }
+}
+
+#[test]
+fn a_deposed_leader_shows_a_writing_try_nothing_from_before_it_began() {
+    let (mut world, behind, writer) = stage();
+    let deposed = depose_unbeknown_to(&mut world, behind, writer);
+    write(&mut world, writer, Y, 1);
+    world.resume(deposed);
+    let job = world.spawn(behind, async |program| get(&mut program.begin(Mode::Writing), Y).await);
+    world.run_for(20 * MILLI);
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Ok(1));
 }
 
 /// Two coordinators of one process share the cache, and each has a map of its own.
@@ -267,7 +299,6 @@ fn a_process_sees_its_own_commit_to_a_slot_that_has_just_moved() {
     move_slot_0(&mut world, ahead, 1);
     write(&mut world, ahead, X, 1);
 
-    let _others = [Y, Y + 9 * LINE].map(|at| open_and_get(&mut world, behind, Mode::Writing, at));
     world.stop_intercepting();
     notices.iter().for_each(|notice| world.deliver(notice));
     world.run_for(MILLI);
@@ -301,7 +332,6 @@ fn and_to_a_slot_that_has_moved_there_and_back() {
     put(&mut slow, X, 1);
     assert_eq!(stage::commit(&mut world, writer, slow), Ok(()));
 
-    let _others = [Y, Y + 9 * LINE].map(|at| open_and_get(&mut world, behind, Mode::Writing, at));
     world.stop_intercepting();
     notices.iter().for_each(|notice| world.deliver(notice));
     world.run_for(MILLI);
@@ -314,13 +344,16 @@ fn with_low_ceilings() -> Setup {
     Setup { ceiling_step: 40, ..Setup::new(5, 2, 3) }
 }
 
-/// Home 1's leader sleeps while it is replaced, and only `behind` can reach it afterwards.
+/// Home 1's leader sleeps while it is replaced, and only `behind` can reach it afterwards. That gets its stamps, and no other word of the failover.
 fn depose_unbeknown_to(world: &mut World, behind: Peer, other: Peer) -> Peer {
     let deposed = Peer::Node(2);
     let far_side = [Peer::Node(3), Peer::Node(4), other];
     world.cut(&Vec::from_iter(far_side.into_iter().flat_map(|peer| [(deposed, peer), (peer, deposed)])));
     world.pause(deposed);
-    world.intercept(move |it| it.to == behind && !matches!(it.message, Message::FromHome(..)));
+    world.intercept(move |it| {
+        let is_stamp = matches!(it.message, Message::FromRoot(RootReply::Stamp { .. }));
+        it.to == behind && !is_stamp && !matches!(it.message, Message::FromHome(..))
+    });
     deposed
 }
 
@@ -340,7 +373,6 @@ fn a_deposed_leader_cannot_put_a_line_from_before_an_own_commit_into_the_cache()
     world.run_for(MILLI);
     world.resume(behind);
     world.resume(deposed);
-    let _others = [Z + 9 * LINE, Z + 19 * LINE].map(|at| open_and_get(&mut world, behind, Mode::Writing, at));
     let job = world.spawn(behind, async |program| {
         program.begin(Mode::Writing).fetch_ahead(Y, 8);
         program.sleep(2 * MILLI).await;
@@ -468,8 +500,8 @@ fn a_retry_fetches_in_one_round_what_the_last_try_read() {
         walk(&mut attempt, 20).await.unwrap();
         attempt.footprint().round_trips
     });
-    // The line that it lost on is fetched only when it is needed, and the rest then move up to it.
-    assert_eq!(round_trips, 3);
+    // The line that it lost on is fetched only when it is needed.
+    assert_eq!(round_trips, 2);
 }
 
 /// Each try is slow enough for the writer to change some line that it has read, and never the same one twice.

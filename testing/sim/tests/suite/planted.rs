@@ -80,7 +80,10 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::PartlyKnownLineCached => lines::a_line_that_was_written_in_part_and_not_read_is_not_kept,
         Bug::AddedLineCached => lines::a_line_that_was_added_to_is_not_kept,
         Bug::MovesUpOnNewerLine => lines::a_try_does_not_move_up_on_a_version_that_it_did_not_read,
-        Bug::OwnCommitUnseen => lines::a_busy_process_sees_its_own_commit_before_any_notice,
+        Bug::ReadFromBeforeStamp => lines::a_busy_process_sees_anothers_commit_before_any_notice,
+        Bug::CallRunsBeforeItsStamp => {
+            calls::sharing::a_procedure_sees_a_commit_that_its_executor_has_not_heard_of
+        }
         Bug::AnyHomeShips => a_deposed_leader_cannot_displace_a_later_move,
         Bug::ShipperTrusted => a_home_takes_a_slot_only_from_the_home_that_the_move_names,
         Bug::LeaseIgnored => a_word_that_was_read_unchanged_after_a_fence_stays_so,
@@ -147,7 +150,7 @@ fn wide_seeds_catch_wrongly_cached_lines() {
         Bug::PartlyKnownLineCached,
         Bug::AddedLineCached,
         Bug::MovesUpOnNewerLine,
-        Bug::OwnCommitUnseen,
+        Bug::ReadFromBeforeStamp,
     ];
     for (bug, search) in bugs.map(|bug| (bug, std::thread::spawn(move || first_to_catch(bug)))) {
         let seed = search.join().unwrap().unwrap_or_else(|| panic!("{bug:?} is missed"));

@@ -33,7 +33,7 @@ fn a_call_that_is_made_just_after_a_pause_times_out_as_usual() {
     world.resume(a);
     let began = world.now();
     let (result, ended) = world.perform(a, hurried_read);
-    assert_eq!(result, Err(Failure::Unavailable(GroupId::Home(0))));
+    assert_eq!(result, Err(Failure::Unavailable(GroupId::Root)));
     assert!((TIMEOUT..TIMEOUT + SLACK).contains(&(ended - began)), "it took {} us", ended - began);
 }
 

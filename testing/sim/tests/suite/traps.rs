@@ -152,6 +152,8 @@ pub fn trap_06_unrelated_pages_keep_real_time_order() {
 #[test]
 pub fn trap_07_not_found_is_never_concluded_from_a_stale_view() {
     let (mut world, a, b) = stage();
+    let (mut attempt, x) = open_and_get(&mut world, a, Mode::Writing, X);
+    assert_eq!(x, 0);
     // Node 0 sleeps through its deposing, and a hears of no other leader.
     let deposed = Peer::Node(0);
     let links: Vec<_> =
@@ -163,9 +165,9 @@ pub fn trap_07_not_found_is_never_concluded_from_a_stale_view() {
     write(&mut world, b, X, 1);
     world.resume(deposed);
     world.resume(a);
-    let (mut attempt, x) = open_and_get(&mut world, a, Mode::Writing, X);
-    assert_eq!(x, 0, "the scenario needs a stale read");
-    let confirmed = world.perform(a, async move |_| attempt.confirm_current().await);
+    let confirming = world.spawn(a, async move |_| attempt.confirm_current().await);
+    assert_eq!(open_and_get(&mut world, a, Mode::Writing, X).1, 1);
+    let confirmed = world.finish(confirming);
     assert!(matches!(confirmed, Err(Failure::Conflict(_))), "{confirmed:?}");
 }
 

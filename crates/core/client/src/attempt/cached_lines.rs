@@ -1,7 +1,7 @@
 //! A writing try's use of the [`Cache`](crate::Cache).
 //!
 //! It takes a line from the cache, span and all, as if the home had sent it. It never waits for the cache: if the line
-//! is not there, or the home's last notice is too old, it goes to the home as it would have anyway, and has the cache
+//! is not there, or the home's last notice does not reach the try's stamp, it goes to the home as it would have anyway, and has the cache
 //! brought up to date on the side. Its commit is validated in the usual way, and then updates the cache.
 
 use holdfast_planted::{Bug, planted};
@@ -20,8 +20,6 @@ use crate::port::{News, Note, Port, Query, Question};
 const HOMES_PER_LETDOWN: usize = 16;
 /// A commit that writes more pages than this is loading data, and none of it is kept.
 const MAX_KEPT_PAGES: usize = 128;
-/// The cache is told of a longer stretch of zeroed pages by its homes.
-const MAX_ZEROED_PAGES: u64 = 64;
 
 /// How a try has fared with the cache.
 #[derive(Default)]
@@ -85,19 +83,7 @@ impl<P: Port> Try<P> {
         cache.subscriber().filter(|_| subscribes)
     }
 
-    /// A try that can expect no rival believes only a notice that was asked for after it began. So does one that
-    /// follows a loss or a wait, which the last notice may not show.
-    fn believes_notices_since(&self) -> Option<Now> {
-        (self.this.is_sequel || !self.shared.freshness.is_busy()).then_some(self.this.began)
-    }
-
-    #[inline]
-    fn is_fresh(&self, home: HomeId, now: Now) -> bool {
-        let since = self.believes_notices_since().unwrap_or_default();
-        self.shared.freshness.is_fresh(home, since, self.this.doubts, now)
-    }
-
-    /// A cached line must reach the try's other pieces, and every fence that the process knows of.
+    /// A cached line must reach the try's stamp and its other pieces, and every fence that the process knows of.
     #[inline]
     fn least_cached_time(&self) -> Time {
         self.this.reads.newest.max(self.shared.cache.leaps.last())
@@ -106,7 +92,7 @@ impl<P: Port> Try<P> {
     fn take_cached(&mut self, extent: Extent) -> bool {
         let home = self.this.slot_map.home_of(extent.page);
         let now = self.port.now();
-        let is_fresh = self.is_fresh(home, now);
+        let is_fresh = self.shared.freshness.is_fresh(home, Now::ZERO, now);
         let cache = &self.shared.cache;
         let at_least = self.least_cached_time();
         let mut is_behind = false;
@@ -132,8 +118,7 @@ impl<P: Port> Try<P> {
     }
 
     fn want_notice(&mut self, home: Option<HomeId>, at: Time) {
-        let lately = self.port.now().saturating_sub(self.shared.freshness.period());
-        let since = self.believes_notices_since().unwrap_or_default().max(lately);
+        let since = self.port.now().saturating_sub(self.shared.freshness.period());
         self.port.tell(Note(News::WantsNotice { home, since, at }));
     }
 
@@ -208,8 +193,10 @@ impl<P: Port> Try<P> {
         self.shared.cache.lines.policy.expect(lines.page);
         self.port.tell(Note(News::FetchAhead(home, lines)));
         // Without a fresh notice, the try could not use them.
-        if !self.is_fresh(home, self.port.now()) {
-            self.want_notice(Some(home), self.least_cached_time());
+        let at_least = self.least_cached_time();
+        let is_fresh = self.shared.freshness.is_fresh(home, Now::ZERO, self.port.now());
+        if !is_fresh || self.shared.cache.lines.noticed(home) < at_least {
+            self.want_notice(Some(home), at_least);
         }
     }
 
@@ -292,23 +279,9 @@ impl<P: Port> Try<P> {
         kept
     }
 
-    /// The try has committed at `time`. Whatever this process reads from now on must show that.
+    /// The try has committed at `time`. The other lines that it wrote leave the cache with the next notice, which any later try needs.
     pub(super) fn update_cache(&self, kept: &Kept, time: Time) {
-        let (cache, slot_map) = (&self.shared.cache, &self.this.slot_map);
-        // Another of the process's coordinators may have an older map, and look for these lines at their former home.
-        cache.leaps.note_commit_by_map(slot_map.map_version, slot_map.moved_until, time);
-        let note_write =
-            |page, mask| cache.lines.note_own_write(slot_map.home_of(page), Lines { page, mask }, time);
-        for pages in self.this.writes.zeroed() {
-            if pages.end - pages.start > MAX_ZEROED_PAGES {
-                cache.doubt();
-            } else {
-                pages.for_each(|page| note_write(page, LineMask::MAX));
-            }
-        }
-        for (page, writes) in self.this.writes.pages() {
-            note_write(page, writes.put_lines() | writes.added_lines());
-        }
+        let cache = &self.shared.cache;
         let mut rest = &kept.bytes[..];
         for &(home, lines, cursor) in &kept.pieces {
             let bytes = rest.split_off(..lines.len_bytes()).expect("each piece has its bytes");

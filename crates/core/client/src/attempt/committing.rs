@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::reading::{MAX_FETCH_BYTES, covering};
 use super::{Mode, State, TOO_LARGE, Try};
 use crate::buffers::write_buffer::{Page, runs};
-use crate::port::{self, Commit, Done, Failure, News, Note, Port, Shares, Task, Whose};
+use crate::port::{self, Commit, Done, Failure, News, Note, Port, STAMP_LIFE, Shares, Task, Whose};
 
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {
@@ -92,7 +92,9 @@ impl<P: Port> Try<P> {
         if self.mode() == Mode::ReadOnly || self.this.reads.read().next().is_none() {
             return Ok(());
         }
-        let stamp = self.stamp(fresh).await?;
+        // Its reads hold at its stamp already. But an old stamp does not show that its epoch has lasted.
+        let is_old = self.port.now() >= self.this.began + STAMP_LIFE;
+        let stamp = self.stamp(fresh || is_old).await?;
         self.confirm_up_to(stamp).await
     }
 
@@ -142,14 +144,11 @@ impl<P: Port> Try<P> {
         // The coordinator ends a try that it has begun to commit, but not one that timed out in the queue for that.
         (self.this.state, self.this.known) =
             (State::Open, matches!(result, Err(Failure::Overloaded | Failure::Conflict(None))));
-        match result? {
-            Done::Committed(time, mut buffer) => {
-                self.update_cache(&kept, time);
-                buffer.clear();
-                self.this.reads.hold_gathered(buffer, 0);
-            }
-            // Somebody else settled it, at a time that is not known here.
-            _ => self.shared.cache.doubt(),
+        // Otherwise somebody else settled it, at a time that is not known here.
+        if let Done::Committed(time, mut buffer) = result? {
+            self.update_cache(&kept, time);
+            buffer.clear();
+            self.this.reads.hold_gathered(buffer, 0);
         }
         Ok(())
     }

@@ -111,10 +111,6 @@ struct Progress {
     began: Now,
     /// How long it has waited for the cluster, if it is a retry.
     waited: Duration,
-    /// The cache's count of doubts when it began.
-    doubts: u64,
-    /// It follows a try that failed, or that waited for a change.
-    is_sequel: bool,
     /// How often the try has had the cache extended.
     extensions: u32,
     round_trips: u32,
@@ -178,8 +174,6 @@ impl Progress {
             lines: LineUse::default(),
             began,
             waited: Duration::ZERO,
-            doubts: shared.cache.doubts(),
-            is_sequel: false,
             extensions: 0,
             round_trips: 0,
             stats,
@@ -464,7 +458,6 @@ impl<P: Port> Try<P> {
     pub async fn retry(&mut self) -> Result<(), Failure> {
         let (age, mode) = (self.this.caller.age, self.mode());
         let mut was_beaten = false;
-        let is_sequel = !self.has_committed();
         if self.has_committed() || self.this.woken {
             self.report_if_slow();
             (self.history, self.began) = (History::default(), self.port.now());
@@ -498,7 +491,6 @@ impl<P: Port> Try<P> {
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
         self.this = Progress::new(&self.shared, mode, age, self.port.now(), self.this.take_scratch());
-        self.this.is_sequel = is_sequel;
         self.this.caller.was_beaten = was_beaten;
         if age.is_none() {
             self.born = self.age().born;

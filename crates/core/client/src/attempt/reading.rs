@@ -1,11 +1,12 @@
 //! Reading: fetching what is missing, and laying the try's own writes over it.
 //!
-//! A read-only try fetches as of its stamp, so its pieces always agree. A writing try fetches the newest bytes, and has
-//! [`confirming`](super::confirming) reconcile a piece whose span does not meet the try's.
+//! A read-only try fetches as of its stamp, so its pieces always agree. A writing try fetches the newest bytes, which must
+//! hold at its stamp or later, and has [`confirming`](super::confirming) reconcile a piece whose span does not meet the try's.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{Claim, Extras, FeedCursor, HomeReply, IdleLines, Read, When};
 use holdfast_wire::prefetch::warm;
@@ -238,6 +239,11 @@ impl<P: Port> Try<P> {
         }
         if self.mode() == Mode::ReadOnly {
             return self.fetch_snapshot(extents, cacheable).await;
+        }
+        // A cache, or a deposed leader, has bytes that were true once. Only the stamp tells whether that was before the try began.
+        if !planted(Bug::ReadFromBeforeStamp) {
+            let stamp = self.stamp(false).await?;
+            self.this.reads.start_at(stamp);
         }
         let wanted = count_lines(extents);
         let subscriber = self.take_cached_lines(extents, cacheable);

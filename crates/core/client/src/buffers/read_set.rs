@@ -26,7 +26,7 @@ pub struct ReadSet {
     large: Vec<Bytes>,
     /// Every line that the program has read holds over all of this. Never empty.
     pub span: Span,
-    /// The latest start of any piece's span.
+    /// The latest start of any piece's span, or of the try's.
     pub newest: Time,
     /// No further line joins with a span that ends before this.
     pub leapt_at: Time,
@@ -106,6 +106,14 @@ impl ReadSet {
         self.span = ALWAYS;
         self.newest = Time::ZERO;
         self.leapt_at = Time::ZERO;
+    }
+
+    /// No line joins that is not known to hold at `stamp` or later. The first call comes before any line has joined.
+    pub fn start_at(&mut self, stamp: Time) {
+        if self.span.from == Time::ZERO {
+            self.span.from = stamp;
+            self.newest = self.newest.max(stamp);
+        }
     }
 
     /// An empty buffer, which may come back through [`ReadSet::hold_gathered`].

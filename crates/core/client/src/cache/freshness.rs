@@ -1,8 +1,8 @@
 //! How lately one coordinator has heard of each home's changes, by its own clock.
 //!
 //! A cached line is true of some logical time, and a try that reads it is consistent. But if the line has changed since,
-//! the try will lose. A try that is one of many takes that chance for a moment, as it does with any line that it has
-//! read. A try that is alone takes none: it believes only notices that were asked for after it began.
+//! the try will lose. So besides a notice that reaches its stamp, a try that has been open for a while wants one
+//! that is recent.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -22,9 +22,7 @@ const PERIODS_BELIEVED: u32 = 8;
 pub struct Freshness {
     homes: Box<[Heard]>,
     period: Instant,
-    /// Several writing tries are in flight.
-    is_busy: AtomicBool,
-    /// Some are waiting to be let in.
+    /// Some writing tries are waiting to be let in.
     is_queueing: AtomicBool,
 }
 
@@ -33,8 +31,6 @@ pub struct Freshness {
 struct Heard {
     asked_at: Instant,
     heard_at: Instant,
-    /// The [cache's count](super::Cache::doubts) when it was asked for. 0 before the first.
-    doubts: AtomicU64,
     /// When to ask for the next, if the home's lines are still in use.
     due_at: Instant,
 }
@@ -58,7 +54,6 @@ impl Freshness {
         let freshness = Freshness {
             homes: (0..homes).map(|_| Heard::default()).collect(),
             period: Instant::default(),
-            is_busy: AtomicBool::new(false),
             is_queueing: AtomicBool::new(false),
         };
         freshness.set_lag(Duration::ZERO);
@@ -69,17 +64,11 @@ impl Freshness {
         self.period.set((lag / 2).clamp(SHORTEST_PERIOD, LONGEST_PERIOD));
     }
 
-    pub fn set_load(&self, tries_in_flight: usize, is_queueing: bool) {
-        for (flag, value) in [(&self.is_busy, tries_in_flight > 1), (&self.is_queueing, is_queueing)] {
-            // Most calls change nothing, and a store would take the cache line from every thread.
-            if flag.load(Relaxed) != value {
-                flag.store(value, Relaxed);
-            }
+    pub fn set_queueing(&self, is_queueing: bool) {
+        // Most calls change nothing, and a store would take the cache line from every thread.
+        if self.is_queueing() != is_queueing {
+            self.is_queueing.store(is_queueing, Relaxed);
         }
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.is_busy.load(Relaxed)
     }
 
     pub fn is_queueing(&self) -> bool {
@@ -95,22 +84,19 @@ impl Freshness {
     }
 
     /// Call once the notice is applied.
-    pub fn note_notice(&self, home: HomeId, asked_at: Now, doubts: u64, now: Now) {
+    pub fn note_notice(&self, home: HomeId, asked_at: Now, now: Now) {
         let heard = &self.homes[home as usize];
         if asked_at >= heard.asked_at.get() {
             heard.heard_at.set(now);
             heard.asked_at.set(asked_at);
-            heard.doubts.fetch_max(doubts, Release);
         }
     }
 
-    /// Whether a notice has come lately that was asked for at or after `since`, and after so many `doubts`.
+    /// Whether a notice has come lately that was asked for at or after `since`.
     #[inline]
-    pub fn is_fresh(&self, home: HomeId, since: Now, doubts: u64, now: Now) -> bool {
+    pub fn is_fresh(&self, home: HomeId, since: Now, now: Now) -> bool {
         let heard = &self.homes[home as usize];
-        heard.doubts.load(Acquire) >= doubts
-            && heard.asked_at.get() >= since
-            && now <= heard.heard_at.get() + self.period() * PERIODS_BELIEVED
+        heard.asked_at.get() >= since && now <= heard.heard_at.get() + self.period() * PERIODS_BELIEVED
     }
 
     /// Whether the next notice is due. It then says no for a period, so that few tries ask for the same one.

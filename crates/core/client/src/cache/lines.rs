@@ -11,7 +11,7 @@ use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{HomeId, Term};
 use holdfast_wire::message::{Change, FeedCursor};
-use holdfast_wire::space::{LineMask, Lines, PageNo, each_line};
+use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::{Span, Time};
 
 use super::line_hash;
@@ -100,12 +100,6 @@ impl LineCache {
         if !self.is_in_use(home) {
             self.homes[home as usize].0.is_in_use.store(true, Relaxed);
         }
-    }
-
-    /// No write to the lines is known that was proposed for a later time.
-    pub(super) fn latest_write(&self, home: HomeId, lines: Lines) -> Time {
-        let shard = self.read(self.shard_of(home, lines.page));
-        each_line(lines.mask).map(|line| shard.latest_write(lines.page, line)).max().unwrap_or_default()
     }
 
     #[inline]
@@ -231,15 +225,6 @@ impl LineCache {
             true => shard.insert(it.lines, it.bytes, it.span, origin, self.noticed(home)),
             false => Ok(()),
         })
-    }
-
-    /// A try of this process has committed a change to the lines at `time`.
-    pub fn note_own_write(&self, home: HomeId, lines: Lines, time: Time) {
-        if self.policy.may_have(lines.page) && !planted(Bug::OwnCommitUnseen) {
-            self.change(self.shard_of(home, lines.page), |shard| {
-                shard.note_write(lines, time, self.write_table_len)
-            });
-        }
     }
 
     /// Sections contend for one of these lines, so they have changed or are about to.

@@ -16,7 +16,7 @@ mod shard;
 #[cfg(test)]
 mod tests;
 
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
@@ -48,7 +48,6 @@ pub struct Cache {
     hand: AtomicUsize,
     /// Set when the first coordinator joins, which is before any try reads.
     subscriber: OnceLock<Subscriber>,
-    doubts: AtomicU64,
     /// Whose pages these are. It is here because the cache is what all of a program's coordinators share.
     pub(super) history: AttachedHistory,
     /// The count of the latest stamp that any of them, or any of their tries, has met.
@@ -72,10 +71,9 @@ impl Cache {
             versions: AtomicUsize::new(0),
             hand: AtomicUsize::new(0),
             subscriber: OnceLock::new(),
-            doubts: AtomicU64::new(1),
             history: AttachedHistory::default(),
             stamps_seen: AtomicU64::new(0),
-            leaps: Leaps::new(homes),
+            leaps: Leaps::default(),
         }
     }
 
@@ -243,8 +241,7 @@ impl Cache {
         let cached = self.of_home(home);
         let Some((page, span)) = cached.current(lines.page) else { return LineLookup::Miss };
         self.lines.note_use(home);
-        // The process's own commits leave its pages as they are.
-        if !is_fresh || span.until < at_least.max(self.lines.latest_write(home, lines)) {
+        if !is_fresh || span.until < at_least {
             return LineLookup::Behind;
         }
         lines.extents().for_each(|extent| into.extend_from_slice(&page[extent.bytes()]));
@@ -274,17 +271,6 @@ impl Cache {
             self.distrust(home, it.lines.page);
         }
         self.shrink();
-    }
-
-    /// Counts, from 1, how often the process has learnt of a commit that it could not apply to the cache.
-    #[inline]
-    pub(super) fn doubts(&self) -> u64 {
-        self.doubts.load(SeqCst)
-    }
-
-    /// No try that begins from now on uses a line before its home has been asked what has changed.
-    pub(super) fn doubt(&self) {
-        self.doubts.fetch_add(1, SeqCst);
     }
 }
 

@@ -195,7 +195,7 @@ impl Shard {
         (dropped, dropped & !*page.ahead.get_mut())
     }
 
-    pub fn latest_write(&self, page: PageNo, line: usize) -> Time {
+    fn latest_write(&self, page: PageNo, line: usize) -> Time {
         let place = line_hash(page, line).checked_rem(self.latest_writes.len());
         place.map_or(Time::ZERO, |place| self.latest_writes[place])
     }

@@ -20,9 +20,8 @@ use holdfast_wire::view::restores::Purpose;
 use super::clock::Clock;
 use super::completions::Completions;
 use super::router::Router;
-use super::stamper::STAMP_LIFE;
 use crate::Shared;
-use crate::port::{Done, Failure};
+use crate::port::{Done, Failure, STAMP_LIFE};
 
 /// After this long without a word from the root's leader, its other replicas are tried too. It goes by the beats, since they must
 /// reach the next leader before a fence, whatever the failover time.

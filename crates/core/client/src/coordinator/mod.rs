@@ -260,7 +260,7 @@ impl<T> Coordinator<T> {
         {
             self.start(ticket, request);
         }
-        self.shared.freshness.set_load(self.tries.in_flight(), !self.admission.is_idle());
+        self.shared.freshness.set_queueing(!self.admission.is_idle());
         self.notices.send(&self.clock, &mut self.router, &mut self.completions);
         if let Some(epoch) = self.membership.epoch()
             && self.stamper.is_wanted()
@@ -516,8 +516,8 @@ impl<T> Coordinator<T> {
 
     fn handle_home(&mut self, from: NodeId, home: HomeId, reply: HomeReply) {
         self.router.heard_from(from, home, &self.clock);
-        // The program is about to hear of a commit whose time it does not know. Its later reads must pass that time, or
-        // a deposed leader could answer them, and they would close no home to the fences that the commit has seen.
+        // The program is about to hear of a commit whose time it does not know. The reads of its open tries must pass that time, or
+        // they would close no home to the fences that the commit has seen.
         if let HomeReply::Outcome(_, Outcome::Committed, _, time)
         | HomeReply::Caller(ToCaller::Ended(..), time) = reply
         {
@@ -584,10 +584,6 @@ impl<T> Coordinator<T> {
             let told = self.router.view().vouched_outcome(id.epoch, *outcome);
             (*outcome, ends_doubt) =
                 self.outcomes.handle_answer(id, whose, told, *evidence, progress, &self.clock);
-            if *outcome == Outcome::Committed {
-                // The program is about to count on writes that its cache may not have heard of.
-                self.shared.cache.doubt();
-            }
         }
         if let Some(round) = self.rounds.handle_answer(home, request, answer, ends_doubt, &self.clock) {
             round.complete(&mut self.tries, &self.clock, &mut self.completions);

@@ -49,8 +49,6 @@ struct Ask {
     at: Time,
     /// When it was sent, and the generation of its route.
     sent: Option<(Now, Option<u32>)>,
-    /// How many of the cache's doubts its answer will settle.
-    doubts: u64,
     /// Writing tries want it even if the cache has reached `at`.
     is_for_lines: bool,
     waiters: Vec<RequestId>,
@@ -111,21 +109,12 @@ impl<T> Notices<T> {
     /// The ask that will extend the home's pages to `at`, if they need one.
     fn ask_reaching(&mut self, home: HomeId, at: Time, router: &mut Router) -> Option<&mut Ask> {
         self.shared.cache.cursor_if_behind(home, at)?;
-        Some(self.find_or_add_ask(home, at, Now::ZERO, 0, router))
+        Some(self.find_or_add_ask(home, at, Now::ZERO, router))
     }
 
-    /// An ask that reaches `at`, and is sent at or after `since` and after so many `doubts`.
-    fn find_or_add_ask(
-        &mut self,
-        home: HomeId,
-        at: Time,
-        since: Now,
-        doubts: u64,
-        router: &mut Router,
-    ) -> &mut Ask {
-        let will_do = |ask: &Ask| {
-            ask.sent.is_none_or(|(sent_at, _)| ask.at >= at && sent_at >= since && ask.doubts >= doubts)
-        };
+    /// An ask that reaches `at`, and is sent at or after `since`.
+    fn find_or_add_ask(&mut self, home: HomeId, at: Time, since: Now, router: &mut Router) -> &mut Ask {
+        let will_do = |ask: &Ask| ask.sent.is_none_or(|(sent_at, _)| ask.at >= at && sent_at >= since);
         let key = match self.asks.range((home, 0)..=(home, RequestId::MAX)).find(|(_, ask)| will_do(ask)) {
             Some((&key, _)) => key,
             None => {
@@ -134,7 +123,7 @@ impl<T> Notices<T> {
                 key
             }
         };
-        let new = || Ask { at, sent: None, doubts: 0, is_for_lines: false, waiters: Vec::new() };
+        let new = || Ask { at, sent: None, is_for_lines: false, waiters: Vec::new() };
         let ask = self.asks.entry(key).or_insert_with(new);
         ask.at = ask.at.max(at);
         ask
@@ -149,13 +138,12 @@ impl<T> Notices<T> {
         clock: &Clock,
         router: &mut Router,
     ) {
-        let doubts = self.shared.cache.doubts();
         for home in home.map_or(0..router.view().homes.len() as HomeId, |home| home..home + 1) {
             let lines = &self.shared.cache.lines;
             let is_needless =
-                lines.noticed(home) >= at && self.shared.freshness.is_fresh(home, since, doubts, clock.now());
+                lines.noticed(home) >= at && self.shared.freshness.is_fresh(home, since, clock.now());
             if lines.is_in_use(home) && !is_needless && self.shared.is_reachable(home) {
-                self.find_or_add_ask(home, at, since, doubts, router).is_for_lines = true;
+                self.find_or_add_ask(home, at, since, router).is_for_lines = true;
             }
         }
     }
@@ -184,15 +172,10 @@ impl<T> Notices<T> {
             let Some(ask) = self.asks.get_mut(&key) else { continue };
             let cache = &self.shared.cache;
             let mut cursor = cache.cursor_if_behind(home, ask.at);
-            // In this order, the time is past every commit that the doubts are about.
-            let doubts = cache.doubts();
-            let latest_seen = self.shared.latest_seen();
             if ask.is_for_lines {
-                ask.at = ask.at.max(latest_seen);
+                ask.at = ask.at.max(self.shared.latest_seen());
                 cursor = cache.cursor(home);
             }
-            // A deposed leader may answer for an earlier time, and knows nothing of those commits.
-            ask.doubts = if ask.at >= latest_seen { doubts } else { 0 };
             let at = ask.at;
             let sent_on = cursor.zip(cache.subscriber()).and_then(|(cursor, subscriber)| {
                 router.send(home, HomeRequest::AskChanges { request, cursor, at, subscriber }, clock)
@@ -224,8 +207,8 @@ impl<T> Notices<T> {
             let room = MAX_REFETCHES.div_ceil(self.shared.home_count()) - queue.len();
             queue.extend(missed.into_iter().take(room).map(|lines| (due_at, lines)));
         }
-        if let Some(&Ask { sent: Some((sent_at, _)), doubts, .. }) = self.asks.get(&(home, request)) {
-            self.shared.freshness.note_notice(home, sent_at, doubts, clock.now());
+        if let Some(&Ask { sent: Some((sent_at, _)), .. }) = self.asks.get(&(home, request)) {
+            self.shared.freshness.note_notice(home, sent_at, clock.now());
         }
         self.end_ask((home, request), completions);
     }

@@ -138,11 +138,6 @@ impl OpenTries {
         self.turns.has_room()
     }
 
-    /// How many writing tries have a turn.
-    pub fn in_flight(&self) -> usize {
-        self.turns.in_flight()
-    }
-
     /// Returns false if the try is no longer open.
     pub fn begin_turn(&mut self, caller: Caller, longest_wait: Option<Duration>, clock: &Clock) -> bool {
         let Some(open) = self.open.get_mut(&caller.number) else { return false };

@@ -1,7 +1,7 @@
 //! Tries that cannot go on without a stamp.
 //!
 //! A read-only try reads a snapshot of the multi-version store as of its stamp, so it waits for one before its first read.
-//! A writing try seldom waits here: it needs its stamp only to commit, or to move its reads up to a later time.
+//! So does a writing try, which must not be shown a state from before it began, and an executor before it runs new calls.
 
 use holdfast_wire::ids::{Epoch, GroupId};
 use holdfast_wire::time::Now;

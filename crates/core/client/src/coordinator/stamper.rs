@@ -5,10 +5,9 @@
 //!
 //! Asking once for each try would swamp the root, so one ask serves every try that began before it was sent. Asks are
 //! numbered. A try notes the number of the next ask when the coordinator first hears of it, and may use the stamp of that
-//! ask or of any later one. So a writing try's stamp arrives while it is reading.
+//! ask or of any later one. Every try waits for its stamp before its first read.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use holdfast_overlay::Tally;
 use holdfast_planted::{Bug, planted};
@@ -19,9 +18,8 @@ use holdfast_wire::view::View;
 
 use super::clock::Clock;
 use super::router::Router;
+use crate::port::STAMP_LIFE;
 
-/// A try must commit with a stamp this young, so that a compute node which wakes up learns first whether it is fenced.
-pub(super) const STAMP_LIFE: Duration = Duration::from_secs(1);
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 32;
 

@@ -27,10 +27,6 @@ impl Turns {
         Turns { in_flight: 0, first_in_flight: 0, limit: Limit::new(fixed_limit), begun: VecDeque::new() }
     }
 
-    pub fn in_flight(&self) -> usize {
-        self.in_flight
-    }
-
     pub fn is_empty(&self) -> bool {
         self.in_flight == 0
     }

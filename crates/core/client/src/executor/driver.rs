@@ -40,6 +40,7 @@ pub async fn execute<P: Port>(
     let mut executor = Executor::new(shared, epoch, config, port.now());
     let mut listening: Pending = None;
     let mut task: Pending = None;
+    let mut stamping: Pending = None;
     loop {
         let has_more = executor.work(procedures, || port.now());
         if executor.progress == Progress::Over || procedures.is_dismissed() {
@@ -52,13 +53,17 @@ pub async fn execute<P: Port>(
         if let Some(next) = executor.take_task() {
             task = start(new_port(), executor.now + commit_timeout, next);
         }
+        if let Some(next) = executor.take_stamp_task() {
+            stamping = start(new_port(), executor.now + commit_timeout, next);
+        }
         if listening.is_none() {
             listening = start(new_port(), executor.now + HEARTBEAT / 5, Task::Listen(listener));
         }
-        let (heard, result) = poll_fn(|context| {
+        let (heard, result, stamp) = poll_fn(|context| {
             procedures.poll_errands(context);
-            let news = (poll(&mut listening, context), poll(&mut task, context));
-            if has_more || news.0.is_some() || news.1.is_some() { Poll::Ready(news) } else { Poll::Pending }
+            let news =
+                (poll(&mut listening, context), poll(&mut task, context), poll(&mut stamping, context));
+            if has_more || !matches!(news, (None, None, None)) { Poll::Ready(news) } else { Poll::Pending }
         })
         .await;
         executor.set_now(port.now());
@@ -70,6 +75,7 @@ pub async fn execute<P: Port>(
             None => {}
         }
         result.into_iter().for_each(|result| executor.handle_result(result));
+        stamp.into_iter().for_each(|stamp| executor.handle_stamp(stamp));
     }
     executor.end().into_iter().for_each(|note| port.tell(note));
 }

@@ -11,7 +11,8 @@
 //! **What a procedure sees** is the state at the executor's *time*, plus the whole calls of its batches. Each home
 //! tells the executor of foreign writes to its lines before it vouches for a later time (`sessions`). If such a line was
 //! touched by an undecided batch, that batch is undone first. If that is too late, because its prepares are out, nothing runs until it is
-//! decided. A line that arrives stays invisible until the executor's time has reached its last change.
+//! decided. A line that arrives stays invisible until the executor's time has reached its last change. A call does not run until that
+//! time has passed its start (`starts`).
 //!
 //! The parts: `queue` orders the calls, `workspace` is what a run sees and can be undone, `batch` packs the runs for
 //! the coordinator, `supply` and `crawl` keep the `store` filled, and `driver` connects all that to a port.
@@ -22,6 +23,7 @@ mod driver;
 mod index;
 mod queue;
 mod sessions;
+mod starts;
 mod store;
 mod supply;
 mod workspace;
@@ -42,6 +44,7 @@ pub use self::crawl::Geometry;
 pub use self::driver::execute;
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
+use self::starts::Starts;
 use self::store::{
     LINES_PER_PAGE, LineNo, MAX_STORE_BYTES, RunNo, State, Store, Ticket, as_lines, line_at, numbers,
 };
@@ -116,6 +119,7 @@ struct Executor {
     workspace: Box<Workspace>,
     supply: Supply,
     queue: Queue,
+    starts: Starts,
     open: Open,
     sealed: Option<Sealed>,
     /// When a batch's loss was last counted against its calls.
@@ -154,6 +158,7 @@ impl Executor {
             workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(shared.timers.failover, shared.slow_log),
+            starts: Starts::default(),
             open: Open::default(),
             sealed: None,
             blamed_at: None,
@@ -253,7 +258,7 @@ impl Executor {
     fn accept(&mut self, call: Call) {
         self.is_superseded = false;
         let age = self.new_caller().age;
-        self.queue.add(call, age, self.shared.cache.leaps.last());
+        self.queue.add(call, age);
     }
 
     /// A new call is taken up only when no older one can run. If calls come faster than they can be run, the lines of those
@@ -417,6 +422,11 @@ impl Executor {
         }
         self.sessions.follow_leaps();
         self.sessions.advance_time(&self.workspace.store, &self.queue);
+        if planted(Bug::CallRunsBeforeItsStamp) {
+            self.queue.last_current = Ticket::MAX;
+        } else if let Some(last) = self.starts.pass(self.sessions.time()) {
+            self.queue.last_current = last;
+        }
         let (supply, mut parts) = self.supply();
         supply.admit(&mut parts);
         self.wake_for_changed_lines();
@@ -493,10 +503,6 @@ impl Executor {
         let witness = queued.call.id.id.witness;
         if !self.sessions.has_vouched(witness) {
             return self.queue.park(ticket, Awaited::Home(witness));
-        }
-        // It came while the executor was catching up with an earlier leap. The next round goes for this one.
-        if self.sessions.time() < queued.leapt_at {
-            return self.queue.park(ticket, Awaited::Moment);
         }
         self.workspace.begin_run();
         let ran = procedures.run(&queued.call, &mut self.workspace);
@@ -622,12 +628,34 @@ impl Executor {
         }
     }
 
+    /// Asks for a stamp for the calls that have come, beside the other task. The next comes only after [`Executor::handle_stamp`].
+    fn take_stamp_task(&mut self) -> Option<Task> {
+        let newest = Some(self.queue.last_ticket()).filter(|&newest| self.starts.wants_stamp(newest))?;
+        let caller = self.new_caller();
+        self.starts.begin_ask(caller.number, newest);
+        Some(Task::Stamp { caller, fresh: false })
+    }
+
+    fn handle_stamp(&mut self, result: Result<Done, Failure>) {
+        let stamp = if let Ok(Done::Stamp(stamp)) = result { Some(stamp) } else { None };
+        self.end_ask_for_stamp(stamp);
+        if let Some(stamp) = stamp {
+            self.sessions.aim_at(stamp);
+        }
+    }
+
+    fn end_ask_for_stamp(&mut self, stamp: Option<Time>) {
+        self.notes
+            .extend(self.starts.end_ask(stamp).map(|number| Note(News::Ended { number, urgent: false })));
+    }
+
     fn flush(&mut self) -> Vec<(HomeId, FromExecutor)> {
         self.sessions.flush(&self.workspace.store, &self.queue, self.now)
     }
 
     /// Its last words to the coordinator.
     fn end(mut self) -> Vec<Note> {
+        self.end_ask_for_stamp(None);
         if let Some(sealed) = &self.sealed {
             self.notes.push(Note(News::Ended { number: sealed.caller.number, urgent: false }));
             self.notes.push(Note(News::Unasked(sealed.id)));

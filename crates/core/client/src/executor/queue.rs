@@ -8,7 +8,7 @@ use std::time::Duration;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
 use holdfast_wire::space::LINE_BYTES;
-use holdfast_wire::time::{Now, Time};
+use holdfast_wire::time::Now;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -33,8 +33,6 @@ pub enum Awaited {
 pub struct Queued {
     pub call: Call,
     pub age: Age,
-    /// The last [leap](crate::leaps) that the process knew of when the call came.
-    pub leapt_at: Time,
     /// How often it has been stopped without having got farther, and how often its batch has lost.
     pub stops: u32,
     pub losses: u32,
@@ -106,6 +104,8 @@ pub struct Queue {
     /// The calls that have not been admitted.
     arrivals: VecDeque<Ticket>,
     last_admitted: Ticket,
+    /// No later call is admitted yet: the executor's time may be from [before it began](super::starts).
+    pub last_current: Ticket,
     ready: BinaryHeap<Reverse<Ticket>>,
     parked: FxHashMap<Awaited, Vec<Ticket>>,
     /// By address. Each is of a line on which calls are parked.
@@ -128,7 +128,12 @@ impl Queue {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty() || !self.arrivals.is_empty()
+        !self.ready.is_empty() || self.arrivals.front().is_some_and(|&it| it <= self.last_current)
+    }
+
+    /// That of the call that came last. Tickets rise.
+    pub fn last_ticket(&self) -> Ticket {
+        self.last_ticket
     }
 
     pub fn has_calls_of(&self, witness: HomeId) -> bool {
@@ -136,7 +141,7 @@ impl Queue {
     }
 
     /// Returns false, and adds nothing, if the call is here already or has just committed.
-    pub fn add(&mut self, call: Call, age: Age, leapt_at: Time) -> bool {
+    pub fn add(&mut self, call: Call, age: Age) -> bool {
         let witness = call.id.id.witness;
         let is_saved = self.saved.get(&witness).is_some_and(|saved| saved.contains(&call.id));
         if is_saved || self.tickets.contains_key(&call.id) {
@@ -153,7 +158,6 @@ impl Queue {
             Queued {
                 call,
                 age,
-                leapt_at,
                 stops: 0,
                 steps: 0,
                 farthest: 0,
@@ -172,8 +176,11 @@ impl Queue {
 
     /// Takes up the next of the arrivals, to be parked or put back. Also returns whether its address is crowded.
     pub fn admit(&mut self) -> Option<(Ticket, &Call, bool)> {
-        let ticket =
-            std::iter::from_fn(|| self.arrivals.pop_front()).find(|it| self.calls.contains_key(it))?;
+        let next = || {
+            self.arrivals.front().filter(|&&it| it <= self.last_current)?;
+            self.arrivals.pop_front()
+        };
+        let ticket = std::iter::from_fn(next).find(|it| self.calls.contains_key(it))?;
         self.last_admitted = ticket;
         let call = &self.calls[&ticket].call;
         let is_crowded = self.is_crowded(call.about);

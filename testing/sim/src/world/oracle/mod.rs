@@ -3,7 +3,7 @@
 //! The checker sees only what reaches a program, and a wrong span may lie in a cache for long before it does. The oracle
 //! collects the spans of reads, the confirmations, the [`notices`], the lines of backups, and all that each cache believes
 //! after each round. When the world ends it rebuilds the [`history`] from decisions and [`votes`], and judges those,
-//! the [`fences`], the [`scribbles`], executors' [`sessions`], the [`calls`], and what each process saw of its [`own_commits`].
+//! the [`fences`], the [`scribbles`], executors' [`sessions`], the [`calls`], and whether all tries kept to [`real_time`].
 //!
 //! It may judge at any moment: a commit that nobody has decided yet still holds its locks, and no claim reaches past those.
 
@@ -12,7 +12,7 @@ mod claims;
 mod fences;
 mod history;
 mod notices;
-mod own_commits;
+mod real_time;
 mod scribbles;
 mod sessions;
 mod votes;
@@ -98,8 +98,7 @@ impl World {
             .then(|| Judge::new(&books, &oracle.batches, &oracle.keys, &oracle.times, &history));
         calls.iter().for_each(|calls| calls.judge(&oracle.batches, &oracle.prepares, &oracle.times));
         let saved_in = calls.map(|calls| calls.saved_in()).unwrap_or_default();
-        own_commits::Judge::new(&books, &oracle.keys, &saved_in, &oracle.times, &oracle.prepares, &history)
-            .judge(&books);
+        real_time::Judge::new(&books, &oracle.keys, &saved_in, &oracle.times, &history).judge(&books);
     }
 }
 

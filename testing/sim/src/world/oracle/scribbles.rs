@@ -1,5 +1,5 @@
 //! Every [`Scribble`], even one that failed, saw one state and its own strokes. If it committed, that state was current.
-//! If not, it still saw its process's [own commits](super::own_commits).
+//! If not, it was still none [from before it began](super::real_time).
 
 use std::collections::BTreeSet;
 

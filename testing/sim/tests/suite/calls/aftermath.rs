@@ -2,10 +2,14 @@
 
 use holdfast_client::outcome;
 use holdfast_sim::Setup;
+use holdfast_wire::message::RootReply;
 use holdfast_wire::outcome::Outcome;
 
 use super::*;
-use crate::fences::{W, assert_too_late, hold_a_prepare, is_fenced, part_home_2_from_the_root, stage_word};
+use crate::fences::{
+    W, assert_too_late, get_and_drop, hold_a_prepare, is_fenced, open_with_a_stamp,
+    part_home_2_from_the_root, stage_word,
+};
 
 /// The caller hears nothing from the root, so only the result can tell it how late it is.
 #[test]
@@ -13,6 +17,7 @@ fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
     let (mut world, worker, caller) = stage_word(Setup::new(9, 3, 3));
     let heir = attach(&mut world);
     start_executor(&mut world, heir);
+    let open = open_with_a_stamp(&mut world, caller);
     let prepare = hold_a_prepare(&mut world, worker);
     part_home_2_from_the_root(&mut world);
     world.intercept(move |it| {
@@ -23,7 +28,7 @@ fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
     assert!(world.run_until(100 * MILLI, is_fenced));
     assert_eq!(world.perform(heir, async |program| run_here(&program, false).await), Ok(1));
     assert_eq!(call(&mut world, caller), Ok(Some(2)));
-    assert_eq!(open_and_get(&mut world, caller, Mode::Writing, W).1, 5);
+    assert_eq!(get_and_drop(&mut world, caller, open, W), 5);
     assert_too_late(&mut world, &prepare);
 }
 
@@ -81,12 +86,15 @@ impl Looker {
     }
 }
 
-/// The executor's process hears nothing from the root, so only the line can tell it how late it is.
+/// The executor's process hears nothing from the root, so only the line can tell it how late it is. The call came before the fence.
 #[test]
 fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() {
     let (mut world, worker, heir) = stage_word(Setup::new(9, 3, 3));
     let executor = attach(&mut world);
     let looker = Looker::start(&mut world, executor);
+    let open = open_with_a_stamp(&mut world, executor);
+    looker.dithers.set(true);
+    assert_eq!(looker.look(&mut world, heir, X), Some(0));
     let prepare = hold_a_prepare(&mut world, worker);
     part_home_2_from_the_root(&mut world);
     world.intercept(move |it| {
@@ -96,8 +104,8 @@ fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() 
     world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, heir, X, 7);
-    assert_eq!(looker.look(&mut world, heir, X), Some(7));
-    assert_eq!(open_and_get(&mut world, executor, Mode::Writing, W).1, 5);
+    assert!(world.run_until(100 * MILLI, |_| looker.seen.get() == Some(7)));
+    assert_eq!(get_and_drop(&mut world, executor, open, W), 5);
     assert_too_late(&mut world, &prepare);
 }
 
@@ -128,16 +136,16 @@ fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home
     assert_too_late(&mut world, &prepare);
 }
 
-/// A process's first commit at a home counts as a leap. Home 2's answer for that one comes only after the fence and the call.
+/// Home 2's answer for an earlier call's stamp comes only after the fence and the call.
 #[test]
-fn nor_if_its_executor_was_still_catching_up_with_an_earlier_leap() {
+fn nor_if_its_executor_was_still_catching_up_with_an_earlier_call() {
     let (mut world, [worker, caller, executor], looker, prepare) = stage_shared_word();
     let is_answer = move |it: &Envelope| it.to == executor && matches!(it.message, Message::FromHome(2, _));
     let is_from_caller =
         move |it: &Envelope| it.from == caller && matches!(it.message, Message::ToHome(2, _));
     world.intercept(move |it| is_answer(it) || is_from_caller(it));
-    write(&mut world, executor, Y, 6);
-    world.run_for(20 * MILLI);
+    assert_eq!(looker.look(&mut world, caller, Y), None);
+    world.intercept(move |it| is_answer(it) || matches!(it.message, Message::ToHome(2, _)));
     world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
@@ -147,19 +155,22 @@ fn nor_if_its_executor_was_still_catching_up_with_an_earlier_leap() {
     world.intercept(|it| matches!(it.message, Message::ToHome(2, _)));
     held.iter().filter(|it| is_answer(it)).for_each(|answer| world.deliver(answer));
     world.run_for(20 * MILLI);
-    assert_eq!(looker.seen.get(), None, "nothing has reached home 2 since the fence");
+    assert_ne!(looker.seen.get(), Some(5), "nothing has reached home 2 since the fence");
     world.intercept(is_from_caller);
     assert!(world.run_until(300 * MILLI, |_| looker.seen.get() == Some(5)));
     assert_too_late(&mut world, &prepare);
 }
 
-/// Home 1's leader sleeps while it is replaced. `behind` has [`Y`] in its cache, and hears neither of that nor of the time.
+/// Home 1's leader sleeps while it is replaced. `behind` has [`Y`] in its cache, and hears nothing of that.
 fn depose_unbeknown_to(world: &mut World, behind: Peer, other: Peer) -> Peer {
     let deposed = Peer::Node(2);
     let far_side = [Peer::Node(3), Peer::Node(4), other];
     world.cut(&Vec::from_iter(far_side.into_iter().flat_map(|peer| [(deposed, peer), (peer, deposed)])));
     world.pause(deposed);
-    world.intercept(move |it| it.to == behind && !matches!(it.message, Message::FromHome(..)));
+    world.intercept(move |it| {
+        let is_stamp = matches!(it.message, Message::FromRoot(RootReply::Stamp { .. }));
+        it.to == behind && !is_stamp && !matches!(it.message, Message::FromHome(..))
+    });
     deposed
 }
 

@@ -7,7 +7,7 @@ use super::*;
 
 const LINES: u64 = 24;
 /// Gathering them all takes some 400 ms.
-const LATENCY: Micros = 8 * MILLI;
+pub const LATENCY: Micros = 8 * MILLI;
 
 fn nth_line(nth: u64) -> u64 {
     Z + nth * LINE_BYTES as u64

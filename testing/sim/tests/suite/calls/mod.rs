@@ -7,7 +7,7 @@ mod aftermath;
 mod busy;
 mod gathering;
 mod reruns;
-mod sharing;
+pub mod sharing;
 mod steps;
 pub mod traps;
 mod warming;

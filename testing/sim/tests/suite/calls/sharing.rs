@@ -30,6 +30,27 @@ fn a_line_that_a_call_once_wrote_is_shared_again_when_calls_only_read_it() {
     assert!(bumper.stops.get() <= 3, "calls have missed the line {} times", bumper.stops.get());
 }
 
+/// The call overtakes the other home's word that the line has changed.
+#[test]
+pub fn a_procedure_sees_a_commit_that_its_executor_has_not_heard_of() {
+    let (mut world, executor, other) = stage();
+    let bumper = start_executor(&mut world, executor);
+    for _ in 0..3 {
+        let call = send_about_x(&mut world, other, LOOK);
+        assert_eq!(world.finish(call), Ok(Some(0)));
+        open_and_get(&mut world, other, Mode::Writing, Y);
+    }
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(1, HomeReply::Executor(_))));
+    let (began, runs) = (world.now(), bumper.runs.get());
+    write(&mut world, other, Y, 7);
+    let call = send_about_x(&mut world, other, LOOK);
+    world.run_for(50 * MILLI);
+    assert!(world.now() < began + 200 * MILLI, "the executor had only shared the line, and still has it");
+    assert_eq!(bumper.runs.get(), runs, "a procedure has run on a line from before its call began");
+    world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
+    assert_eq!((world.finish(call), bumper.runs.get()), (Ok(Some(7)), runs + 1));
+}
+
 #[test]
 fn a_younger_call_does_not_take_a_line_from_a_section_that_has_queued_for_its_turn() {
     let (mut world, executor, other) = stage();
@@ -64,7 +85,8 @@ fn a_section_that_waits_for_a_line_which_an_older_call_keeps_is_queued() {
     write(&mut world, other, Y, 1);
     world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Queued(_))));
     let section = world.spawn(other, async |program| get(&mut program.begin(Mode::Writing), Z + 8).await);
-    world.run_for(60 * MILLI);
+    // The section's stamp comes first.
+    world.run_for(60 * MILLI + 2 * gathering::LATENCY);
     let word = world.stop_intercepting().pop().expect("the section is told that it is queued");
     world.deliver(&word);
     assert_eq!((world.finish(call), world.finish(section)), (Ok(Some(1)), Ok(1)));

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, own_outcome, try_tag};
-use holdfast_wire::ids::{Epoch, HomeId, NodeId, Tag, Term, TryId, TryKey};
+use holdfast_wire::ids::{Epoch, HomeId, NodeId, Tag, TryId, TryKey};
 use holdfast_wire::message::{
     Decision, HomeRequest, Participant, Participants, Prepare, Refusal, RequestId, SETTLE_DELAY_STEP,
     Subscription, Witness,
@@ -78,8 +78,6 @@ struct Sent<T> {
 
 struct Ballot {
     home: HomeId,
-    /// Only the leader of this term may accept the prepare.
-    term: Term,
     /// The generation of the route that the prepare took.
     sent_on: Option<u32>,
     /// The vote is durable at a majority of the home. Never unset.
@@ -175,13 +173,7 @@ impl<T> Voting<T> {
                 ops: Ops::from_packed(ops),
             };
             let sent_on = router.send(home, HomeRequest::Prepare(prepare), clock);
-            ballots.push(Ballot {
-                home,
-                term: router.term(home),
-                sent_on,
-                yes: false,
-                holders: SmallVec::new(),
-            });
+            ballots.push(Ballot { home, sent_on, yes: false, holders: SmallVec::new() });
         }
         assert!(unsent_ops.is_empty(), "a try would commit without some of its writes");
 
@@ -278,9 +270,6 @@ impl<T> Voting<T> {
         let buffer = std::mem::take(&mut sent.buffer);
         clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
         self.shared.learn_time(time);
-        for ballot in &sent.ballots {
-            self.shared.cache.leaps.note_commit_in_term(ballot.home, ballot.term, time);
-        }
         self.decide(key, Decision::Commit(time), Ok(Done::Committed(time, buffer)), clock, router)
     }
 
