@@ -67,7 +67,7 @@ pub trait Port {
 pub enum Failure {
     /// With the offset of the line that it lost on, if there was one.
     Conflict(Option<u64>),
-    /// The try's epoch has ended. The section may run again, once the compute node has joined anew.
+    /// The try's epoch has ended, or was out of touch for long enough to. The section may run again, once the compute node has joined anew.
     Fenced,
     /// This group did not answer within the timeout.
     Unavailable(GroupId),
@@ -315,6 +315,8 @@ pub(super) struct Commit {
     pub salt: Salt,
     /// The program has taken the try's name.
     pub is_named: bool,
+    /// When the try began.
+    pub began: Now,
     /// A time within every span that the try read; none if it read nothing.
     pub read_at: Option<Time>,
     /// Each participant, and how many bytes of `ops` are its own. The witness is among them.

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use holdfast_client::{Failure, Mode, Try};
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
@@ -312,7 +313,7 @@ fn a_word_that_was_cached_before_a_fence_is_not_read_after_it_without_closing_it
     let open = open_with_a_stamp(&mut world, b);
     world.intercept(|it| matches!(it.message, Message::FromHome(2, HomeReply::Notice(..))));
     look_beside(&mut world, b, near, W);
-    world.detach(a);
+    world.detach_at_once(a);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, b, X, 7);
     let notices = world.stop_intercepting();
@@ -363,7 +364,7 @@ fn nor_is_a_word_that_was_fetched_before_a_fence_first_read_after_it_without_clo
             assert!(attempt.glance(W, &mut [0; 8]));
             attempt
         });
-        world.detach(a);
+        world.detach_at_once(a);
         assert!(world.run_until(100 * MILLI, is_fenced));
         write(&mut world, b, X, 7);
         assert_eq!(world.perform(b, async move |_| get(&mut attempt, W).await), Ok(5));
@@ -458,10 +459,58 @@ fn a_program_that_leaves_in_mid_commit_is_fenced_like_any_other() {
     let (mut world, a, b) = stage_nine();
     let prepare = hold_a_prepare(&mut world, a);
     part_home_2_from_the_root(&mut world);
-    world.detach(a);
+    world.detach_at_once(a);
     assert!(world.run_until(SECOND, is_fenced));
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
     assert_too_late(&mut world, &prepare);
+}
+
+/// Nobody looks at the home, so only the prepare's age can keep it out.
+#[test]
+fn a_program_that_leaves_in_mid_commit_is_not_fenced_while_its_prepare_can_be_accepted() {
+    let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    world.detach(a);
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    assert_too_late(&mut world, &prepare);
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+}
+
+/// The program lives, and only its beats are lost. It sends a prepare just before its fence, and `meanwhile` comes just after.
+fn fence_a_program_in_mid_commit(meanwhile: impl FnOnce(&mut World, Peer, Try<Program>)) {
+    let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+    part_home_2_from_the_root(&mut world);
+    let is_beat =
+        move |it: &Envelope| it.from == a && matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
+    world.intercept(is_beat);
+    world.run_for(2_500 * MILLI);
+    let (reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, X);
+    write(&mut world, a, W, 5);
+    world.intercept(move |it| is_beat(it) || is_settling(it) || is_prepare(it, 2));
+    world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, W, 1);
+        attempt.commit().await
+    });
+    let prepare = world.run_until_sent(SECOND, |it| is_prepare(it, 2)).expect("a prepare is sent");
+    assert!(world.run_until(SECOND, is_fenced));
+    meanwhile(&mut world, b, reader);
+    assert_too_late(&mut world, &prepare);
+}
+
+#[test]
+fn a_prepare_is_refused_from_the_moment_of_its_fence() {
+    known_issue("late-fenced-write", "a dead program's prepare was accepted", || {
+        fence_a_program_in_mid_commit(|_, _, _| {})
+    });
+}
+
+#[test]
+fn a_word_that_an_older_try_finds_unchanged_after_a_fence_stays_so() {
+    known_issue("unchanged-then-fenced-write", "a dead program's prepare was accepted", || {
+        fence_a_program_in_mid_commit(|world, b, reader| assert_eq!(get_and_drop(world, b, reader, W), 5))
+    });
 }
 
 /// The original leaves with nothing in doubt, and knows nothing of the copy's prepare. Home 2 does not hear that the epoch has ended.
@@ -552,7 +601,7 @@ fn no_replica_of_the_root_shows_a_fence_before_the_stamps_have_leapt() {
         world.run_for(10 * MILLI);
     }
     world.run_for(50 * MILLI);
-    world.detach(a);
+    world.detach_at_once(a);
     let shows_fence =
         |world: &World, node| world.node(node).unwrap().status(true).view.unwrap().is_fenced(EPOCH);
     assert!(world.run_until(50 * MILLI, |world| world.nodes().any(|node| shows_fence(world, node))));
@@ -641,4 +690,56 @@ fn a_program_that_was_silent_for_a_while_is_not_fenced_by_the_next_root_leader()
     world.run_for(P3_BOUND);
     assert!(!is_fenced(&world));
     assert_ne!(world.perform(a, async move |_| attempt.commit().await), Err(Failure::Fenced));
+}
+
+/// For ten seconds, each leader of the root is paused before it can log anybody's silence. Only one node is ever away.
+fn keep_the_root_failing_over(world: &mut World) {
+    let end = world.now() + 10 * SECOND;
+    while world.now() < end {
+        let old = world.leader(GroupId::Root).expect("the root has a leader");
+        world.pause(Peer::Node(old));
+        assert!(world.run_until(3 * SECOND, |world| world.leader(GroupId::Root).is_some_and(|it| it != old)));
+        world.resume(Peer::Node(old));
+        world.run_for(300 * MILLI);
+    }
+    assert!(!is_fenced(world), "the scenario needs a root that has not got round to the fence");
+}
+
+#[test]
+fn a_try_that_was_open_through_a_long_silence_does_not_commit_though_no_fence_came() {
+    for is_paused in [true, false] {
+        let (mut world, a, b) = stage();
+        let mut attempt = write_both(&mut world, a);
+        match is_paused {
+            true => world.pause(a),
+            false => world.intercept(move |it| it.from == a || it.to == a),
+        }
+        keep_the_root_failing_over(&mut world);
+        world.stop_intercepting();
+        world.resume(a);
+        let (result, mut attempt) = world.perform(a, async move |_| (attempt.commit().await, attempt));
+        assert_eq!(result, Err(Failure::Fenced), "paused: {is_paused}");
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+        let again = world.perform(a, async move |_| {
+            attempt.retry().await?;
+            put(&mut attempt, X, 2);
+            attempt.commit().await
+        });
+        assert_eq!(again, Ok(()));
+    }
+}
+
+/// Its prepare comes late, and the home asks the program whether it lives.
+#[test]
+fn nor_does_one_whose_prepare_was_on_its_way() {
+    let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+    let prepare = hold_a_prepare(&mut world, a);
+    world.pause(a);
+    keep_the_root_failing_over(&mut world);
+    world.intercept(is_settling);
+    world.resume(a);
+    assert_too_late(&mut world, &prepare);
+    world.stop_intercepting();
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    write(&mut world, a, W, 6);
 }

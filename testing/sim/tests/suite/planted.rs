@@ -122,14 +122,15 @@ fn every_planted_bug_is_caught() {
 fn wide_seeds_catch_deposed_leaders_and_fenced_programs() {
     // The rarest is caught by one seed in 150.
     const SEEDS: u64 = 2_000;
-    let is_caught = |bug| {
+    let first_to_catch = |bug| {
         plant(bug);
-        (0..SEEDS).any(|seed| run(seed, Options { wide: true, ..Options::default() }).failure.is_some())
+        (0..SEEDS).find(|&seed| run(seed, Options { wide: true, ..Options::default() }).failure.is_some())
     };
     let bugs = [Bug::NoticePastCeiling, Bug::AnyHomeShips, Bug::LeaseIgnored, Bug::FenceWithoutLeap];
-    let searches = bugs.map(|bug| (bug, std::thread::spawn(move || is_caught(bug))));
+    let searches = bugs.map(|bug| (bug, std::thread::spawn(move || first_to_catch(bug))));
     for (bug, search) in searches {
-        assert!(search.join().unwrap(), "{bug:?} is missed");
+        let seed = search.join().unwrap().unwrap_or_else(|| panic!("{bug:?} is missed"));
+        println!("{bug:?} is caught by seed {seed}");
     }
 }
 

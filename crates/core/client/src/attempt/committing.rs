@@ -131,6 +131,7 @@ impl<P: Port> Try<P> {
                     id,
                     salt: self.this.salt.expect("it is drawn with the id"),
                     is_named: self.this.is_named,
+                    began: self.this.began,
                     read_at,
                     shares,
                     ops,

@@ -5,6 +5,9 @@
 //! *beats* arrive. When they stop the root *fences* the epoch, and nothing more commits under it. A compute node that wakes
 //! up to find this fails its open tries and joins again, under a higher epoch.
 //!
+//! A root that keeps failing over may never get round to the fence. So a compute node that has been out of touch with the root for
+//! longer than a fence takes does not count on one: the tries that were open meanwhile are *stale*, and do not commit.
+//!
 //! This part holds the epoch and knows whom to tell. What a fence means for each other part is in `Coordinator::fence`.
 
 use std::sync::Arc;
@@ -33,6 +36,8 @@ const BEATS_PER_SEARCH: usize = 32;
 pub struct Membership {
     name: String,
     purpose: Purpose,
+    /// The silence after which the root fences.
+    fence_after: Duration,
     /// If there is one, it equals `last_epoch` and the epoch in [`Shared`].
     epoch: Option<Epoch>,
     /// Only rises, so an epoch that has ended never comes back. It is 0 until the first join.
@@ -48,16 +53,29 @@ pub struct Membership {
     /// When the root's leader last spoke.
     heard_at: Now,
     heard_any_node_at: Now,
+    /// When something last showed that its beats get through.
+    in_touch_at: Now,
+    /// A try that began before this was open through a silence that is long enough for a fence.
+    stale_before: Now,
+    /// It has ended `last_epoch` itself, and the root may not know.
+    has_resigned: bool,
     /// How many nodes it has asked in its search.
     searched: usize,
     shared: Arc<Shared>,
 }
 
 impl Membership {
-    pub fn new(name: String, purpose: Purpose, shared: Arc<Shared>, now: Now) -> Membership {
+    pub fn new(
+        name: String,
+        purpose: Purpose,
+        fence_after: Duration,
+        shared: Arc<Shared>,
+        now: Now,
+    ) -> Membership {
         Membership {
             name,
             purpose,
+            fence_after,
             epoch: None,
             last_epoch: 0,
             has_left: false,
@@ -67,6 +85,9 @@ impl Membership {
             root_leader: None,
             heard_at: now,
             heard_any_node_at: now,
+            in_touch_at: now,
+            stale_before: Now::ZERO,
+            has_resigned: false,
             searched: 0,
             shared,
         }
@@ -103,6 +124,7 @@ impl Membership {
         if is_taken {
             self.epoch = Some(epoch);
             self.last_epoch = epoch;
+            self.has_resigned = false;
             self.shared.begin_epoch(epoch, view);
             self.beat_now(clock);
         }
@@ -115,10 +137,39 @@ impl Membership {
         self.beat_now(clock);
     }
 
-    /// Tells the root, so that it need not wait for the beats to stop. Returns whether there is an epoch to end.
-    pub fn leave(&mut self, clock: &Clock, router: &mut Router) -> bool {
+    /// The root has answered, or its leader's node has. Returns whether that ends a silence which makes tries stale.
+    /// A restore has the cluster to itself, and would get no second epoch, so only the root may stop it.
+    #[inline]
+    pub fn note_touch(&mut self, clock: &Clock) -> bool {
+        let limit = self.fence_after + clock.timers().outage;
+        let silence = clock.since(std::mem::replace(&mut self.in_touch_at, clock.now()));
+        let is_long = silence > limit && self.purpose == Purpose::Program;
+        if is_long {
+            self.stale_before = clock.now() - limit;
+        }
+        is_long
+    }
+
+    pub fn is_stale(&self, began: Now) -> bool {
+        began < self.stale_before
+    }
+
+    #[inline]
+    pub fn is_root_leader(&self, node: NodeId) -> bool {
+        self.root_leader == Some(node)
+    }
+
+    /// The epoch is about to end here, and the root is to fence it.
+    pub fn resign(&mut self) {
+        self.has_resigned = true;
+    }
+
+    /// Tells the root, so that it need not wait for the beats to stop. But a write that `may_arrive` yet could then reach its home
+    /// ahead of the news of the fence. By the time that silence brings one, homes refuse it for its age. Returns whether there is an
+    /// epoch to end.
+    pub fn leave(&mut self, may_arrive: bool, clock: &Clock, router: &mut Router) -> bool {
         self.has_left = true;
-        if let Some(epoch) = self.epoch {
+        if let Some(epoch) = self.epoch.filter(|_| !may_arrive) {
             self.tell_root(RootRequest::Leave(epoch), clock, router);
         }
         self.epoch.is_some()
@@ -176,6 +227,9 @@ impl Membership {
                 purpose: self.purpose,
             },
         };
+        if self.has_resigned && !router.view().is_fenced(self.last_epoch) {
+            self.tell_root(RootRequest::Leave(self.last_epoch), clock, router);
+        }
         self.search_for_cluster(&request, clock, router);
         self.tell_root(request, clock, router);
         true

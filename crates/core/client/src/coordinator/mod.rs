@@ -111,7 +111,13 @@ impl<T> Coordinator<T> {
         Coordinator {
             clock: Clock::new(timers, now),
             router: Router::new(view, outbox, shared.clone()),
-            membership: Membership::new(config.name, config.purpose, shared.clone(), now),
+            membership: Membership::new(
+                config.name,
+                config.purpose,
+                config.layout.timing.fence(),
+                shared.clone(),
+                now,
+            ),
             joiners: Joiners::new(),
             lateness: Lateness::new(timers),
             stamper: Stamper::new(config.stamp_asks_in_flight),
@@ -307,7 +313,8 @@ impl<T> Coordinator<T> {
 
     /// Ends the epoch for good. Only the messages are still to be drained.
     pub fn leave(&mut self) {
-        if self.membership.leave(&self.clock, &mut self.router) {
+        let may_arrive = self.has_writes_on_their_way() || self.calls.has_sent();
+        if self.membership.leave(may_arrive, &self.clock, &mut self.router) {
             self.fence();
         }
         self.outcomes.flush(None, &self.clock, &mut self.router);
@@ -422,6 +429,9 @@ impl<T> Coordinator<T> {
             &self.clock,
             &mut self.router,
         ) {
+            Verdict::Ready(ready) if self.membership.is_stale(ready.unsent.commit.began) => {
+                self.end_commit(ready.unsent.end(Failure::Fenced))
+            }
             Verdict::Ready(ready) => self.send_prepares(ready),
             Verdict::Failed(ended) => self.end_commit(ended),
             Verdict::Waits => {}
@@ -516,6 +526,10 @@ impl<T> Coordinator<T> {
 
     fn handle_home(&mut self, from: NodeId, home: HomeId, reply: HomeReply) {
         self.router.heard_from(from, home, &self.clock);
+        // On a narrow link the root's answers may be queued behind these.
+        if self.membership.is_root_leader(from) {
+            self.note_touch();
+        }
         // The program is about to hear of a commit whose time it does not know. The reads of its open tries must pass that time, or
         // they would close no home to the fences that the commit has seen.
         if let HomeReply::Outcome(_, Outcome::Committed, _, time)
@@ -631,11 +645,13 @@ impl<T> Coordinator<T> {
                 }
             }
             RootReply::Joined { epoch, view } => {
+                self.note_touch();
                 self.membership.follow_root(Some(from), &self.clock);
                 self.update_view(&view);
                 self.handle_joined(epoch);
             }
             RootReply::Beaten { latest, view, usual_delay } => {
+                self.note_touch();
                 self.lateness.usual = usual_delay;
                 self.membership.follow_root(Some(from), &self.clock);
                 self.shared.learn_time(latest.time());
@@ -652,7 +668,22 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// A home may be holding a stale try's prepare, and would take any sign of life for leave to accept it. So the epoch must end.
+    #[inline]
+    fn note_touch(&mut self) {
+        if self.membership.note_touch(&self.clock) && self.has_writes_on_their_way() {
+            tracing::warn!("this program was out of touch in mid-commit, and gives up its epoch");
+            self.membership.resign();
+            self.fence();
+        }
+    }
+
+    fn has_writes_on_their_way(&self) -> bool {
+        self.membership.epoch().is_some_and(|epoch| self.voting.may_yet_commit(epoch))
+    }
+
     fn handle_stamp(&mut self, answer: Answer) {
+        self.note_touch();
         if answer.map_version > self.view().map_version {
             self.membership.beat_now(&self.clock);
         }

@@ -105,6 +105,7 @@ impl Sealed {
             id,
             salt: Default::default(),
             is_named: false,
+            began: now,
             read_at: None,
             shares,
             ops,

@@ -121,7 +121,7 @@ impl Nemesis {
                 world.kill(victim, death);
             }
             _ => {
-                world.detach(victim);
+                world.detach_at_once(victim);
                 silence = 0;
             }
         }

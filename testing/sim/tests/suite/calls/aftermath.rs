@@ -2,6 +2,7 @@
 
 use holdfast_client::outcome;
 use holdfast_sim::Setup;
+use holdfast_sim::world::Death;
 use holdfast_wire::message::RootReply;
 use holdfast_wire::outcome::Outcome;
 
@@ -24,7 +25,7 @@ fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
         let is_to_home_2 = matches!(it.message, Message::ToHome(2, _));
         it.to == caller && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
     });
-    world.detach(worker);
+    world.detach_at_once(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     assert_eq!(world.perform(heir, async |program| run_here(&program, false).await), Ok(1));
     assert_eq!(call(&mut world, caller), Ok(Some(2)));
@@ -101,7 +102,7 @@ fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() 
         let is_to_home_2 = matches!(it.message, Message::ToHome(2, _));
         it.to == executor && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
     });
-    world.detach(worker);
+    world.detach_at_once(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, heir, X, 7);
     assert!(world.run_until(100 * MILLI, |_| looker.seen.get() == Some(7)));
@@ -128,7 +129,7 @@ fn stage_shared_word() -> (World, [Peer; 3], Looker, Envelope) {
 fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home() {
     let (mut world, [worker, caller, executor], looker, prepare) = stage_shared_word();
     world.intercept(move |it| it.from == caller && matches!(it.message, Message::ToHome(2, _)));
-    world.detach(worker);
+    world.detach_at_once(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
     looker.dithers.set(true);
@@ -146,7 +147,7 @@ fn nor_if_its_executor_was_still_catching_up_with_an_earlier_call() {
     world.intercept(move |it| is_answer(it) || is_from_caller(it));
     assert_eq!(looker.look(&mut world, caller, Y), None);
     world.intercept(move |it| is_answer(it) || matches!(it.message, Message::ToHome(2, _)));
-    world.detach(worker);
+    world.detach_at_once(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
     looker.dithers.set(true);
@@ -158,6 +159,29 @@ fn nor_if_its_executor_was_still_catching_up_with_an_earlier_call() {
     assert_ne!(looker.seen.get(), Some(5), "nothing has reached home 2 since the fence");
     world.intercept(is_from_caller);
     assert!(world.run_until(300 * MILLI, |_| looker.seen.get() == Some(5)));
+    assert_too_late(&mut world, &prepare);
+}
+
+/// Home 2 only takes part, hears nothing from the root, and sleeps with the executor's session open. The executor lives on.
+#[test]
+fn a_batch_is_not_accepted_long_after_its_caller_has_died() {
+    let (mut world, caller, _) = stage_word(Setup::new(9, 3, 3));
+    let executor = attach(&mut world);
+    let looker = Looker::start(&mut world, executor);
+    let is_held = |it: &Envelope| is_batch(it, 2) || is_settling(it);
+    world.intercept(is_held);
+    assert_eq!(looker.look(&mut world, caller, W), Some(5));
+    world.run_for(10 * MILLI);
+    let prepare = world.intercepted().iter().find(|it| is_batch(it, 2)).expect("a batch is sent").clone();
+    part_home_2_from_the_root(&mut world);
+    let members = world.view().unwrap().homes[2].members.clone();
+    members.iter().for_each(|&node| world.pause(Peer::Node(node)));
+    world.intercept(move |it| {
+        is_held(it) || matches!(it.message, Message::ToHome(2, HomeRequest::Executor(_)))
+    });
+    world.kill(caller, Death::PowerLoss);
+    world.run_for(P3_BOUND);
+    members.iter().for_each(|&node| world.resume(Peer::Node(node)));
     assert_too_late(&mut world, &prepare);
 }
 

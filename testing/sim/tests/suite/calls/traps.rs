@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use holdfast_known::known_issue;
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
 use holdfast_storage::MemoryDisk;
@@ -98,6 +99,18 @@ pub fn a_batch_that_comes_after_its_call_was_withdrawn_is_refused() {
     world.run_for(P3_BOUND);
     assert_eq!(count(&mut world), 1);
     assert_eq!(call(&mut world, caller), Ok(Some(2)));
+}
+
+/// By design: while one batch commits, the next runs on its writes.
+#[test]
+fn a_procedure_sees_only_writes_that_are_saved() {
+    known_issue("procedure-sees-unsaved", "a procedure has seen a write that no home has", || {
+        let (mut world, executor, caller, bumper) = warm_stage();
+        world.intercept(is_batch_anywhere);
+        let _calls = [executor, caller].map(|peer| send(&mut world, peer));
+        world.run_for(50 * MILLI);
+        assert!(bumper.highest.get() <= 2, "a procedure has seen a write that no home has");
+    });
 }
 
 /// Both homes say yes, so the batch has committed. Nobody learns that.
@@ -238,7 +251,7 @@ fn fence_a_caller_in_mid_batch(world: &mut World, caller: Peer, hears_root: bool
     send(world, caller);
     await_batch(world);
     world.run_for(10 * MILLI);
-    world.detach(caller);
+    world.detach_at_once(caller);
     await_fence(world, epoch);
     world.run_for(300 * MILLI);
     (world.intercepted().iter().find(|envelope| is_batch(envelope, 1)).unwrap().clone(), reader)
@@ -286,7 +299,7 @@ pub fn an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease() 
         send_call(&mut program, &shared, BUMP_Y, Y, Bytes::new(), Vec::new(), || {}).await
     });
     let handing_out = world.run_until_sent(SECOND, is_handing_out).unwrap();
-    world.detach(caller);
+    world.detach_at_once(caller);
     await_fence(&mut world, epoch);
     world.deliver(&handing_out);
     assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
@@ -310,7 +323,7 @@ fn a_fenced_callers_call_takes_nothing_from_the_others_in_its_batch() {
     world.intercept(is_batch_anywhere);
     calls.iter().for_each(|envelope| world.deliver(envelope));
     await_batch(&mut world);
-    world.detach(caller);
+    world.detach_at_once(caller);
     await_fence(&mut world, epoch);
     world.run_for(150 * MILLI);
     world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));

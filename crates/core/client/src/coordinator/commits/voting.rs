@@ -49,6 +49,8 @@ pub struct Voting<T> {
     staged: BTreeMap<TryKey, Staging>,
     /// The last large try was settled. A small one's echo may have let it in too soon, so they now wait for the next.
     is_narrow: bool,
+    /// The last epoch in which a try was given up.
+    given_up_in: Option<Epoch>,
     direct: Direct,
     /// How long the homes usually wait before they settle a try themselves.
     settle_after: Duration,
@@ -94,6 +96,7 @@ impl<T> Voting<T> {
             last_key: TryKey { epoch: 0, order: 0, tag: 0 },
             staged: BTreeMap::new(),
             is_narrow: false,
+            given_up_in: None,
             direct,
             settle_after,
             shared,
@@ -102,6 +105,11 @@ impl<T> Voting<T> {
 
     pub fn is_idle(&self) -> bool {
         self.sent.is_empty()
+    }
+
+    /// Whether the epoch has sent a try of which a prepare may still be on its way, and commit it.
+    pub fn may_yet_commit(&self, epoch: Epoch) -> bool {
+        self.given_up_in == Some(epoch) || self.sent.keys().any(|key| key.epoch == epoch)
     }
 
     pub fn is_light(&self) -> bool {
@@ -120,7 +128,7 @@ impl<T> Voting<T> {
     /// The first phase: sends each participant its share.
     pub fn prepare(&mut self, ready: Ready<T>, voice: &Voice, clock: &Clock, router: &mut Router) -> TryKey {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
-        let Commit { id, salt, is_named, read_at, shares, ops, map_version, batch, kept } = commit;
+        let Commit { id, salt, is_named, read_at, shares, ops, map_version, batch, kept, .. } = commit;
         let result_bytes: usize = batch.iter().flat_map(|part| &part.returns).map(|it| it.result.len()).sum();
         // An executor has seen to it that its batches are quick, and could not spare the round trip.
         let is_large = ops.len() >= LARGE_BYTES && shares.len() > 1 && batch.is_empty();
@@ -347,6 +355,7 @@ impl<T> Voting<T> {
         if planted(Bug::CoordinatorAbortsOnTimeout) {
             return self.decide(key, Decision::Abort, Err(Failure::Conflict(None)), clock, router);
         }
+        self.given_up_in = self.given_up_in.max(Some(key.epoch));
         self.finish(key, Err(Failure::Unknown))
     }
 

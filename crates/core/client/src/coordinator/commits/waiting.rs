@@ -44,8 +44,12 @@ pub enum Verdict<T> {
 
 impl<T> Unsent<T> {
     fn fail(self, failure: Failure) -> Verdict<T> {
+        Verdict::Failed(self.end(failure))
+    }
+
+    pub fn end(self, failure: Failure) -> Ended<T> {
         let Unsent { ticket, caller, commit, .. } = self;
-        Verdict::Failed(Ended { ticket, caller, id: commit.id, key: None, result: Err(failure), doubt: None })
+        Ended { ticket, caller, id: commit.id, key: None, result: Err(failure), doubt: None }
     }
 }
 

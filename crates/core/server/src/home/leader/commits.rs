@@ -141,6 +141,10 @@ impl Leader {
         {
             return Err(Refusal::Stale);
         }
+        // An executor can show that it lives, but not that its callers do. So a batch is never a latecomer.
+        if prepare.batch.is_some() && !prepare.echo.is_some_and(|echo| is_young(echo, cx)) {
+            return Err(Refusal::Stale);
+        }
         match &prepare.batch {
             Some(batch) => self.calls.check_batch(batch, Facts::new(&self.interests.busy, state, cx))?,
             None if prepare.age.is_of_call() => self.interests.busy.check_call(&prepare.ops)?,
