@@ -129,6 +129,11 @@ bool is_indirect(tree operand) {
   return base && (TREE_CODE(base) == MEM_REF || TREE_CODE(base) == TARGET_MEM_REF);
 }
 
+// With --coverage or -fprofile-generate, these count every try. Twins share them with the originals, in all threads.
+bool is_coverage_counter(tree base) {
+  return base && VAR_P(base) && DECL_NAME(base) && startswith(IDENTIFIER_POINTER(DECL_NAME(base)), "__gcov");
+}
+
 // Whether it may outlive a failed try. A twin's own variables cannot.
 bool may_be_older(tree operand) {
   const tree base = operand ? get_base_address(operand) : NULL_TREE;
@@ -269,6 +274,7 @@ void visit_assignment(gassign *assignment) {
   const tree to = gimple_assign_lhs(assignment), from = gimple_assign_rhs1(assignment);
   const bool writes = may_be_older(to), reads = is_indirect(from) || is_changeable_global(from);
   if (!writes && !reads) return;
+  if (is_coverage_counter(variable_behind(writes ? to : from))) return;
 
   Builder builder(assignment);
   if ((writes && !Place(to).is_ordinary()) || (reads && !Place(from).is_ordinary())) {
@@ -355,17 +361,15 @@ bool any_argument(const gcall *call, Test test) {
   return false;
 }
 
-// With --coverage or -fprofile-generate, these count every try.
-bool is_coverage_counter(tree pointer) {
-  const tree base = TREE_CODE(pointer) == ADDR_EXPR ? get_base_address(TREE_OPERAND(pointer, 0)) : NULL_TREE;
-  return base && VAR_P(base) && DECL_NAME(base) && startswith(IDENTIFIER_POINTER(DECL_NAME(base)), "__gcov");
+bool points_to_coverage_counter(tree pointer) {
+  return TREE_CODE(pointer) == ADDR_EXPR && is_coverage_counter(get_base_address(TREE_OPERAND(pointer, 0)));
 }
 
 // For what writes through its pointers behind the runtime's back.
 void require_private_pointers(gcall *call, const char *what) {
   for (unsigned nth = 0; nth < gimple_call_num_args(call); ++nth) {
     const tree argument = gimple_call_arg(call, nth);
-    if (!is_data_pointer(TREE_TYPE(argument)) || is_coverage_counter(argument)) continue;
+    if (!is_data_pointer(TREE_TYPE(argument)) || points_to_coverage_counter(argument)) continue;
     Builder(call).call("require_private", void_type_node, {argument, text_constant(what)});
   }
 }

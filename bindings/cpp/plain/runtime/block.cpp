@@ -403,7 +403,7 @@ void Block::log_local_write(void *to, const void *from, std::size_t len) {
   // Such a change is meant for the caller's process. Here it is made under none of the locks that the caller holds, so not
   // even a write that is undone would be harmless.
   if (is_executing() && !is_private(to)) leave(holdfast::detail::declined);
-  with_memory([&] { is_for_good() ? check_write_for_good(to, from, len) : log_.remember(to, len); });
+  with_memory([&] { is_for_good() ? check_write_for_good(to, from, len) : log_.remember(to, from, len); });
 }
 
 // The caller's variables may differ from this process's, and this process's threads may be changing them.

@@ -76,7 +76,7 @@ class Block {
 
   // ---- The process's own memory ----
 
-  // Call before copying `from` there. `from` may be null if no address is among the bytes.
+  // Call before copying `from` there. `from` is null if the bytes are not at hand.
   void before_local_write(void *to, const void *from, std::size_t len) {
     if (!is_in_own_frames(to)) log_local_write(to, from, len);
   }

@@ -1,6 +1,7 @@
 #include "undo_log.hpp"
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 
 #include "guard.hpp"
@@ -24,7 +25,12 @@ bool Ranges::overlaps(const void *at, std::size_t len) const {
   return next != end_by_start_.begin() && std::prev(next)->second > address(at);
 }
 
-void UndoLog::remember(void *at, std::size_t len) {
+void UndoLog::remember(void *at, const void *from, std::size_t len) {
+  keep_old_bytes(at, len);
+  last_stores_.note(at, from, len);
+}
+
+void UndoLog::keep_old_bytes(void *at, std::size_t len) {
   std::uint32_t &guess = recent_[(address(at) * 0x9e3779b97f4a7c15 >> 32) % recent_.size()];
   if (guess < changes_.size() && changes_[guess].at == at && changes_[guess].len >= len) return;
   if (changes_.size() == changes_.capacity()) changes_.reserve(2 * changes_.size() + 16);
@@ -73,8 +79,18 @@ void UndoLog::keep() {
   clear();
 }
 
+// It allocates nothing, since the try may be ending for lack of memory.
+bool UndoLog::is_older_and_not_errno(const void *at) const {
+  const auto has_it = [=](const Action &action) { return Bytes{action.argument, action.block_len}.hold(at, 1); };
+  return !Bytes{&errno, sizeof errno}.hold(at, 1) && std::none_of(actions_.begin(), actions_.end(), has_it);
+}
+
 // The bytes go first, since some lie in blocks that the actions free.
 void UndoLog::undo() {
+  if (last_stores_.any_overwritten([this](const void *at) { return is_older_and_not_errno(at); })) {
+    stop({"a section cannot be undone, since it shares a variable with a HOLDFAST_PURE function, the program's own allocator or "
+          "another thread, which has written to it too"});
+  }
   std::size_t end = old_bytes_.size();
   for (auto change = changes_.rbegin(); change != changes_.rend(); ++change) {
     end -= change->len;
@@ -90,6 +106,7 @@ void UndoLog::clear() {
   changes_.clear();
   old_bytes_.clear();
   actions_.clear();
+  last_stores_.clear();
   allocated_ = {};
   freed_ = {};
   changed_ = {};

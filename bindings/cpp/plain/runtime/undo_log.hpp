@@ -7,6 +7,8 @@
 #include <map>
 #include <vector>
 
+#include "last_stores.hpp"
+
 namespace holdfast::plain {
 
 // Something to do once a try's fate is known. Either function may be null.
@@ -35,8 +37,8 @@ class Ranges {
 // is undone, so freeing is an action that waits. A method that throws bad_alloc leaves the log fit to be undone.
 class UndoLog {
  public:
-  // Call before the bytes change.
-  void remember(void *at, std::size_t len);
+  // Call before copying `from` there. It is null if the new bytes are not known.
+  void remember(void *at, const void *from, std::size_t len);
   // Makes sure that the next `add` does not throw.
   void reserve_action();
   void add(const Action &action) { actions_.push_back(action); }
@@ -48,7 +50,7 @@ class UndoLog {
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
 
-  // Each leaves the log empty.
+  // Each leaves the log empty. `undo` stops the program if it finds that it would wipe out a write that was not the try's.
   void keep();
   void undo();
 
@@ -58,6 +60,8 @@ class UndoLog {
     std::size_t len;
   };
 
+  void keep_old_bytes(void *at, std::size_t len);
+  bool is_older_and_not_errno(const void *at) const;
   void clear();
 
   std::vector<Change> changes_;
@@ -67,6 +71,7 @@ class UndoLog {
   // from filling the log.
   std::array<std::uint32_t, 256> recent_{};
   std::vector<Action> actions_;
+  LastStores last_stores_;
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions and changes.
   Ranges allocated_, freed_, changed_;

@@ -67,21 +67,21 @@ static void by_a_choice_of_pools() {
   take_in_a_section([](size_t len) { return (len % 8 ? spare_pool : pool).take(len); });
 }
 
-// A known issue: the pass cannot see where this pointer leads.
+// The pass cannot see where this pointer leads.
 Pool *volatile pool_from_outside;
-long for_the_log[20];
+long for_the_log[300];
 HOLDFAST_PURE static void note_start(const Pool *own, size_t *used_at_start) {
   static int tries;
   if (tries < 2) used_at_start[tries++] = own->used;
 }
-static void by_a_pointer_from_outside() {
+static void take_by_a_pointer_after_writing(size_t words) {
   pool_from_outside = &pool;
   long *const word = shared_word();
   restarts.force();
   static size_t used_at_start[2];
   atomically([=] {
     // The runtime's log comes from the pool too. If it grew within `take`, the damage would be to the log, and harder to tell.
-    for (long &number : for_the_log) ++number;
+    for (size_t nth = 0; nth < words; ++nth) ++for_the_log[nth];
     Pool *const own = pool_from_outside;
     note_start(own, used_at_start);
     own->take(64);
@@ -92,6 +92,10 @@ static void by_a_pointer_from_outside() {
   const bool is_heap_rewound = pool.bytes + used_at_start[1] <= reinterpret_cast<char *>(kept);
   CHECK(!is_heap_rewound);
 }
+
+static void by_a_pointer_from_outside() { take_by_a_pointer_after_writing(20); }
+// A known issue: the runtime watches fewer words.
+static void by_a_pointer_in_a_wide_section() { take_by_a_pointer_after_writing(COUNT(for_the_log)); }
 
 static void from_another_pool() {
   take_in_a_section([](size_t len) { return spare_pool.take(len); });
@@ -113,4 +117,4 @@ static void free_by_another_name() {
 }
 
 MAIN(CASE(by_an_inner_function), CASE(by_the_pools_name), CASE(by_a_choice_of_pools), CASE(by_a_pointer_from_outside),
-     CASE(from_another_pool), CASE(free_by_another_name))
+     CASE(by_a_pointer_in_a_wide_section), CASE(from_another_pool), CASE(free_by_another_name))

@@ -288,6 +288,26 @@ static void space_is_gone() {
   atomically([=] { ++*word; });
 }
 
+static bool has_lost;
+HOLDFAST_PURE static void lose_once(long *word) {
+  if (!std::exchange(has_lost, true)) poke(reinterpret_cast<hf_addr>(word), 1);
+}
+HOLDFAST_PURE static void count_for_good() { ++older[0]; }
+
+// The restart would take the pure function's count away too.
+template <bool writes_again>
+static void share_with_a_pure_function() {
+  atomically([word = shared_word()] {
+    older[0] += 10;
+    count_for_good();
+    if (writes_again) older[0] += 10;
+    ++*word;
+    lose_once(word);
+  });
+}
+static void pure_writes_last() { share_with_a_pure_function<false>(); }
+static void pure_writes_in_between() { share_with_a_pure_function<true>(); }
+
 static void rethrow_older() try { throw 1; } catch (int) { atomically([] { throw; }); }
 
 MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_when_pure), CASE(section_when_pure), CASE(print),
@@ -301,4 +321,5 @@ MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_w
      CASE(static_keeps_a_handed_block), CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older),
      CASE(static_error_from_text), CASE(static_error_from_a_string), CASE(exit_thread), CASE(exit_process),
      CASE(exit_when_pure), CASE(exit_past_a_destructor), CASE(exit_past_an_instrumented_destructor), CASE(kept_label), CASE(static_from_an_atomic_load),
-     CASE(static_from_assembly), CASE(static_from_an_intrinsic), CASE(static_without_a_lock))
+     CASE(static_from_assembly), CASE(static_from_an_intrinsic), CASE(static_without_a_lock),
+     CASE(pure_writes_last), CASE(pure_writes_in_between))

@@ -133,25 +133,23 @@ HOLDFAST_PURE static void lose_once(long *bait) {
   if (!std::exchange(has_lost, true)) poke(at(bait), 1);
 }
 
-static long lines_logged;
-HOLDFAST_PURE static void log_a_line() { ++lines_logged; }
+static long balance, first_seen = -1;
+HOLDFAST_PURE static void note_the_first_balance() {
+  if (first_seen < 0) first_seen = balance;
+}
 
-// Nothing that a pure function does is undone, so it counts both tries.
-static void a_pure_function_shares_a_variable() {
+static void a_pure_function_reads_what_a_failed_try_wrote() {
   long *const bait = in_space<long>();
-  long tens = 0;
   const bool was_refused = is_refused("", [&] {
-    atomically([&] {
-      ++*bait;
-      lines_logged += 10;
-      log_a_line();
-      tens = lines_logged / 10;
+    atomically([=] {
+      balance = 10 + (*bait)++;
+      note_the_first_balance();
       lose_once(bait);
     });
   });
-  const bool is_a_pure_write_undone = lines_logged % 10 != 2;
-  CHECK(was_refused || (tens == 1 && !is_a_pure_write_undone));
+  const bool is_a_failed_try_kept = first_seen != balance;
+  CHECK(was_refused || !is_a_failed_try_kept);
 }
 
-MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_shares_a_variable),
+MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
      CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(what_leaves_no_such_pointer_is_saved))

@@ -118,6 +118,8 @@ fn what_cannot_be_undone_stops_the_program() {
         ("exit_process", "called exit"),
         ("space_is_gone", "let that Space outlive every section"),
         ("rethrow_older", "cannot rethrow"),
+        ("pure_writes_last", "shares a variable with a HOLDFAST_PURE function"),
+        ("pure_writes_in_between", "shares a variable with a HOLDFAST_PURE function"),
     ];
     for_each(&["-O0", "-O2", "-O2 -no-pie -fno-pie"], |cluster, level| {
         let binary = build(cluster, level, &program("cpp/plain_refused.cpp"));
@@ -157,11 +159,11 @@ fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
 }
 
 #[test]
-fn a_pure_function_that_shares_a_variable_with_its_section_is_refused() {
+fn a_pure_function_keeps_nothing_of_a_failed_try() {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, "-O2", &program("cpp/plain_unsaved.cpp"));
-    known_issue("pure-function-misuse", "!is_a_pure_write_undone", || {
-        run(&cluster, &binary, &["a_pure_function_shares_a_variable"]);
+    known_issue("pure-function-misuse", "!is_a_failed_try_kept", || {
+        run(&cluster, &binary, &["a_pure_function_reads_what_a_failed_try_wrote"]);
     });
 }
 
@@ -169,8 +171,14 @@ fn a_pure_function_that_shares_a_variable_with_its_section_is_refused() {
 fn no_restart_winds_back_the_programs_own_heap() {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
+    assert_stops(
+        &cluster,
+        &binary,
+        "by_a_pointer_from_outside",
+        "the program's own allocator or another thread",
+    );
     known_issue("own-allocator-rewound", "!is_heap_rewound", || {
-        run(&cluster, &binary, &["by_a_pointer_from_outside"]);
+        run(&cluster, &binary, &["by_a_pointer_in_a_wide_section"]);
     });
 }
 

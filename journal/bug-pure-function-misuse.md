@@ -1,0 +1,17 @@
+# pure-function-misuse: a pure function that shares the try's memory
+
+**Refused where it writes to a variable that the try wrote. Open for the rest.**
+
+**How it shows.** A `HOLDFAST_PURE` function, a signal handler or a `thread_local`'s initialiser uses memory that the section writes or allocates. After a restart its write is wiped out, or it has kept a value of the failed try, or a pointer to freed memory.
+
+**Cause.** Such code runs without the runtime, which is its purpose.
+
+**Fix, as far as it goes.** The runtime keeps what the try last stored in the first 255 words that it stores to. It compares before each further store there, and before it undoes the try. If something else has changed a byte of older memory, but for `errno`, the undoing stops the program with a message.
+The counters of `--coverage`, which twins share with the originals, are no longer undone.
+
+**Why the rest is open.** A read leaves no trace, nor does a pointer that is kept. To see them, the pure function would have to be instrumented, and with it the C library and all else that it is there to call. Protecting the try's pages would fault on their other variables, in all threads.
+A watch on all words would need memory, and so the program's allocator: see [own-allocator-rewound](bug-own-allocator-rewound.md).
+
+**Test.** `what_cannot_be_undone_stops_the_program`, in its cases `pure_writes_last` and `pure_writes_in_between`. The open part: `a_pure_function_keeps_nothing_of_a_failed_try`, which is expected to fail.
+
+**Cost.** Each store to the process's memory outside the body's frames looks up a small table. The refusal comes only with a restart. It also meets a pure function that merely fills an older buffer which the section has written to, though undoing that did no harm.
