@@ -22,6 +22,7 @@ mod limping;
 mod lines;
 mod members;
 mod moves;
+mod open;
 mod orders;
 mod overload;
 #[cfg(debug_assertions)]

@@ -70,3 +70,14 @@ fn but_a_commit_that_is_in_doubt_gets_time_to_learn_its_outcome() {
     world.resume(a);
     assert_eq!(world.finish(job), Ok(()));
 }
+
+#[test]
+fn a_read_with_a_short_timeout_behind_a_slow_section_does_not_blame_the_home() {
+    let (mut world, a, b) = stage();
+    let _slow = crate::regressions::slow_section(&mut world, b, a, [X]);
+    let read = world.perform(a, async |mut program| {
+        program.timeout = Duration::from_millis(100);
+        get(&mut program.begin(Mode::Writing), X).await
+    });
+    assert!(matches!(read, Err(Failure::Conflict(_))), "{read:?}");
+}

@@ -1,0 +1,9 @@
+# one-busy-line: many threads on one line wait for seconds (open)
+
+**How it shows.** With no fault, a thousand threads that read and write one line take over 2 s each. Ten thousand wait for minutes.
+
+**Cause.** Each section needs the line from its read until its commit is flushed, so they go one at a time.
+
+**Why it is open.** No design can keep the bound here: sections that each depend on the last cannot overlap, and each takes a round trip and a flush. One could only refuse them. Calls and adds avoid the line.
+
+**Test.** `open::a_thousand_threads_share_one_line_within_the_bound`. It is expected to fail.

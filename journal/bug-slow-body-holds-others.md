@@ -1,0 +1,9 @@
+# slow-body-holds-others: a slow section holds up the others for as long as it takes (open)
+
+**How it shows.** A section whose body takes 3 s, on a busy line, makes the others on that line wait for 3 s.
+
+**Cause.** Its claims last twice as long after each lapse, so that it commits in the end.
+
+**Why it is open.** The two promises conflict: the section can commit only if nobody else writes its lines meanwhile. A program can choose the other promise, by a cap on its claims.
+
+**Test.** `open::a_slow_section_holds_up_the_others_for_less_than_the_bound`. It is expected to fail.

@@ -1,0 +1,151 @@
+//! Promises of time and of progress that are still broken. Each test demands the promise, and is expected to fail.
+//!
+//! The README's known issues describe them. Open bugs that need an area's own staging are in that area's file.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use holdfast_client::{Mode, Try};
+use holdfast_known::known_issue;
+use holdfast_sim::world::{Death, Limp, Program};
+use holdfast_sim::{MILLI, Micros, SECOND, World, load};
+use holdfast_wire::Peer;
+use holdfast_wire::space::LINE_BYTES;
+use rand::Rng;
+
+use crate::stage::*;
+
+const P6_BOUND: Micros = 2 * SECOND;
+const TOO_SLOW: &str = "a section took over 2 s";
+
+/// The longest that any section has taken.
+#[derive(Clone, Default)]
+struct Slowest(Rc<Cell<Micros>>);
+
+impl Slowest {
+    /// Starts threads that count up the words, in one section after another, and `work` before each commit.
+    fn start(&self, world: &mut World, peer: Peer, threads: u32, work: Micros, words: &'static [u64]) {
+        for _ in 0..threads {
+            let slowest = self.0.clone();
+            world.spawn(peer, async move |program| {
+                load::join(&program).await;
+                loop {
+                    let began = program.true_time();
+                    let body = async |attempt: &mut Try<Program>| {
+                        for &at in words {
+                            let value = get(attempt, at).await?;
+                            attempt.write(at, &(value + 1).to_le_bytes())?;
+                        }
+                        program.sleep(work).await;
+                        Ok(())
+                    };
+                    _ = run(&program, Mode::Writing, body).await;
+                    slowest.set(slowest.get().max(program.true_time() - began));
+                }
+            });
+        }
+    }
+
+    fn is_within_bound(&self) -> bool {
+        self.0.get() <= P6_BOUND
+    }
+
+    fn demand_bound(&self, world: &mut World, lasts: Micros) {
+        world.run_until(lasts, |_| !self.is_within_bound());
+        assert!(self.is_within_bound(), "{TOO_SLOW}: {} us", self.0.get());
+    }
+}
+
+#[test]
+fn a_thousand_threads_share_one_line_within_the_bound() {
+    let (mut world, a, _) = stage();
+    let slowest = Slowest::default();
+    slowest.start(&mut world, a, 1000, 2 * MILLI, &[X]);
+    known_issue("one-busy-line", TOO_SLOW, || slowest.demand_bound(&mut world, 10 * SECOND));
+}
+
+#[test]
+fn a_slow_section_holds_up_the_others_for_less_than_the_bound() {
+    let (mut world, a, b) = stage();
+    let others = Slowest::default();
+    others.start(&mut world, a, 2, 10 * MILLI, &[X]);
+    Slowest::default().start(&mut world, b, 1, 3 * SECOND, &[X]);
+    known_issue("slow-body-holds-others", TOO_SLOW, || others.demand_bound(&mut world, 30 * SECOND));
+}
+
+#[test]
+fn sections_on_one_line_keep_the_bound_while_all_disks_stall_at_random() {
+    let (mut world, a, _) = stage();
+    let slowest = Slowest::default();
+    slowest.start(&mut world, a, 64, MILLI, &[X, Y]);
+    known_issue("erratic-disks", TOO_SLOW, || {
+        for _ in 0..3000 {
+            for node in world.nodes() {
+                let now = world.now();
+                if now > world.drive(node).stalled_until && world.rng.random_ratio(1, 50) {
+                    world.drive(node).stalled_until = now + 600 * MILLI;
+                }
+            }
+            slowest.demand_bound(&mut world, 10 * MILLI);
+        }
+    });
+}
+
+#[test]
+fn a_program_that_loses_a_fifth_of_its_packets_keeps_the_bound() {
+    let (mut world, a, b) = stage();
+    let slowest = Slowest::default();
+    [a, b].into_iter().for_each(|peer| slowest.start(&mut world, peer, 4, 10 * MILLI, &[X, Y]));
+    world.limp(&[a], Limp::Lossy(20));
+    known_issue("lossy-program", TOO_SLOW, || {
+        slowest.demand_bound(&mut world, 20 * SECOND);
+        // Only a section that ends is counted.
+        world.cure(a);
+        slowest.demand_bound(&mut world, 20 * SECOND);
+    });
+}
+
+#[test]
+fn a_program_whose_round_trips_take_over_two_seconds_commits() {
+    let (mut world, a, _) = stage();
+    world.limp(&[a], Limp::Late(2100 * MILLI));
+    let section =
+        world.spawn(a, async |program| run(&program, Mode::Writing, async |it| it.write(X, &[1])).await);
+    known_issue("slow-link-never-commits", "has not committed", || {
+        let has_ended = world.run_until(60 * SECOND, |_| section.is_done());
+        assert!(has_ended && world.finish(section).is_ok(), "the section has not committed");
+    });
+}
+
+/// Home 0 has all of its replicas but one, and is all that the section touches.
+#[test]
+fn a_home_with_its_majority_goes_on_without_the_root() {
+    let (mut world, a, _) = stage();
+    [2, 3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(2 * SECOND);
+    let result =
+        world.perform(a, async |program| run(&program, Mode::Writing, async |it| it.write(X, &[1])).await);
+    known_issue("every-section-needs-the-root", "Unavailable", || assert_eq!(result, Ok(())));
+}
+
+#[test]
+fn a_reader_outlasts_a_change_of_leader() {
+    let (mut world, a, b) = stage();
+    let (mut reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, Y);
+    write(&mut world, b, Z, 1);
+    world.run_for(SECOND);
+    fail_over(&mut world, 0);
+    let read = world.perform(a, async move |_| get(&mut reader, Z).await);
+    known_issue("reader-loses-at-hand-over", "Conflict", || assert_eq!(read, Ok(0)));
+}
+
+#[test]
+fn sections_on_different_lines_do_not_conflict_across_a_change_of_leader() {
+    let (mut world, a, b) = stage();
+    let (mut attempt, value) = open_and_get(&mut world, a, Mode::Writing, X);
+    write(&mut world, b, X + LINE_BYTES as u64, 1);
+    fail_over(&mut world, 0);
+    put(&mut attempt, X, value + 1);
+    let result = commit(&mut world, a, attempt);
+    known_issue("false-conflicts", "Conflict", || assert_eq!(result, Ok(())));
+}
