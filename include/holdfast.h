@@ -163,8 +163,8 @@ hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, s
  * HF_OK: it took effect exactly once, between this call and its return, and `output` is from that
  * run, whichever processes died meanwhile. Any other status: it had no effect, took none from the
  * calls beside it, and left `output` alone. It never returns HF_UNKNOWN: it waits until it has
- * committed or never can, past the timeout if need be. (Only `holdfast force`, or a second copy of
- * the process, can lose that answer, and HF_FORGOTTEN then says so.) The caller must have defined
+ * committed or never can, past the timeout if need be. (Only a second copy of
+ * the process can lose that answer, and HF_FORGOTTEN then says so.) The caller must have defined
  * the procedure itself. Inside a procedure, hf_begin, hf_commit, hf_retry, hf_run and hf_call are HF_INVALID, and
  * hf_prefetch need not wait. */
 hf_status hf_call(hf_space *space, const char *name, hf_addr about, const void *input,

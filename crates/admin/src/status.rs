@@ -35,10 +35,12 @@ pub struct Status {
     pub used_bytes: u64,
     /// A restore has begun and not ended, so programs cannot attach.
     pub restoring: bool,
-    /// The root was forced on, and some home has yet to tell it which slots it has. Until all have, only intact homes serve.
+    /// The root was forced on, and some home has yet to tell it which slots it has. Until all have, none serves.
     pub awaiting_homes: bool,
     /// No node that answers has any data, and they will not found a new cluster.
     pub emptied: bool,
+    /// The nodes run on throwaway copies, for `holdfast force`, and serve only a backup.
+    pub salvage: bool,
     /// The nodes that are down, and that a group without a leader waits for although a majority of it answers.
     pub awaited: Vec<NodeId>,
     /// Those that were removed are left out.
@@ -228,6 +230,7 @@ impl Status {
             space_bytes: layout.space_bytes,
             used_bytes: homes.iter().map(|home| home.pages * PAGE_BYTES as u64).sum(),
             nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
+            salvage: survey.statuses().any(|status| status.is_salvage),
             awaiting_homes: survey.view.forcing.is_in_census,
             emptied: is_emptied(survey),
             restoring: survey.view.restoring.is_some(),

@@ -122,14 +122,17 @@ fn a_lost_home_comes_first() {
 }
 
 #[test]
-fn a_forced_root_says_that_it_waits_for_every_home() {
+fn a_salvage_says_what_it_is_and_what_it_waits_for() {
     let mut scene = Scene::new(6, 6, 6);
+    let Answer::Status(first) = &mut scene.survey.answers[0] else { unreachable!() };
+    first.is_salvage = true;
+    assert!(scene.status().verdict().starts_with("SALVAGE") && scene.status().verdict().contains("backup"));
     scene.survey.view.begin_census();
-    assert!(!scene.status().healthy && scene.status().verdict().starts_with("UNAVAILABLE"));
+    assert!(!scene.status().healthy && scene.status().verdict().contains("have yet to tell the root"));
     (0..3).for_each(|node| scene.of_home_0(node).standing = Standing::Lost);
     let verdict = scene.status().verdict();
     assert!(
-        verdict.starts_with("LOST") && verdict.contains("until every home has answered it. 1 of 6"),
+        verdict.starts_with("SALVAGE") && verdict.contains("1 of 6 homes. Run `holdfast force`"),
         "{verdict}"
     );
 }

@@ -30,6 +30,16 @@ impl Status {
         let no_majority = |group: &crate::Group| group.caught_up.len() * 2 <= group.replicas.len();
         if self.nodes.iter().all(|node| node.state == NodeState::Down) {
             "UNAVAILABLE: no node answers.".into()
+        } else if self.salvage {
+            let next = match (self.root.leader, lost + leaderless) {
+                (None, _) => "The root has no leader. Run `holdfast force`.".into(),
+                (_, 0) if self.awaiting_homes => {
+                    "The homes have yet to tell the root where the data is.".into()
+                }
+                (_, 0) => "Every group has a leader. Run `holdfast backup`.".into(),
+                (_, stuck) => format!("No leader for {stuck} of {all} homes. Run `holdfast force`."),
+            };
+            format!("SALVAGE: these nodes run on copies, and serve no program. {next}")
         } else if self.emptied {
             let word = if self.root.state == GroupState::Lost { "LOST" } else { "UNAVAILABLE" };
             format!(
@@ -39,13 +49,6 @@ impl Status {
             )
         } else if self.root.state == GroupState::Lost {
             "LOST: too many copies of the root are gone. See `holdfast force --help`.".into()
-        } else if self.awaiting_homes && self.root.leader.is_some() {
-            let word = if lost > 0 { "LOST" } else { "UNAVAILABLE" };
-            format!(
-                "{word}: the root was forced on, and only intact homes serve until every home has answered it. {} of {all} have \
-                 no leader. Bring their nodes back, or see `holdfast force --help`.",
-                lost + leaderless
-            )
         } else if lost > 0 {
             format!("LOST: too many copies of {lost} of {all} homes are gone. See `holdfast force --help`.")
         } else if self.groups().any(|(_, group)| group.state == GroupState::Disputed) {

@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, bail, ensure};
 use bytesize::ByteSize;
-use holdfast::Space;
 use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
 use holdfast_admin::{Operator, Survey};
+use holdfast_wire::View;
 use holdfast_wire::view::orders::Step;
-use holdfast_wire::{Epoch, View};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
@@ -27,6 +26,8 @@ const LEAVING_TIME: Duration = Duration::from_secs(2);
 /// Another backup holds its lock only for a rename.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";
+const SALVAGED: &str =
+    "SALVAGED: it may lack commits, hold parts of sections, and hold tries that had failed";
 const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast status` says RESTORING)";
 
 /// Copy the whole space, as of one moment, into a file, while programs go on
@@ -49,7 +50,8 @@ pub struct BackupArgs {
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   holdfast restore --cluster new.toml --from monday.backup
-  holdfast restore --from monday.backup --check")]
+  holdfast restore --from monday.backup --check
+  holdfast restore --cluster new.toml --from salvaged.backup --accept-loss")]
 pub struct RestoreArgs {
     #[command(flatten)]
     cluster: ClusterOption,
@@ -58,15 +60,20 @@ pub struct RestoreArgs {
     /// Only check the file, and say how large a space it needs
     #[arg(long)]
     check: bool,
+    /// Take a backup that was salvaged with `holdfast force`, knowing that committed sections may be lost, in whole or in part
+    #[arg(long)]
+    accept_loss: bool,
 }
 
-fn describe(Summary { data_bytes, later_passes, changed_bytes, blocks, roots, checksum }: Summary) -> String {
+fn describe(summary: Summary) -> String {
+    let Summary { data_bytes, later_passes, changed_bytes, blocks, roots, checksum, is_salvaged } = summary;
+    let mark = if is_salvaged { format!(". It is {SALVAGED}") } else { String::new() };
     let changes = match later_passes {
         0 => String::new(),
         _ => format!(" and {} of changes, in {} passes", ByteSize(changed_bytes), later_passes + 1),
     };
     format!(
-        "{} of data{changes}, {blocks} blocks, {roots} roots, checksum {checksum:016x}",
+        "{} of data{changes}, {blocks} blocks, {roots} roots, checksum {checksum:016x}{mark}",
         ByteSize(data_bytes)
     )
 }
@@ -78,8 +85,13 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
         ensure!(args.out.is_file(), "{out} is not a plain file: give --out the name of one");
         let is_ours = backup::may_replace(&args.out).with_context(|| format!("cannot read {out}"))?;
         ensure!(is_ours, "{out} exists and is not a backup, so it is left alone. Give --out another name");
+        // The older backup may be the better one.
+        ensure!(
+            !args.cluster.load()?.salvage,
+            "{out} exists, and a salvage replaces no file. Give --out another name"
+        );
     }
-    let space = Space::attach(&args.cluster.path)?;
+    let space = backup::attach(&args.cluster.path)?;
     let began = Instant::now();
     let folder = args.out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let cannot_write = || format!("cannot write {out}");
@@ -169,20 +181,19 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         let space = backup.space_bytes();
         return crate::print(&format!("{from} is whole: {}. It needs --space {space}.\n", describe(summary)));
     }
+    ensure!(
+        args.accept_loss || !summary.is_salvaged,
+        "nothing was changed. {from} is {SALVAGED}. To restore it and bear that loss, add --accept-loss"
+    );
     let file = args.cluster.load()?;
+    ensure!(!file.salvage, "that file is a salvage's. Restore into a new cluster, from `holdfast init`");
     let restore = backup.fit(&file.layout).with_context(cannot_restore)?;
     let mut operator = Operator::new(&file)?;
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
-    let doubted_below = close(&mut operator, &turn, summary.checksum)?;
-    let has_written = restore.write(&turn, doubted_below, &meter("restored")).context(UNFINISHED)?;
+    close(&mut operator, &turn, summary.checksum)?;
+    restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;
-    if !has_written {
-        return crate::print(&format!(
-            "Restored {from} already: an earlier run wrote it all, and the root was forced on since, so this one only \
-             opened the cluster. Whatever was committed since stays, and whatever `holdfast force` gave up since stays lost.\n"
-        ));
-    }
     crate::print(&format!("Restored {from} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
 }
 
@@ -233,15 +244,14 @@ fn take_turn(
     }
 }
 
-/// Closes the cluster to programs, if it is empty or holds part of this very backup. A restore of an epoch below the
-/// returned one may have opened it since.
-fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<Epoch> {
+/// Closes the cluster to programs, if it is empty or holds part of this very backup.
+fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()> {
     let restorer = turn.epoch();
     // Nobody else can close or open it during the turn, but an older view says nothing.
     let view = operator.await_view(|view| view.next_epoch > restorer)?;
     ensure!(view.is_restorer(restorer), BackupError::LostTurn);
     if has_begun(&view, backup).map_err(Error::msg)? {
-        return Ok(if view.forcing.doubts_restore { view.forcing.first_epoch } else { 0 });
+        return Ok(());
     }
     ensure!(turn.finds_space_empty()?, NOT_EMPTY);
     operator.order(|view, _| match view.restoring {
@@ -249,7 +259,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<Ep
         None => Ok(vec![Step::BeginRestore { restorer, backup }]),
         Some(_) => Ok(Vec::new()),
     })?;
-    Ok(0)
+    Ok(())
 }
 
 fn open(operator: &mut Operator, turn: &Turn) -> anyhow::Result<()> {

@@ -1,13 +1,17 @@
-//! `holdfast force`: the operator's word that groups go on without their majority.
+//! `holdfast force`: begins a salvage, and makes its groups go on without their majority.
 //!
 //! For each group that stays without a leader, it picks the answering replica with the most up-to-date log,
-//! says what may be lost, and only with `--accept-loss` tells that replica to go on alone.
+//! says what the backup may lack, and only with `--accept-loss` tells that replica to go on alone. The nodes of a real cluster
+//! would not obey, and are not asked.
 
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use anyhow::{bail, ensure};
-use holdfast_admin::{Operator, Status, Survey, Surveyor};
+use anyhow::{Context, bail, ensure};
+use holdfast_admin::{NodeState, Operator, Status, Survey, Surveyor};
+use holdfast_transport::ClusterFile;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::view::forcing::Survivor;
 use holdfast_wire::view::orders::Step;
@@ -16,30 +20,40 @@ use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId, View};
 use crate::options::ClusterOption;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
-/// What a silent node holds is given up, so it must be more than slow.
+/// How long a silent node is waited for, before the operator is asked about it.
 const PATIENCE: Duration = Duration::from_secs(4);
 const EXAMPLES: &str = "\
-First try to start the missing nodes: a node that comes back with its disk loses nothing, and this command may.
-Make sure that they are dead and not just cut off from here, and stop the programs that use the space.
+First try to start the missing nodes: a node that comes back with its disk loses nothing, and a salvage may.
+A salvage runs on copies, and ends in a backup for a new cluster. The cluster's own directories are never changed.
 
-Examples:
-  holdfast force --cluster cluster.toml                            only say what would be lost
-  holdfast force --cluster cluster.toml --accept-loss
-  holdfast force --cluster cluster.toml --homes 3,7 --accept-loss";
+Example:
+  holdfast force --cluster cluster.toml --out salvage.toml
+  # stop every node, and copy salvage.toml to each machine that is left. There:
+  holdfast node --cluster salvage.toml --id 0 --dir /var/lib/holdfast --copy-to /spare
+  holdfast force --cluster salvage.toml --without 1,2                    only say what the backup would lack
+  holdfast force --cluster salvage.toml --without 1,2 --accept-loss
+  holdfast backup --cluster salvage.toml --out salvaged.backup
+  holdfast restore --cluster new.toml --from salvaged.backup --accept-loss";
 
-/// Last resort: make groups that have lost their majority go on from the best copy that is left
+/// Last resort: salvage into a backup what is left of a cluster that has lost a majority of some group's disks
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterOption,
+    /// Begin a salvage: write its cluster file, which must not exist yet, and do nothing else
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["homes", "root", "without", "accept_loss"])]
+    out: Option<PathBuf>,
     /// Only these homes [default: the root and every home that has no leader]
     #[arg(long, value_delimiter = ',', value_name = "N,...")]
     homes: Vec<HomeId>,
     /// Only the root, besides any --homes
     #[arg(long)]
     root: bool,
-    /// Do it, knowing that committed sections may be lost, in whole or in part
+    /// The nodes whose disks are gone, and that will not join the salvage. Every other node must answer
+    #[arg(long, value_delimiter = ',', value_name = "N,...")]
+    without: Vec<NodeId>,
+    /// Do it, knowing that the backup may lack committed sections, in whole or in part
     #[arg(long)]
     accept_loss: bool,
 }
@@ -53,47 +67,97 @@ struct Remains {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let layout = &cluster.layout;
+    if let Some(out) = &args.out {
+        return begin_salvage(&cluster, out);
+    }
+    ensure!(
+        cluster.salvage,
+        "nothing was changed: a cluster is never forced on, only a copy of it. Begin a salvage with --out FILE, and see \
+         `holdfast force --help`"
+    );
+    if let Some(home) = args.homes.iter().find(|&&home| home >= cluster.layout.homes) {
+        bail!("there is no home {home}: the cluster has {}, numbered from 0", cluster.layout.homes);
+    }
     let mut surveyor = Surveyor::new(&cluster)?;
     surveyor.asks_all_for_views = true;
-    surveyor.patience = PATIENCE;
-    if let Some(home) = args.homes.iter().find(|&&home| home >= layout.homes) {
-        bail!("there is no home {home}: the cluster has {}, numbered from 0", layout.homes);
+    // Without a root no home can take a new leader, so only then can it be told which of them are really stuck.
+    if force_some(&args, &cluster, &mut surveyor)? == Some(GroupId::Root) {
+        force_some(&args, &cluster, &mut surveyor)?;
     }
+    Ok(())
+}
+
+fn begin_salvage(cluster: &ClusterFile, out: &Path) -> anyhow::Result<()> {
+    let name = out.display();
+    File::create_new(out).with_context(|| format!("cannot create {name}. Give --out a new name"))?;
+    cluster.for_salvage().save(out).inspect_err(|_| _ = fs::remove_file(out))?;
+    crate::print(&format!(
+        "Wrote {name}, which holds a secret of its own. Stop every node, copy the file to each machine that is left, and start \
+         node N there with\n  holdfast node --cluster {name} --id N --dir DIR --copy-to FOLDER\n\
+         DIR is its usual directory, which is only read. Then run\n  holdfast force --cluster {name}\n"
+    ))
+}
+
+/// A silent node may have the only good copy, and may merely be starting. No clock can tell, so the operator must.
+fn survey_all(args: &Args, cluster: &ClusterFile, surveyor: &mut Surveyor) -> anyhow::Result<Survey> {
+    surveyor.patience = PATIENCE;
+    let survey = surveyor.reach()?;
+    let nodes = Status::new(&cluster.layout, &survey).nodes;
+    let silent =
+        nodes.iter().filter(|node| node.state == NodeState::Down && !cluster.removed.contains(&node.id));
+    let silent = Vec::from_iter(silent.map(|node| node.id));
+    let list = Vec::from_iter(silent.iter().map(NodeId::to_string)).join(",");
+    ensure!(
+        silent.iter().all(|node| args.without.contains(node)),
+        "nodes {silent:?} do not answer, and may have the best copies. Start them with the salvage's file, and wait until they \
+         have copied their directories. If their disks are gone, add --without {list}"
+    );
+    Ok(survey)
+}
+
+/// Forces on the root if it needs that, and otherwise the homes that do. Returns the first group that it forced on.
+fn force_some(
+    args: &Args,
+    cluster: &ClusterFile,
+    surveyor: &mut Surveyor,
+) -> anyhow::Result<Option<GroupId>> {
+    let layout = &cluster.layout;
     let named = args.homes.iter().map(|&home| GroupId::Home(home)).chain(args.root.then_some(GroupId::Root));
     let named: Vec<GroupId> = named.collect();
-    let mut survey = surveyor.reach()?;
+    let mut survey = survey_all(args, cluster, surveyor)?;
     let mut stuck = leaderless(layout, &survey, |group| named.is_empty() || named.contains(&group));
     if !stuck.is_empty() {
         // A group that is without a leader for this long is not merely holding an election.
         thread::sleep(layout.timing.timers().probation);
-        survey = surveyor.reach()?;
+        survey = survey_all(args, cluster, surveyor)?;
         stuck = leaderless(layout, &survey, |group| stuck.iter().any(|it| it.group == group));
     }
     let mut salvaged = Box::new(survey.view.clone());
     salvaged.salvage(survey.statuses());
     if stuck.is_empty() {
-        return crate::print("Nothing to force: each has a leader.\n");
+        return crate::print(
+            "Nothing to force: each has a leader. `holdfast status` says what comes next.\n",
+        )
+        .map(|()| None);
     }
     if stuck[0].group == GroupId::Root && stuck.len() > 1 {
-        // Without a root no home can take a new leader, so it cannot be told which of them are really stuck.
         stuck.truncate(1);
-        crate::print("The root comes first. Run this again afterwards, for the homes that still need it.\n")?;
+        crate::print("The root comes first. Only then can it be told which homes must be forced on too.\n")?;
     }
     ensure!(
         stuck[0].group == GroupId::Root || Status::new(layout, &survey).root.leader.is_some(),
         "the root has no leader, and no home can go on without it. Bring its nodes back, or use --root first"
     );
     stuck.iter().try_for_each(|remains| crate::print(&format!("{remains}\n")))?;
-    let is_root = stuck[0].group == GroupId::Root;
-    if is_root {
+    let first = stuck[0].group;
+    if first == GroupId::Root {
         warn_of_two_sides(layout, &salvaged, &survey)?;
     }
     ensure!(args.accept_loss, "nothing was changed. To go on and bear that loss, add --accept-loss");
 
     let steps: Vec<Step> = stuck.iter().filter_map(Remains::step).collect();
     if !steps.is_empty() {
-        Operator::new(&cluster)?.order(|_, _| Ok(steps.clone()))?;
+        Operator::new(cluster)?.order(|_, _| Ok(steps.clone()))?;
     }
     surveyor.patience = Duration::ZERO;
     let deadline = Instant::now() + ELECTION_TIMEOUT;
@@ -110,21 +174,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             left.iter().any(|it| it.group == remains.group) || awaits_the_root(remains.group, &survey)
         });
     }
-    if let Some(Remains { group: GroupId::Root, best: Some((Survivor { node, .. }, _)), .. }) = stuck.first()
-    {
-        bail!(
-            "still no leader for the root. Node {node} may have obeyed. If the cluster goes on without it, empty its \
-             directory before it returns, or it takes the root over then and programs must attach again"
-        );
-    }
     let names: Vec<String> = stuck.iter().map(|remains| remains.group.to_string()).collect();
     ensure!(names.is_empty(), "still no leader for {}. See `holdfast status`", names.join(", "));
-    if is_root {
-        crate::print(
-            "Intact homes serve now, and the others once every home has answered the root. `holdfast status` says if some cannot.\n",
-        )?;
-    }
-    crate::print("Done. Other replicas are copied from these; `holdfast status` shows the progress.\n")
+    crate::print(match first {
+        GroupId::Root => "The root goes on.\n",
+        GroupId::Home(_) => "Done. Once every group has a leader, take a backup with the salvage's file.\n",
+    })?;
+    Ok(Some(first))
 }
 
 /// Names the homes of which a forced root would discard one log, without knowing which of the two went on.
@@ -132,9 +188,8 @@ fn warn_of_two_sides(layout: &Layout, salvaged: &View, survey: &Survey) -> anyho
     for group in (0..layout.homes).map(GroupId::Home) {
         if let Some([earlier, later]) = salvaged.sides_of(group, survey.statuses()) {
             crate::print(&format!(
-                "{group}: was once forced on from the log of nodes {later:?}, and the root has forgotten \
-                 that. Nodes {earlier:?} have another. Whichever side answers first is kept, and the other's commits since then \
-                 will be LOST. To choose, first empty the directories of the side that did not go on.\n"
+                "{group}: was once forced on from the log of nodes {later:?}, and the root has forgotten that. Nodes \
+                 {earlier:?} have another, and whichever side answers first is kept. To have the best of all, begin a new salvage.\n"
             ))?;
         }
     }
@@ -182,7 +237,7 @@ impl fmt::Display for Remains {
         let Some((Survivor { node, .. }, replica)) = best else {
             return write!(
                 f,
-                "{group}: no replica answers. Start one of nodes {absent:?}, even with an empty directory."
+                "{group}: no replica answers. Start one of nodes {absent:?} with the salvage's file, even on an empty directory."
             );
         };
         let entry = replica.last.index;
@@ -190,11 +245,8 @@ impl fmt::Display for Remains {
         match (group, entry) {
             (GroupId::Root, _) => write!(
                 f,
-                "{group}: goes on from node {node}, at log entry {entry}. It learns from the homes where the data is, and \
-                 ONLY INTACT HOMES SERVE until every home has answered or has been forced on. It may forget orders and restores \
-                 that none of the answering nodes heard of. No home's data is touched, unless that home was once \
-                 forced on, and the replicas which that discarded remain. If the root forgets that order, either side \
-                 may be kept, and what the other has committed since is LOST. So are the slots that it gave to homes which are away now."
+                "{group}: goes on from node {node}, at log entry {entry}. It learns from the homes where the data is, so every \
+                 home must answer it or be forced on. That loses no home's data."
             )?,
             (_, 0) => write!(
                 f,
@@ -220,13 +272,8 @@ impl fmt::Display for Remains {
                 repair.lost_pages
             )?;
         }
-        write!(
-            f,
-            " Programs that are attached must attach again, and hf_outcome will say HF_FORGOTTEN of every earlier try, at any \
-             home, that is not known to have committed."
-        )?;
         if !absent.is_empty() {
-            write!(f, " What nodes {absent:?} hold of it is discarded when they return.")?;
+            write!(f, " What nodes {absent:?} hold of it is left out.")?;
         }
         Ok(())
     }

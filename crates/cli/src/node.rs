@@ -44,6 +44,10 @@ pub struct Args {
     /// Found the cluster although the marker cannot be written. Give it at the first start after `init`, and never again
     #[arg(long)]
     first_start: bool,
+    /// With a salvage's file (see `holdfast force --help`): the node copies its directory into this folder, runs on the copy,
+    /// and changes nothing in --dir
+    #[arg(long, value_name = "FOLDER")]
+    copy_to: Option<PathBuf>,
     /// All the memory that the node may use. Near it, writes that need new pages are refused
     /// [default: its share of the machine's or the cgroup's, or the process's own limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -70,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         dir: args.dir,
         marker_dir: args.marker_dir,
         is_first_start: args.first_start,
+        copy_to: args.copy_to,
         memory_limit_bytes: args.memory_limit,
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,

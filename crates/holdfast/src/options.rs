@@ -34,6 +34,8 @@ pub struct Options {
     /// after each loss (`HOLDFAST_MAX_CLAIM_MS`).
     pub claim_bound: ClaimBound,
     pub(crate) purpose: Purpose,
+    /// Only a backup may attach to a salvage.
+    pub(crate) is_for_backup: bool,
 }
 
 impl Default for Options {
@@ -47,6 +49,7 @@ impl Default for Options {
             log_slow: None,
             claim_bound: ClaimBound::DEFAULT,
             purpose: Purpose::Program,
+            is_for_backup: false,
         }
     }
 }
@@ -79,6 +82,7 @@ impl Options {
                 cap: setting("HOLDFAST_MAX_CLAIM_MS")?.map(Duration::from_millis),
             },
             purpose: Purpose::Program,
+            is_for_backup: false,
         })
     }
 }

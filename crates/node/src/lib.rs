@@ -14,6 +14,7 @@ mod marker;
 mod memory;
 mod metrics;
 mod note;
+mod salvage;
 mod server;
 
 use std::path::PathBuf;
@@ -26,6 +27,7 @@ use holdfast_wire::NodeId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use metrics::{Counters, Metrics};
+pub use salvage::SalvageError;
 pub use server::Server;
 
 /// Which node to run, and where: the arguments of `holdfast node`.
@@ -41,6 +43,8 @@ pub struct Options {
     pub marker_dir: Option<PathBuf>,
     /// The operator's word that this is the cluster's first start, which is needed only if the marker cannot be written.
     pub is_first_start: bool,
+    /// For a salvage, and only then: the folder for the copy of `dir` that the node runs on.
+    pub copy_to: Option<PathBuf>,
     /// All the memory that the node may use. `None`: its share of the machine's, or less if a cgroup or a limit of the process says so.
     pub memory_limit_bytes: Option<u64>,
     /// What the node may use beyond its data. `None`: the protocol's default.
@@ -56,6 +60,9 @@ pub enum Error {
     /// The cluster file cannot be used.
     #[error(transparent)]
     ClusterFile(#[from] ClusterFileError),
+    /// A salvage cannot have its copy, or such a copy was taken for a real directory.
+    #[error(transparent)]
+    Salvage(#[from] SalvageError),
     /// The node cannot listen at its address.
     #[error(transparent)]
     Endpoint(#[from] EndpointError),

@@ -15,7 +15,7 @@ use crate::helpers::Helpers;
 use crate::marker::Marker;
 use crate::metrics::Metrics;
 use crate::note::NoteFile;
-use crate::{Ending, Error, Options, memory};
+use crate::{Ending, Error, Options, memory, salvage};
 
 /// The longest that a request to stop goes unnoticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
@@ -41,7 +41,8 @@ pub struct Server {
     dir: PathBuf,
     id: NodeId,
     note: NoteFile,
-    marker: Marker,
+    /// None in a salvage.
+    marker: Option<Marker>,
     metrics: Metrics,
     meter: Meter,
     origin: Instant,
@@ -62,15 +63,18 @@ impl Server {
             dir,
             marker_dir,
             is_first_start,
+            copy_to,
             memory_limit_bytes,
             memory_budget_bytes,
             log_limit_bytes,
         } = options;
         let origin = Instant::now();
         let mut cluster = ClusterFile::load(&cluster_file)?;
-        let (note_file, mut note) = NoteFile::recall(&dir);
+        let (mut note_file, mut note) = NoteFile::recall(&dir);
         let marker_dir = marker_dir.unwrap_or_else(|| cluster_file.with_file_name(""));
-        let marker = Marker::recall(marker_dir.join(cluster.marker_name(id)), &mut note);
+        // The marker is the real cluster's, and a salvage founds nothing.
+        let marker =
+            (!cluster.salvage).then(|| Marker::recall(marker_dir.join(cluster.marker_name(id)), &mut note));
         // They are only where to look: the view has the last word.
         cluster.added.extend(note.added.iter().skip(cluster.added.len()).cloned());
         let nodes = cluster.nodes();
@@ -89,10 +93,15 @@ impl Server {
         if let Some(found) = directory_of_the_other_line(identity, &dir) {
             return Err(Error::DataElsewhere { id, dir, found });
         }
+        let dir = salvage::directory_to_run_in(&cluster, id, dir, copy_to)?;
+        if cluster.salvage {
+            (note_file, note) = NoteFile::recall(&dir);
+        }
 
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
         config.added.clone_from(&cluster.added);
-        config.may_found = !note.history.is_founded() && may_found(&cluster, &marker, is_first_start);
+        config.may_found = !note.history.is_founded()
+            && marker.as_ref().is_some_and(|marker| may_found(&cluster, marker, is_first_start));
         config.note = note;
         let serving = (0..).zip(&nodes).filter(|(id, _)| !cluster.removed.contains(id)).map(|(_, node)| node);
         let memory_limit_bytes = memory_limit_bytes.or_else(|| memory::default_limit_bytes(me, serving));
@@ -102,7 +111,10 @@ impl Server {
         let storage = RealDisk::open(&dir)
             .and_then(|disk| Storage::open(disk, identity, limits, &mut restore))
             .map_err(|cause| Error::Storage { dir: dir.clone(), cause })?;
-        let node = restore.finish(origin.elapsed()).map_err(Error::Memory)?;
+        let mut node = restore.finish(origin.elapsed()).map_err(Error::Memory)?;
+        if cluster.salvage {
+            node.begin_salvage();
+        }
 
         let mut endpoint = Endpoint::listen(&cluster, id)?;
         endpoint.set_history(&node.note().history);
@@ -187,7 +199,7 @@ impl Server {
         }
         self.node.advance(self.origin.elapsed());
 
-        self.marker.follow(self.node.note(), woke);
+        self.marker.iter_mut().for_each(|marker| marker.follow(self.node.note(), woke));
         if self.note.follow(self.node.note(), woke) {
             self.node.handle_noted();
         }

@@ -5,7 +5,7 @@
 //! which may still answer the root, and it is the copy from which the home is forced on. What the forcing discards takes its
 //! place, so a second forcing brings the discarded disks back. A report, once true, may reach the root at any later time.
 //!
-//! Any home may stay away for as long as it likes. One that is sure of the slot gets it without waiting for the others.
+//! Any home may stay away for as long as it likes. Writes go on after a forcing, which only asks more than a salvage needs.
 //!
 //! The old root needs no steps of its own after the forcing. The new one takes nothing from it, so whatever it might still do
 //! with the homes that are not yet sealed, it could have done before.
@@ -18,8 +18,6 @@ pub const WRITE_STAYS: &str = "a write stays";
 pub const ONE_HOME_SERVES: &str = "one home serves";
 /// Whenever nothing is left to do, the home that the map names serves the slot.
 pub const SLOT_IS_SERVED: &str = "the slot is served in the end";
-/// A home that holds the slot, and is sure of that, serves it whatever the other homes do.
-pub const INTACT_HOME_DOES_NOT_WAIT: &str = "an intact home does not wait";
 
 const HOMES: usize = 3;
 /// A history's numbers begin at this many times its generation.
@@ -44,16 +42,6 @@ pub enum Rule {
     KeptPagesComeFirst,
     /// A home that has dropped the pages says where they went.
     GiverNamesTheTaker,
-    /// A home that is sure of the slot gets it before the others have answered.
-    SureHomeResumes,
-    /// A home that is forced on is no longer sure.
-    ForcingEndsCertainty,
-    /// It is sure again only once it has logged what the map says.
-    CertaintyFollowsTheMap,
-    /// Only a slot that the home holds is resumed, and not one that it gave and has kept.
-    OnlyHeldSlotsResume,
-    /// The last map leaves a resumed slot as it is.
-    ResumedSlotStays,
 }
 
 /// How much may happen.
@@ -108,10 +96,6 @@ pub enum Step {
     Answer(usize),
     /// The root hears the answer of the replica that has stopped following.
     AnswerStale(usize),
-    /// The root gives the slot to the home that is sure of it.
-    Resume(usize),
-    /// The home logs that its records agree with the map.
-    Agree(usize),
     /// The replicas that the home's forcing discarded are the home again, since the root has forgotten that.
     GoBack(usize),
     /// The root logs the new map.
@@ -145,8 +129,6 @@ struct Replica {
     has_last_write: bool,
     sealed_in: u8,
     generation: u8,
-    /// It was forced on, and has not agreed with a map since.
-    is_unsure: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -160,18 +142,10 @@ struct Move {
 struct View {
     history: u8,
     is_in_census: bool,
-    /// The census has placed the slot, and is not over.
-    is_resumed: bool,
     home: u8,
     /// Of the slot's entry in the map.
     number: u8,
     open: Option<Move>,
-}
-
-impl View {
-    fn has_map(self) -> bool {
-        !self.is_in_census || self.is_resumed
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -194,8 +168,6 @@ pub struct World {
     /// The last move that its old home has logged as given.
     given: u8,
     answers: [Option<Ownership>; HOMES],
-    /// For each answer, whether the home said that it is sure.
-    is_sure: [bool; HOMES],
     /// The homes that have had the slot since the last write.
     has_had: [bool; HOMES],
     may_be_lost: bool,
@@ -211,7 +183,7 @@ pub struct World {
 impl World {
     fn serves(&self, home: usize) -> bool {
         let Home { log, view, is_unheard, .. } = self.homes[home];
-        !is_unheard && view.has_map() && matches!(log.ownership, Ownership::Held(it) if it >= view.number)
+        !is_unheard && !view.is_in_census && matches!(log.ownership, Ownership::Held(it) if it >= view.number)
     }
 
     /// The move that the home's view has it ship.
@@ -252,7 +224,7 @@ impl World {
         let is_own = usize::from(view.home) == home;
         let has_arrived = is_own && log.ownership == Ownership::Arriving(view.number);
         let is_news = log.ownership.number() < view.number && (is_own || log.ownership != Ownership::Never);
-        (view.has_map() && (has_arrived || is_news)).then(|| {
+        (!view.is_in_census && (has_arrived || is_news)).then(|| {
             log.ownership = if is_own {
                 Ownership::Held(view.number)
             } else {
@@ -299,33 +271,8 @@ impl Scope {
         // Until the root has heard of a forcing, it believes the discarded replicas.
         let Home { log, is_unheard, .. } = world.homes[home];
         let is_believed = (replica.generation == log.generation) != is_unheard;
-        (world.root.is_in_census && is_sealed && is_believed).then(|| {
-            world.answers[home] = Some(replica.ownership);
-            world.is_sure[home] = !replica.is_unsure;
-        })
-    }
-
-    /// The code also waits a while, and heeds a better claim that it has heard. Nothing may rest on either.
-    fn resume(&self, world: &mut World, home: usize) -> Option<()> {
-        let has_slot = match world.answers[home]? {
-            Ownership::Held(_) => true,
-            Ownership::Given(_, _, true) => !self.has(Rule::OnlyHeldSlotsResume),
-            _ => false,
-        };
-        let is_due = has_slot && world.is_sure[home] && !world.root.has_map();
-        (is_due && self.has(Rule::SureHomeResumes)).then(|| {
-            let number = world.next_number();
-            world.map_to(home as u8, number);
-            world.root.is_resumed = true;
-        })
-    }
-
-    fn agree(&self, world: &mut World, home: usize) -> Option<()> {
-        let Home { log, view, .. } = &mut world.homes[home];
-        let is_stranger = log.ownership == Ownership::Never && usize::from(view.home) != home;
-        let has_caught_up = log.ownership.number() >= view.number || is_stranger;
-        (!view.is_in_census && (has_caught_up || !self.has(Rule::CertaintyFollowsTheMap)))
-            .then(|| log.is_unsure = false)
+        (world.root.is_in_census && is_sealed && is_believed)
+            .then(|| world.answers[home] = Some(replica.ownership))
     }
 
     /// It counts as another forcing of the home. The root then hears of no survivor, and of no answer from before.
@@ -354,10 +301,6 @@ impl Scope {
         let needed = if self.has(Rule::AllHomesAnswer) { HOMES } else { HOMES - 1 };
         (world.root.is_in_census && world.answers.iter().flatten().count() >= needed).then_some(())?;
         let home = self.choose(&std::mem::take(&mut world.answers));
-        if std::mem::take(&mut world.root.is_resumed) && self.has(Rule::ResumedSlotStays) {
-            world.root.is_in_census = false;
-            return Some(());
-        }
         let number = match world.homes[usize::from(home)].log.ownership {
             Ownership::Held(number) if !self.has(Rule::EverySlotIsRenumbered) => number,
             _ => world.next_number(),
@@ -430,8 +373,7 @@ impl Scope {
                 world.forced_homes += 1;
                 let home = &mut world.homes[home];
                 let survivor = home.straggler.replace(home.log)?;
-                let is_unsure = self.has(Rule::ForcingEndsCertainty);
-                home.log = Replica { generation: home.log.generation + 1, is_unsure, ..survivor };
+                home.log = Replica { generation: home.log.generation + 1, ..survivor };
                 home.has_delivered = false;
                 home.is_unheard = true;
                 home.view = View::default();
@@ -448,8 +390,6 @@ impl Scope {
             }
             Step::Answer(home) => self.answer(world, home, world.homes[home].log)?,
             Step::AnswerStale(home) => self.answer(world, home, world.homes[home].straggler?)?,
-            Step::Resume(home) => self.resume(world, home)?,
-            Step::Agree(home) => self.agree(world, home)?,
             Step::GoBack(home) => self.go_back(world, home)?,
             Step::Map => self.map(world)?,
             Step::ElectByFormerView(home) => world.homes[home].view = world.former_view?,
@@ -460,9 +400,6 @@ impl Scope {
     /// What no longer matters would only tell states apart.
     fn tidy(&self, world: &mut World) {
         let may_force = world.forced_homes < self.forced_homes || self.forgets_orders;
-        for (is_sure, answer) in world.is_sure.iter_mut().zip(world.answers) {
-            *is_sure &= answer.is_some() && !world.root.has_map();
-        }
         if world.may_be_lost || !(may_force || world.homes.iter().any(|home| home.is_unheard)) {
             world.has_had = [false; HOMES];
         }
@@ -483,12 +420,12 @@ impl Scope {
 
     /// The steps that the cluster takes by itself.
     fn own_steps(world: &World) -> impl Iterator<Item = Step> {
-        use Step::{Agree, Answer, Deliver, Follow, Give, Hear, Learn, Purge, Resume, Seal, Ship};
+        use Step::{Answer, Deliver, Follow, Give, Hear, Learn, Purge, Seal, Ship};
         let of_home = |home: usize| {
             let steps: &[fn(usize) -> Step] = if world.homes[home].is_unheard {
                 &[Learn]
             } else {
-                &[Hear, Ship, Deliver, Give, Follow, Purge, Seal, Answer, Resume, Agree]
+                &[Hear, Ship, Deliver, Give, Follow, Purge, Seal, Answer]
             };
             steps.iter().map(move |step| step(home))
         };
@@ -540,16 +477,6 @@ impl Model for Scope {
             Property::always(SLOT_IS_SERVED, |scope: &Scope, world: &World| {
                 (world.serves(usize::from(world.root.home)) && world.root.open.is_none())
                     || Scope::own_steps(world).any(|step| scope.next_state(world, step).is_some())
-            }),
-            Property::always(INTACT_HOME_DOES_NOT_WAIT, |scope: &Scope, world: &World| {
-                let waits = |home: usize| {
-                    let Home { log, is_unheard, .. } = world.homes[home];
-                    let steps = [Step::Hear, Step::Seal, Step::Answer, Step::Resume, Step::Follow];
-                    matches!(log.ownership, Ownership::Held(_))
-                        && !(log.is_unsure || is_unheard || world.serves(home))
-                        && steps.iter().all(|step| scope.next_state(world, step(home)).is_none())
-                };
-                scope.forgets_orders || !(0..HOMES).any(waits)
             }),
             Property::sometimes(
                 "a moved slot is served after every forcing",

@@ -67,10 +67,10 @@ struct Args {
     /// Copies of a busy program that resume from snapshots of its memory
     #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals", "restores"])]
     copies: bool,
-    /// Clusters of any size that are grown, forced on, emptied and given old disks, while programs stay attached
+    /// Clusters of any size that are grown, salvaged, emptied and given old disks, while programs stay attached
     #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals", "restores", "copies", "nodes"])]
     histories: bool,
-    /// Slots that move, and groups that are lost and forced on from stale copies, repeatedly and in any order
+    /// Slots that move, and groups that are lost, a salvage that forces them on in any order, and the real disks' return
     #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals", "restores", "copies", "nodes", "histories"])]
     forces: bool,
     /// Nodes die for good amid orders, restarts and power losses, and every group that can be whole and spread must become so

@@ -3,14 +3,11 @@
 use std::fs;
 use std::io::{self, Write};
 
-use holdfast::backup::{Backup, Turn};
 use holdfast::{Addr, Allocation, Error, SPACE_BASE, Space};
-use holdfast_admin::Operator;
-use holdfast_testbed::{Cluster, GroupState, Status};
-use holdfast_transport::ClusterFile;
-use holdfast_wire::view::orders::Step;
+use holdfast_testbed::{Cluster, Status};
 use rustix::fs::{FlockOperation, flock};
 
+use crate::force::Salvage;
 use crate::load::{audit, under_load};
 use crate::mistakes::Stepped;
 use crate::*;
@@ -273,108 +270,24 @@ fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out(
     walk(&attach(&folder));
 }
 
-/// A forced root may say that a restore is unfinished, long after programs have begun to write. The home that has the restore's
-/// first note is forced on too, and without it.
+/// Half a restore is no state that ever was. The operator still has its backup.
 #[test]
-fn a_restore_that_opened_the_cluster_is_not_written_again_when_a_home_has_lost_its_note() {
+fn a_salvage_of_a_half_restored_cluster_yields_no_backup() {
     let source = Cluster::start(1, 2);
     build(&attach(source.folder()));
     succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
-    let file = source.folder().join("a.backup");
-    let mut target = Cluster::start_with(3, 2, |layout| layout.replicas = 1);
+    let mut target = Cluster::start(3, 3);
     let folder = target.folder().to_owned();
-    succeeds(&folder, &restore_words(&file));
+    let words = restore_words(&source.folder().join("a.backup"));
+    Stepped::until(&folder, &words, || target.status().used_bytes > 0).kill();
+    target.wait_for("the restore's fence", |status| status.healthy && status.computes.is_empty());
 
-    // The note is in the last run below a power of two, which is the second home's.
-    let node = target.leader_of(1);
-    target.wipe(node);
-    target.start_node(node);
-    target.wait_for("the loss", |it| it.homes[1].state == GroupState::Lost && it.root.leader.is_some());
-    succeeds(&folder, "force --cluster cluster.toml --homes 1 --accept-loss");
-    target.wait_healthy();
-
-    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
-    let view = operator.await_view(|view| view.forcing.losses > 0).unwrap();
-    let turn = Turn::take(target.cluster_file(), view.restorer).unwrap();
-    let restore = Backup::check(&file, &|_, _| {}).unwrap().fit(target.layout()).unwrap();
-    assert!(!restore.write(&turn, turn.epoch(), &|_, _| {}).unwrap(), "home 0 was erased");
-}
-
-/// The first restore's note that all is written outlives the pages of a home that is lost afterwards.
-#[test]
-fn a_restore_that_never_opened_the_cluster_makes_good_what_a_forced_home_has_lost() {
-    let source = Cluster::start(1, 2);
-    build(&attach(source.folder()));
-    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
-    let file = source.folder().join("a.backup");
-
-    // The note is at one of the homes, so at least one of these rounds spares it.
-    for lost in 1..3 {
-        let mut target = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
-        let folder = target.folder().to_owned();
-        let backup = Backup::check(&file, &|_, _| {}).unwrap();
-        let turn = begin_restore(&target, &backup);
-        backup.fit(target.layout()).unwrap().write(&turn, 0, &|_, _| {}).unwrap();
-        drop(turn);
-        force_afresh(&mut target, lost);
-        succeeds(&folder, &restore_words(&file));
-        walk(&attach(&folder));
-    }
-}
-
-/// The root is forced on under the first run, and knows well that the second never opened the cluster.
-#[test]
-fn so_does_one_that_began_after_the_root_was_forced_on() {
-    let source = Cluster::start(1, 2);
-    build(&attach(source.folder()));
-    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
-    let file = source.folder().join("a.backup");
-    let mut target = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
-    let folder = target.folder().to_owned();
-    let backup = Backup::check(&file, &|_, _| {}).unwrap();
-    drop(begin_restore(&target, &backup));
-
-    for node in [1, 2] {
-        target.wipe(node);
-    }
+    let salvage = Salvage::begin(&mut target, &[1, 2]);
+    salvage.force();
+    fails(&folder, "backup --cluster salvage.toml --out salvaged.backup", "being restored");
+    drop(salvage);
     target.start_all();
-    target.wait_for("the loss", |it| it.root.state == GroupState::Lost);
-    succeeds(&folder, "force --cluster cluster.toml --root --accept-loss");
-    target.wait_for("two lost homes", |it| {
-        it.root.leader.is_some() && it.homes.iter().filter(|it| it.state == GroupState::Lost).count() == 2
-    });
-    succeeds(&folder, "force --cluster cluster.toml --accept-loss");
     target.wait_healthy();
-
-    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
-    let view = operator.await_view(|view| !view.forcing.is_in_census && view.forcing.losses == 2).unwrap();
-    assert!(view.forcing.doubts_restore);
-    let turn = Turn::take(target.cluster_file(), view.restorer).unwrap();
-    backup.fit(target.layout()).unwrap().write(&turn, 0, &|_, _| {}).unwrap();
-    drop(turn);
-    force_afresh(&mut target, 1);
-    succeeds(&folder, &restore_words(&file));
+    succeeds(&folder, &words);
     walk(&attach(&folder));
-}
-
-/// Closes a new cluster, as the command does.
-fn begin_restore(target: &Cluster, backup: &Backup) -> Turn {
-    let turn = Turn::take(target.cluster_file(), 0).unwrap();
-    let begin = Step::BeginRestore { restorer: turn.epoch(), backup: backup.summary().checksum };
-    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
-    operator.await_view(|view| view.is_restorer(turn.epoch())).unwrap();
-    operator.order(|view, _| Ok(Vec::from_iter(view.restoring.is_none().then(|| begin.clone())))).unwrap();
-    turn
-}
-
-/// The home loses its only replica, and is forced on without any data.
-fn force_afresh(target: &mut Cluster, home: u32) {
-    let node = target.leader_of(home);
-    target.wipe(node);
-    target.start_node(node);
-    target.wait_for("the loss", |it| {
-        it.homes[home as usize].state == GroupState::Lost && it.root.leader.is_some()
-    });
-    succeeds(target.folder(), &format!("force --cluster cluster.toml --homes {home} --accept-loss"));
-    target.wait_healthy();
 }

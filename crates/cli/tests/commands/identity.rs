@@ -11,6 +11,7 @@ use holdfast_testbed::{Cluster, GroupState, NodeState, Status};
 use holdfast_wire::NodeId;
 use holdfast_wire::layout::NodeInfo;
 
+use crate::force::Salvage;
 use crate::*;
 
 const WORDS: u64 = 16;
@@ -23,12 +24,12 @@ fn words() -> impl Iterator<Item = Addr> {
     (0..WORDS).map(|nth| Addr(SPACE_BASE + nth * STRIDE))
 }
 
-fn put(space: &Space, value: u64) {
+pub fn put(space: &Space, value: u64) {
     space.run(|section| words().try_for_each(|word| section.write(word, &value.to_le_bytes()))).unwrap();
 }
 
 /// The value that one section gave to all the words.
-fn get(space: &Space) -> Result<u64, Error> {
+pub fn get(space: &Space) -> Result<u64, Error> {
     let values: Vec<u64> = space.run_read_only(|section| {
         let read = |word| {
             let mut bytes = [0; 8];
@@ -41,7 +42,7 @@ fn get(space: &Space) -> Result<u64, Error> {
 }
 
 /// Makes the logs long, so that they would win an election, and leaves the pages in the program's cache.
-fn put_often(space: &Space, value: u64) {
+pub fn put_often(space: &Space, value: u64) {
     (0..200).for_each(|_| put(space, value));
     (0..50).for_each(|_| assert_eq!(get(space), Ok(value)));
 }
@@ -61,13 +62,13 @@ fn aside(cluster: &Cluster, node: NodeId) -> PathBuf {
 }
 
 /// As when its volume is not mounted, and its marker is gone too. So only the other nodes remember the cluster.
-fn set_aside(cluster: &mut Cluster, node: NodeId) {
+pub fn set_aside(cluster: &mut Cluster, node: NodeId) {
     cluster.kill(node);
     cluster.delete_marker(node);
     fs::rename(cluster.dir(node), aside(cluster, node)).unwrap();
 }
 
-fn start_with_what_was_set_aside(cluster: &mut Cluster, node: NodeId) {
+pub fn start_with_what_was_set_aside(cluster: &mut Cluster, node: NodeId) {
     cluster.wipe(node);
     fs::rename(aside(cluster, node), cluster.dir(node)).unwrap();
     cluster.start_node(node);
@@ -85,7 +86,7 @@ fn resize(cluster: &mut Cluster, order: &str, newcomers: Vec<NodeInfo>) {
 }
 
 /// So that the root has three replicas, however many nodes there are.
-fn on_three_machines(count: usize) -> Vec<NodeInfo> {
+pub fn on_three_machines(count: usize) -> Vec<NodeInfo> {
     let mut nodes = free_addresses(count).unwrap();
     for (nth, node) in nodes.iter_mut().enumerate() {
         node.address = node.address.replace("127.0.0.1", &format!("127.0.0.{}", 1 + nth % 3));
@@ -93,15 +94,7 @@ fn on_three_machines(count: usize) -> Vec<NodeInfo> {
     nodes
 }
 
-/// The root first, and then the homes.
-fn force(cluster: &mut Cluster) {
-    cluster.wait_for("a root without a leader", |status| status.root.leader.is_none());
-    for _ in 0..2 {
-        succeeds(cluster.folder(), "force --cluster cluster.toml --accept-loss");
-    }
-}
-
-fn await_quiet(cluster: &mut Cluster) {
+pub fn await_quiet(cluster: &mut Cluster) {
     cluster.wait_for("quiet", |status| status.healthy && status.computes.is_empty());
 }
 
@@ -160,30 +153,6 @@ fn an_edited_layout_is_refused_and_edited_timings_are_not() {
     cluster.wait_healthy();
     edit("edited.toml", "settle_ms", 1500);
     assert_eq!(get(&Space::attach(folder.join("edited.toml")).unwrap()), Ok(7));
-}
-
-#[test]
-fn a_write_after_a_second_force_outlives_the_return_of_the_first_survivor() {
-    let mut cluster = Cluster::start(3, 1);
-    let folder = &cluster.folder().to_owned();
-    put(&attach(folder), 1);
-    await_quiet(&mut cluster);
-    (1..3).for_each(|node| cluster.kill(node));
-    force(&mut cluster);
-    put_often(&attach(folder), 2);
-
-    cluster.kill(0);
-    (1..3).for_each(|node| cluster.start_node(node));
-    force(&mut cluster);
-    put(&attach(folder), 3);
-
-    cluster.start_node(0);
-    await_refusal_of(&mut cluster, 0);
-    assert_eq!(get(&attach(folder)), Ok(3));
-    cluster.wipe(0);
-    cluster.start_node(0);
-    cluster.wait_healthy();
-    assert_eq!(get(&attach(folder)), Ok(3));
 }
 
 /// The node runs, and is kept out.
@@ -259,46 +228,6 @@ fn a_program_from_before_a_restore_is_refused_and_so_are_its_ids() {
     assert_eq!(get(&new), Ok(2));
 }
 
-/// The program has cached what `force` discards.
-fn assert_refused_after_force(cluster: &Cluster, old: &Space) {
-    assert_eq!(get(&attach(cluster.folder())), Ok(1));
-    old.set_timeout(A_WHILE);
-    assert!(get(old).is_err());
-    assert_contains(&get(old).unwrap_err().to_string(), "attach again");
-}
-
-#[test]
-fn a_program_does_not_read_what_forcing_the_root_and_the_homes_has_discarded() {
-    let mut cluster = Cluster::start(3, 3);
-    put(&attach(cluster.folder()), 1);
-    await_quiet(&mut cluster);
-    let old = attach(cluster.folder());
-    cluster.kill(2);
-    put_often(&old, 100);
-    (0..2).for_each(|node| cluster.wipe(node));
-    cluster.start_all();
-    force(&mut cluster);
-    cluster.wait_healthy();
-    assert_refused_after_force(&cluster, &old);
-}
-
-#[test]
-fn nor_what_forcing_only_a_home_has() {
-    let mut cluster = Cluster::start(7, 1);
-    put(&attach(cluster.folder()), 1);
-    await_quiet(&mut cluster);
-    let (old, replicas) = (attach(cluster.folder()), cluster.status().homes[0].replicas.clone());
-    cluster.kill(replicas[0]);
-    put_often(&old, 100);
-    // Before the first is back, or it could catch up.
-    replicas[1..].iter().for_each(|&node| cluster.wipe(node));
-    replicas.iter().for_each(|&node| cluster.start_node(node));
-    cluster.wait_for("a lost home", |it| it.root.leader.is_some() && it.homes[0].state == GroupState::Lost);
-    succeeds(cluster.folder(), "force --cluster cluster.toml --homes 0 --accept-loss");
-    cluster.wait_healthy();
-    assert_refused_after_force(&cluster, &old);
-}
-
 #[test]
 fn a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes() {
     let mut cluster = Cluster::start_with(6, 2, |layout| layout.nodes = on_three_machines(6));
@@ -314,9 +243,9 @@ fn a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes() {
     root.iter().for_each(|&node| cluster.wipe(node));
     root.iter().for_each(|&node| cluster.start_node(node));
     cluster.wait_for("every node", |status| status.nodes.iter().all(|node| node.state == NodeState::Up));
-    force(&mut cluster);
-    cluster.wait_healthy();
-    assert_eq!(get(&attach(cluster.folder())), Ok(7));
+    let salvage = Salvage::begin(&mut cluster, &[3, 4, 5]);
+    salvage.force();
+    assert_eq!(get(&attach(salvage.restore().folder())), Ok(7));
 }
 
 /// They cannot know of the nodes that took their places, so they found a cluster of their own.

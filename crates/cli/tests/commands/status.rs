@@ -43,7 +43,7 @@ fn follows_a_cluster_through_its_faults() {
 }
 
 #[test]
-fn a_home_whose_every_copy_is_gone_is_lost_until_it_is_forced() {
+fn a_home_whose_every_copy_is_gone_is_lost_and_a_salvage_says_so() {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
     let folder = &cluster.folder().to_owned();
     let node = cluster.leader_of(2);
@@ -54,11 +54,10 @@ fn a_home_whose_every_copy_is_gone_is_lost_until_it_is_forced() {
     assert!(!status.healthy && status.homes[2].leader.is_none());
     assert!(succeeds(folder, "status --cluster cluster.toml").starts_with("LOST"));
 
-    assert_contains(
-        &succeeds(folder, "force --cluster cluster.toml --homes 2 --accept-loss"),
-        "ALL ITS DATA IS LOST",
-    );
-    cluster.wait_healthy();
+    fails(folder, "force --cluster cluster.toml --homes 2 --accept-loss", "never forced on");
+    let salvage = crate::force::Salvage::begin(&mut cluster, &[]);
+    assert_contains(&salvage.force(), "ALL ITS DATA IS LOST");
+    salvage.restore();
 }
 
 #[test]

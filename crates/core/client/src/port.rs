@@ -85,8 +85,8 @@ pub enum Failure {
     Busy(u64),
     /// The try is an executor's batch, and has a call of this epoch, which is fenced.
     CallerFenced(Epoch),
-    /// A call can no longer commit, and its witness cannot say whether it has: the operator has forced that home on, or a
-    /// [copy](holdfast_wire::copies) of this program has collected the outcome. It must not be run again.
+    /// A call can no longer commit, and its witness cannot say whether it has: a [copy](holdfast_wire::copies) of this
+    /// program has collected the outcome. It must not be run again.
     Forgotten,
 }
 
@@ -100,6 +100,7 @@ impl From<Refusal> for Failure {
             Refusal::CallerFenced(epoch) => Failure::CallerFenced(epoch),
             Refusal::NoSpace => Failure::NoSpace,
             Refusal::Malformed => Failure::Invalid("a home found the request malformed"),
+            Refusal::Salvage => Failure::Invalid("a salvage takes no write, and tells no outcome"),
         }
     }
 }
@@ -464,6 +465,7 @@ pub(super) async fn outcome_by(
     }
     match answers.questions.pop().and_then(|question| question.answer) {
         Some(HomeReply::Outcome(_, outcome, ..)) => Ok(outcome),
+        Some(HomeReply::Failed(_, refusal @ Refusal::Salvage)) => Err(refusal.into()),
         Some(HomeReply::Failed(_, Refusal::Malformed)) => {
             Err(Failure::Invalid("no section of this cluster has had this id"))
         }

@@ -18,6 +18,8 @@ pub(crate) type Host = holdfast_replication::host::Host<Shared>;
 
 pub(crate) struct Shared {
     pub config: Config,
+    /// The node runs on a throwaway copy. Only then may it be forced on, and then it takes no write.
+    pub is_salvage: bool,
     pub lease: HeldLease,
     /// Each leader's share of the memory budget for old versions.
     pub version_budget_bytes: usize,
@@ -43,6 +45,7 @@ pub(crate) fn new_host(config: Config) -> Host {
     let budget_bytes = config.memory_budget_bytes;
     let shared = Shared {
         config,
+        is_salvage: false,
         lease: HeldLease::default(),
         graveyard: Graveyard::default(),
         entry_departures: None,

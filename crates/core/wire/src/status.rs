@@ -19,6 +19,8 @@ pub struct NodeStatus {
     pub node: NodeId,
     /// Differs after each restart.
     pub process: ProcessId,
+    /// It runs on a throwaway copy of its directory, for `holdfast force`.
+    pub is_salvage: bool,
     /// The history that its data belongs to. Statuses of different histories must not be judged together.
     pub history: History,
     /// It takes no part in founding a cluster, since its cluster file has founded one or may have.

@@ -1,7 +1,7 @@
 //! The backup file. All numbers are little-endian, and all places are offsets from the start of the space.
 //!
 //! It starts with [`MAGIC`] and the [`FORMAT`]. Records follow: a kind (1 byte), a length (4), a body, and the XXH3
-//! of those three (8), seeded with the one before. So none can be changed, dropped or moved. The last is [`END`].
+//! of those three (8), seeded with the one before, and the first with the format. So none can be changed, dropped or moved. The last is [`END`].
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -14,7 +14,9 @@ use super::{BackupError, Summary};
 use crate::heap::{Contents, RootValue};
 
 const MAGIC: &[u8; 16] = b"holdfast backup\n";
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
+/// It has no [`SALVAGED`] record, and its first checksum is seeded with 0. Data comes from the former disk format this way.
+pub const FORMER_FORMAT: u32 = 2;
 
 /// Some pages, each its number (8), a bit for each line that follows (8), and those lines. The first pass leaves out
 /// pages that are all zero.
@@ -26,6 +28,8 @@ const ROOT: u8 = 3;
 const END: u8 = 4;
 /// Another pass begins: what follows is laid over what came before. Within a pass no page comes twice.
 const PASS: u8 = 5;
+/// The backup was taken from a salvage.
+const SALVAGED: u8 = 6;
 
 const HEAD_BYTES: usize = 5;
 const PAGE_HEAD_BYTES: usize = 16;
@@ -47,7 +51,16 @@ pub struct Writer<W> {
 impl<W: Write> Writer<W> {
     pub fn begin(mut out: W) -> io::Result<Writer<W>> {
         out.write_all(&[&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
-        Ok(Writer { out, record: Vec::new(), summary: Summary::default() })
+        Ok(Writer {
+            out,
+            record: Vec::new(),
+            summary: Summary { checksum: FORMAT.into(), ..Summary::default() },
+        })
+    }
+
+    pub fn mark_as_salvaged(&mut self) -> io::Result<()> {
+        self.summary.is_salvaged = true;
+        self.record(SALVAGED, |_| {})
     }
 
     fn record(&mut self, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
@@ -148,11 +161,13 @@ pub fn read(
     fill(&mut magic)?;
     require(magic == *MAGIC, "it does not start as one")?;
     fill(&mut format)?;
-    if u32::from_le_bytes(format) != FORMAT {
-        return Err(BackupError::OtherFormat(u32::from_le_bytes(format)));
-    }
+    let checksum = match u32::from_le_bytes(format) {
+        FORMAT => FORMAT.into(),
+        FORMER_FORMAT => 0,
+        other => return Err(BackupError::OtherFormat(other)),
+    };
     let mut contents = Contents::default();
-    let mut summary = Summary::default();
+    let mut summary = Summary { checksum, ..Summary::default() };
     loop {
         let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
         fill(&mut head)?;
@@ -182,6 +197,7 @@ pub fn read(
                 take(pages)?;
             }
             PASS => summary.later_passes += 1,
+            SALVAGED => summary.is_salvaged = true,
             BLOCKS if len.is_multiple_of(16) && body.chunks(16).all(|it| word(it, 0) < word(it, 1)) => {
                 contents.blocks.extend(body.chunks(16).map(|block| word(block, 0)..word(block, 1)));
             }
@@ -192,6 +208,8 @@ pub fn read(
             }
             END => {
                 require(fill(&mut [0]).is_err(), "it goes on after its end")?;
+                // Only `force` makes blocks overlap, and format 2 has no other mark of it.
+                summary.is_salvaged |= contents.merge_overlapping_blocks();
                 let summary = summary.with(&contents);
                 return Ok((contents, summary));
             }
@@ -208,6 +226,7 @@ mod tests {
     fn any_cut_any_changed_byte_and_any_tail_is_refused() {
         let mut file = Vec::new();
         let mut writer = Writer::begin(&mut file).unwrap();
+        writer.mark_as_salvaged().unwrap();
         let whole = |page| Lines { page, mask: u64::MAX };
         writer
             .pages(0, [(whole(3), &[7; PAGE_BYTES][..]), (whole(4), &[0; PAGE_BYTES])].into_iter())
@@ -220,6 +239,9 @@ mod tests {
         let (contents, summary) = check(&file).unwrap();
         assert_eq!((contents.blocks, contents.roots, summary.data_bytes), (vec![0..16, 32..64], roots, 4096));
         assert_eq!((summary.later_passes, summary.changed_bytes), (1, 128));
+        assert!(summary.is_salvaged);
+        let as_format_2 = [&MAGIC[..], &FORMER_FORMAT.to_le_bytes(), &file[MAGIC.len() + 4..]].concat();
+        assert!(check(&as_format_2).is_err());
         assert!(check(&[&file[..], &[0]].concat()).is_err());
         for at in 0..file.len() {
             let mut changed = file.clone();

@@ -8,6 +8,7 @@ mod file;
 mod restore;
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::sync::mpsc::sync_channel;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,7 +20,7 @@ use self::file::Writer;
 pub use self::file::may_replace;
 pub use self::restore::{Backup, Restore, Turn};
 use crate::heap::Transcript;
-use crate::{Error, Space, block_on};
+use crate::{Error, Options, Space, block_on};
 
 /// Asked for at once, over all homes.
 const ROUND_BYTES: usize = 16 << 20;
@@ -48,9 +49,10 @@ pub enum BackupError {
     /// The file is cut short, or fails a check; the text says which.
     #[error("it is not a whole backup: {0}. Use another copy")]
     Damaged(&'static str),
-    /// The file is of this format, which is not the one that this release reads.
+    /// The file is of this format, which this release does not read.
     #[error(
-        "it has format {0}, and this program reads format {known}. Use the release that wrote it",
+        "it has format {0}, and this program reads formats {former} and {known}. Use the release that wrote it",
+        former = file::FORMER_FORMAT,
         known = file::FORMAT
     )]
     OtherFormat(u32),
@@ -85,11 +87,21 @@ pub struct Summary {
     pub roots: usize,
     /// Of the whole file, and so also its name.
     pub checksum: u64,
+    /// It was taken from a salvage. So it may lack commits, hold parts of sections, and hold tries that failed.
+    pub is_salvaged: bool,
+}
+
+/// Attaches in order to [`take`] a backup. Unlike a program, that may be done with a salvage's file too.
+pub fn attach(cluster_file: &Path) -> Result<Space, Error> {
+    Space::attach_with(cluster_file, Options { is_for_backup: true, ..Options::from_env()? })
 }
 
 /// Holds every commit that returned before the call. Progress starts again with each pass.
 pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Result<Summary, BackupError> {
     let mut writer = Writer::begin(out)?;
+    if space.0.is_salvage() {
+        writer.mark_as_salvaged()?;
+    }
     let mut transcript = Transcript::default();
     thread::scope(|scope| {
         let (fetched, unwritten) = sync_channel::<(u32, Vec<Changes>)>(MAX_ROUNDS_UNWRITTEN);

@@ -14,7 +14,6 @@ use std::sync::mpsc::channel;
 use std::thread;
 
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::view::SLOTS_PER_HOME;
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, Layout};
 
@@ -42,7 +41,6 @@ pub struct Backup {
 pub struct Restore {
     backup: Backup,
     books: Transcript,
-    slots: u64,
 }
 
 impl Backup {
@@ -80,8 +78,7 @@ impl Backup {
             return Err(BackupError::TooLarge(self.space_bytes()));
         }
         self.file.rewind().map_err(|_| BackupError::NotSeekable)?;
-        let slots = u64::from(layout.homes * SLOTS_PER_HOME);
-        Ok(Restore { books: Transcript::of(&self.contents, layout)?, slots, backup: self })
+        Ok(Restore { books: Transcript::of(&self.contents, layout)?, backup: self })
     }
 }
 
@@ -131,15 +128,17 @@ struct Stage {
 const WRITTEN: u64 = u64::MAX;
 
 impl Stage {
-    fn read(section: &mut Section, at: u64) -> Result<Stage, Error> {
+    fn read(section: &mut Section) -> Result<Stage, Error> {
         let mut words = [[0; 8]; 2];
-        block_on(section.as_async().read_at(at, words.as_flattened_mut()))?;
+        block_on(section.as_async().read_at(RESTORE_PAGE, words.as_flattened_mut()))?;
         let [epoch, pass] = words.map(u64::from_le_bytes);
         Ok(Stage { epoch, pass })
     }
 
-    fn write(self, section: &mut Section, at: u64) -> Result<(), Error> {
-        section.as_async().write_at(at, [self.epoch, self.pass].map(u64::to_le_bytes).as_flattened())
+    fn write(self, section: &mut Section) -> Result<(), Error> {
+        section
+            .as_async()
+            .write_at(RESTORE_PAGE, [self.epoch, self.pass].map(u64::to_le_bytes).as_flattened())
     }
 
     /// Runs a section that commits only while the restore is at this stage.
@@ -148,38 +147,11 @@ impl Stage {
         space: &Space,
         mut body: impl FnMut(&mut Section) -> Result<(), Error>,
     ) -> Result<(), BackupError> {
-        space.run(|section| match Stage::read(section, RESTORE_PAGE)? == self {
+        space.run(|section| match Stage::read(section)? == self {
             true => Ok(body(section)?),
             false => Err(BackupError::LostTurn),
         })
     }
-}
-
-/// Where a restore notes that it has zeroed the space, and later that it has written everything: once in each slot, the first at
-/// [`RESTORE_PAGE`]. `force` may take any slot back in time, but none keeps a write and loses the note that came before it.
-fn notes(slots: u64) -> Vec<u64> {
-    (0..slots).map(|nth| RESTORE_PAGE - nth * RUN_BYTES).collect()
-}
-
-/// Runs a section at each note, several at a time. Each has one home, so no other's loss can undo it.
-fn at_each_note<T: Send>(
-    space: &Space,
-    slots: u64,
-    body: impl Fn(&mut Section, u64) -> Result<T, Error> + Sync,
-) -> Result<Vec<T>, Error> {
-    let notes = notes(slots);
-    let run = &|&at: &u64| space.run(|section| body(section, at));
-    thread::scope(|scope| {
-        let shares = notes.chunks(notes.len().div_ceil(WRITERS));
-        let workers = Vec::from_iter(
-            shares
-                .map(|share| scope.spawn(move || Result::<Vec<T>, Error>::from_iter(share.iter().map(run)))),
-        );
-        let shares = Result::<Vec<_>, _>::from_iter(
-            workers.into_iter().map(|it| it.join().expect("no worker panics")),
-        )?;
-        Ok(shares.into_iter().flatten().collect())
-    })
 }
 
 fn explain(error: BackupError) -> BackupError {
@@ -191,39 +163,18 @@ fn explain(error: BackupError) -> BackupError {
 
 impl Restore {
     /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
-    ///
-    /// A forced root may have forgotten that a restore of an epoch below `doubted_below` opened the cluster. If the last one to zero
-    /// the space is such a one and got to its end, programs may have written since, so this one writes nothing and returns false.
-    pub fn write(
-        self,
-        turn: &Turn,
-        doubted_below: Epoch,
-        progress: Progress<'_>,
-    ) -> Result<bool, BackupError> {
-        let (space, slots) = (&turn.space, self.slots);
-        let write = || {
-            let last = at_each_note(space, slots, Stage::read)?.into_iter().max();
-            let opener = last.filter(|it| it.pass == WRITTEN && it.epoch < doubted_below);
-            // Otherwise it is all written again, since a home may have been forced on without some of it.
-            if opener.is_none() {
-                self.fill(space, Stage { epoch: turn.epoch, pass: 0 }, progress)?;
-            }
-            // The opener's note stays its own, or a third run would not doubt it.
-            let receipt = opener.unwrap_or(Stage { epoch: turn.epoch, pass: WRITTEN });
-            at_each_note(space, slots, |section, at| receipt.write(section, at))?;
-            Ok(opener.is_none())
-        };
-        write().map_err(explain)
+    pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<(), BackupError> {
+        self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, progress).map_err(explain)
     }
 
     fn fill(self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<(), BackupError> {
         // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
         space.run(|section| {
-            if Stage::read(section, RESTORE_PAGE)?.epoch == stage.epoch {
+            if Stage::read(section)?.epoch == stage.epoch {
                 return Err(BackupError::LostTurn);
             }
             section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
-            Ok(notes(self.slots).into_iter().try_for_each(|at| stage.write(section, at))?)
+            Ok(stage.write(section)?)
         })?;
         let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
         let done = AtomicU64::new(0);
@@ -263,7 +214,7 @@ impl Restore {
                 await_writers(under_way - under_way.min(allowed))?;
                 under_way = under_way.min(allowed) + 1;
                 if next != stage {
-                    stage.run(space, |section| next.write(section, RESTORE_PAGE))?;
+                    stage.run(space, |section| next.write(section))?;
                     stage = next;
                 }
                 read.send((stage, pages)).expect("the writers stay to the end");
@@ -278,7 +229,7 @@ impl Restore {
         let books: Vec<_> =
             self.books.0.iter().map(|(&page, bytes)| (Extent::whole(page).into(), &bytes[..])).collect();
         books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(stage, pages.to_vec()))?;
-        stage.run(space, |section| Stage { pass: WRITTEN, ..stage }.write(section, RESTORE_PAGE))
+        stage.run(space, |section| Stage { pass: WRITTEN, ..stage }.write(section))
     }
 }
 
@@ -302,9 +253,9 @@ mod tests {
         writer.end(&Contents::default()).unwrap();
         let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
-        restore().write(&turn, turn.epoch, &|_, _| {}).unwrap();
+        restore().write(&turn, &|_, _| {}).unwrap();
 
-        let from_the_start = restore().write(&turn, turn.epoch, &|_, _| {});
+        let from_the_start = restore().write(&turn, &|_, _| {});
         assert!(matches!(from_the_start, Err(BackupError::LostTurn)));
         let first_pass = Stage { epoch: turn.epoch, pass: 0 };
         let in_mid_pass = first_pass.run(&turn.space, |section| section.as_async().write_at(0, &[1]));
@@ -314,80 +265,21 @@ mod tests {
         assert_eq!(byte, [2]);
     }
 
-    /// A root that was forced on may say that the restore is unfinished, long after programs have begun to write.
+    /// An earlier release wrote such files after `force`, and called them whole.
     #[test]
-    fn a_restore_that_wrote_everything_is_not_written_again() {
-        let mut cluster = Cluster::start(1, 2);
-        let layout = cluster.layout().clone();
+    fn blocks_that_overlap_are_restored_as_one() {
+        let cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
-        Writer::begin(File::create(&path).unwrap()).unwrap().end(&Contents::default()).unwrap();
-        let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(&layout).unwrap();
-        let first = Turn::take(cluster.cluster_file(), 0).unwrap();
-        restore().write(&first, first.epoch, &|_, _| {}).unwrap();
-        first.space.run(|section| section.as_async().write_at(0, &[7])).unwrap();
-        let after = first.epoch;
-        drop(first);
-        cluster.wait_for("the first to leave", |status| status.computes.is_empty());
-
-        let second = Turn::take(cluster.cluster_file(), after).unwrap();
-        assert!(!restore().write(&second, second.epoch, &|_, _| {}).unwrap());
-        let mut byte = [0];
-        second.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
-        assert_eq!(byte, [7]);
-
-        // The second dies before it opens the cluster, under the same root.
-        let after = second.epoch;
-        drop(second);
-        cluster.wait_for("the second to leave", |status| status.computes.is_empty());
-        let third = Turn::take(cluster.cluster_file(), after).unwrap();
-        assert!(!restore().write(&third, after, &|_, _| {}).unwrap());
-    }
-
-    /// The first run dies just before it opens the cluster, and the second just after its zeroes. Then the root is forced on,
-    /// and so is one home, from a replica that missed the second run.
-    #[test]
-    fn a_receipt_from_before_a_later_runs_zeroes_opens_nothing() {
-        for stale_home in 0..2 {
-            let mut cluster = Cluster::start(1, 2);
-            let layout = cluster.layout().clone();
-            let (path, cut) = (cluster.folder().join("backup"), cluster.folder().join("cut"));
-            let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
-            writer.pages(0, [(Extent::whole(0).into(), &[1; PAGE_BYTES][..])].into_iter()).unwrap();
-            writer.end(&Contents::default()).unwrap();
-            let restore = |path| Backup::check(path, &|_, _| {}).unwrap().fit(&layout).unwrap();
-            let mut after = 0;
-            let mut take_turn = || {
-                cluster.wait_for("the last to leave", |status| status.computes.is_empty());
-                let turn = Turn::take(cluster.cluster_file(), after).unwrap();
-                after = turn.epoch;
-                turn
-            };
-            let read = |turn: &Turn, at| {
-                let mut bytes = [0; 16];
-                turn.space.run(|section| block_on(section.as_async().read_at(at, &mut bytes))).unwrap();
-                bytes
-            };
-
-            let first = take_turn();
-            restore(&path).write(&first, 0, &|_, _| {}).unwrap();
-            let notes = (0..=2 * u64::from(SLOTS_PER_HOME)).map(|nth| RESTORE_PAGE - nth * RUN_BYTES);
-            let notes = notes.filter(|at| at / RUN_BYTES % 2 == stale_home);
-            let stale = Vec::from_iter(notes.map(|at| (at, read(&first, at))));
-            drop(first);
-
-            let second = take_turn();
-            std::fs::copy(&path, &cut).unwrap();
-            let cut_short = restore(&cut);
-            File::create(&cut).unwrap();
-            cut_short.write(&second, 0, &|_, _| {}).unwrap_err();
-            for (at, bytes) in stale {
-                second.space.run(|section| section.as_async().write_at(at, &bytes)).unwrap();
-            }
-            drop(second);
-
-            let third = take_turn();
-            restore(&path).write(&third, third.epoch, &|_, _| {}).unwrap();
-            assert_eq!(read(&third, 0), [1; 16], "home {stale_home} is stale");
-        }
+        let run = RUN_BYTES;
+        let blocks = vec![0..3 * run, 2 * run..10 * run, 3 * run..3 * run + 16, 10 * run..10 * run + 16];
+        let contents = Contents { blocks, roots: Vec::new() };
+        Writer::begin(File::create(&path).unwrap()).unwrap().end(&contents).unwrap();
+        let backup = Backup::check(&path, &|_, _| {}).unwrap();
+        let is_salvaged = backup.summary().is_salvaged;
+        let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
+        backup.fit(cluster.layout()).unwrap().write(&turn, &|_, _| {}).unwrap();
+        let blocks = turn.space.run_read_only(|section| section.allocations()).unwrap();
+        assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.len)), [10 * run, 16]);
+        assert!(is_salvaged);
     }
 }

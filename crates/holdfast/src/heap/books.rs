@@ -36,7 +36,7 @@ const ENTRY_SHELF: u64 = MAX_SPACE_BYTES;
 const TREE_SHELF: u64 = 2 * MAX_SPACE_BYTES;
 const TREE_LEVEL_BYTES: u64 = MAX_SPACE_BYTES / 4;
 pub(super) const ROOT_SHELF: u64 = 4 * MAX_SPACE_BYTES;
-/// A page that no shelf reaches, in which a restore notes how far it has got. Nor does any reach the stripe before it.
+/// A page that no shelf reaches, in which a restore notes how far it has got.
 pub(crate) const RESTORE_PAGE: u64 = ROOT_SHELF - PAGE;
 
 /// The shape of a space, which never changes.

@@ -9,7 +9,7 @@ use holdfast_wire::Layout;
 use holdfast_wire::space::{Extent, MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
 
 use super::block::Block;
-use super::books::Books;
+use super::books::{Books, PAGE, widen};
 use super::memory::{Bytes, Memory, len_of, word};
 use super::roots::{self, RootValue};
 use super::survey;
@@ -20,6 +20,23 @@ use crate::{Error, Result, block_on};
 pub(crate) struct Contents {
     pub blocks: Vec<Bytes>,
     pub roots: Vec<(Vec<u8>, RootValue)>,
+}
+
+impl Contents {
+    /// A home that was forced on may have missed that a block was freed, while another has the block that took its place. The two
+    /// become one, so that nothing in either is handed out again. Returns whether there were any such.
+    pub fn merge_overlapping_blocks(&mut self) -> bool {
+        let count = self.blocks.len();
+        self.blocks.sort_unstable_by_key(|block| block.start);
+        for mut block in std::mem::take(&mut self.blocks) {
+            while let Some(last) = self.blocks.pop_if(|last| last.end > block.start) {
+                // A long block is whole pages.
+                block = widen(&(last.start.min(block.start)..last.end.max(block.end)), PAGE);
+            }
+            self.blocks.push(block);
+        }
+        self.blocks.len() < count
+    }
 }
 
 /// The pages of the books. Writes to the programs' data are dropped.
@@ -39,7 +56,9 @@ impl Transcript {
     pub fn contents(mut self, layout: &Layout) -> Result<Contents> {
         let books = Books::of(layout);
         let blocks = block_on(survey::blocks(books, &mut self))?;
-        Ok(Contents { blocks, roots: block_on(roots::list(&books, &mut self))? })
+        let mut contents = Contents { blocks, roots: block_on(roots::list(&books, &mut self))? };
+        contents.merge_overlapping_blocks();
+        Ok(contents)
     }
 
     pub fn of(contents: &Contents, layout: &Layout) -> Result<Transcript> {

@@ -109,6 +109,12 @@ impl Space {
         crate::chance::reseed();
         crate::exits::watch_main_thread();
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
+        if cluster.salvage && !options.is_for_backup {
+            return Err(Error::Denied(
+                "this file is a salvage's, which serves only `holdfast backup`. Restore that backup into a new cluster"
+                    .into(),
+            ));
+        }
         let cache = Arc::new(Cache::new(cluster.layout.homes, options.cache_mib.saturating_mul(1 << 20)));
         let timeout_us = Arc::new(AtomicU64::new(DEFAULT_TIMEOUT.as_micros() as u64));
         let attachment = Arc::new(Attachment {
@@ -317,11 +323,11 @@ impl Space {
             Failure::Forgotten => Error::Forgotten,
             Failure::Unavailable(group) if self.is_left_behind() => Error::Unavailable(format!(
                 "{group} did not answer within the timeout. Some node has another history than this program attached to: if \
-                 the cluster was forced on or founded anew, attach again"
+                 the cluster was founded anew, attach again"
             )),
             Failure::Unavailable(group) => self.0.unavailable(group),
             Failure::OtherHistory => Error::Denied(
-                "the cluster was forced on since this program attached, so what it has read may no longer exist; attach again"
+                "the salvage was forced on since this process attached, so what it has read may no longer exist; attach again"
                     .into(),
             ),
             Failure::Overloaded => Error::Unavailable(
@@ -396,6 +402,10 @@ impl Attachment {
             why.push_str(". This process has also run out of files for its connections (ulimit -Hn)");
         }
         Error::Unavailable(why)
+    }
+
+    pub(crate) fn is_salvage(&self) -> bool {
+        self.cluster.salvage
     }
 
     pub(crate) fn is_shut_out(&self) -> bool {

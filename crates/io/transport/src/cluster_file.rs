@@ -74,6 +74,9 @@ pub struct ClusterFile {
     /// A checksum of `added`, which the id cannot cover. It is made anew whenever the file is written.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     added_seal: String,
+    /// The file is a salvage's. Its nodes run on copies of their directories, obey `holdfast force`, and serve only a backup.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub salvage: bool,
     /// The cluster as it was created.
     pub layout: Layout,
     /// The nodes that `holdfast add` has numbered on from the layout's. A copy of the file may lack the latest.
@@ -131,6 +134,7 @@ impl ClusterFile {
             id,
             secret,
             added_seal: String::new(),
+            salvage: false,
             layout,
             added: Vec::new(),
             removed: Vec::new(),
@@ -149,6 +153,23 @@ impl ClusterFile {
         let mut bytes = self.id.0.to_vec();
         message::encode(&self.added, &mut bytes);
         format!("{:016x}", xxh3_64(&bytes))
+    }
+
+    /// The file for a new salvage of this cluster. It has a secret of its own, so none of its processes ever meets one of
+    /// the cluster, or of another salvage.
+    pub fn for_salvage(&self) -> ClusterFile {
+        ClusterFile { secret: Secret(rand::random()), salvage: true, ..self.clone() }
+    }
+
+    /// Tells one salvage from another, and gives nothing of its secret away. None if the file is the cluster's own.
+    pub fn salvage_name(&self) -> Option<String> {
+        self.salvage.then(|| format!("salvage-{:08x}", xxh3_64(&self.secret.0) as u32))
+    }
+
+    /// What its processes prove that they know. The mark is part of it, so a file from which that was deleted, or to which it
+    /// was added, is no way in.
+    pub(crate) fn key(&self) -> Secret {
+        Secret(self.secret.0.map(|byte| if self.salvage { !byte } else { byte }))
     }
 
     /// Indexed by node number.

@@ -1,8 +1,6 @@
 //! A forced root's census.
 
-use holdfast_model::census::{
-    INTACT_HOME_DOES_NOT_WAIT, ONE_HOME_SERVES, Rule, SLOT_IS_SERVED, Scope, WRITE_STAYS,
-};
+use holdfast_model::census::{Rule, SLOT_IS_SERVED, Scope, WRITE_STAYS};
 
 use crate::{fails, holds};
 
@@ -34,7 +32,7 @@ fn larger_scopes_hold() {
 #[test]
 fn every_rule_is_needed() {
     for (rule, scope, property) in [
-        (Rule::OpenMovesAreDropped, scope(1, 1, 0, 0), SLOT_IS_SERVED),
+        (Rule::OpenMovesAreDropped, scope(1, 1, 0, 0), WRITE_STAYS),
         (Rule::AnswerFollowsTheSeal, scope(1, 1, 0, 0), WRITE_STAYS),
         (Rule::SealShutsOutFormerViews, scope(1, 1, 0, 0), WRITE_STAYS),
         (Rule::AllHomesAnswer, scope(1, 1, 0, 0), WRITE_STAYS),
@@ -42,21 +40,14 @@ fn every_rule_is_needed() {
         (Rule::EverySlotIsRenumbered, scope(1, 1, 2, 1), SLOT_IS_SERVED),
         (Rule::KeptPagesComeFirst, scope(1, 1, 1, 1), WRITE_STAYS),
         (Rule::GiverNamesTheTaker, scope(1, 1, 0, 0), WRITE_STAYS),
-        (Rule::SureHomeResumes, scope(1, 1, 0, 0), INTACT_HOME_DOES_NOT_WAIT),
-        (Rule::ForcingEndsCertainty, scope(1, 1, 1, 1), ONE_HOME_SERVES),
-        (Rule::CertaintyFollowsTheMap, scope(1, 1, 1, 1), ONE_HOME_SERVES),
-        (Rule::OnlyHeldSlotsResume, scope(1, 1, 0, 0), WRITE_STAYS),
-        (Rule::ResumedSlotStays, scope(1, 1, 1, 1), ONE_HOME_SERVES),
     ] {
         assert_eq!(fails(Scope { without: Some(rule), ..scope }).property, property, "{rule:?}");
     }
 }
 
-/// Discarded replicas that come back look intact. If their successor gave the slot to a home that is now away, they cannot be told
-/// from a home that never gave it. So one of two promises must yield there, whatever the rule.
+/// Discarded replicas that come back look intact, though their successor may have given the slot to a home that is now away.
+/// That is why no home serves before all have answered.
 #[test]
-fn a_forgotten_order_costs_a_slot_that_its_survivor_gave_away_only_if_intact_homes_do_not_wait() {
-    let scope = Scope { forgets_orders: true, ..scope(1, 1, 1, 1) };
-    holds(Scope { without: Some(Rule::SureHomeResumes), ..scope }, 2);
-    assert_eq!(fails(scope).property, WRITE_STAYS);
+fn a_forgotten_order_costs_no_slot_that_its_survivor_gave_away() {
+    holds(Scope { forgets_orders: true, ..scope(1, 1, 1, 1) }, 2);
 }

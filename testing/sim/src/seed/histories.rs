@@ -1,7 +1,7 @@
-//! Runs in which an operator grows the cluster, forces it on, empties it and puts old disks back, while programs stay attached.
+//! Runs in which an operator grows the cluster, salvages it, empties it and puts old disks back, while programs stay attached.
 //!
 //! The storms leave all this out, since their checker knows of one history only. Here one section runs at a time, on one word
-//! of each home, so it is easy to say what a read may return: the last write, unless the operator was told that it may be lost.
+//! of each home, so it is easy to say what a read may return: the last write, unless it is a salvage's home that was forced on.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +17,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::RECOVERY_LIMIT;
-use crate::world::Death;
+use crate::world::{Death, Originals};
 use crate::{MILLI, SECOND, Setup, World, spread};
 
 const MAX_PROGRAMS: usize = 4;
@@ -40,12 +40,21 @@ struct Script<'a> {
     next_value: u64,
     programs: Vec<Peer>,
     snapshots: Vec<(NodeId, MemoryDisk, Note)>,
+    /// While a salvage runs.
+    real: Option<RealCluster>,
+}
+
+/// As it was when a salvage began, and as it must be again afterwards.
+struct RealCluster {
+    originals: Originals,
+    history: History,
+    allowed: Vec<Option<BTreeSet<u64>>>,
 }
 
 pub fn run(world: &mut World) {
     let allowed = vec![Some([0].into()); world.setup.layout.homes as usize];
     let (history, programs, snapshots) = Default::default();
-    let mut script = Script { world, history, allowed, next_value: 1, programs, snapshots };
+    let mut script = Script { world, history, allowed, next_value: 1, programs, snapshots, real: None };
     script.await_founding();
     for _ in 0..script.world.rng.random_range(5..30) {
         script.step();
@@ -59,6 +68,8 @@ pub fn run(world: &mut World) {
 impl Script<'_> {
     fn step(&mut self) {
         match self.world.rng.random_range(0..20) {
+            // A salvage's disks are refused by the real cluster, and it is neither grown nor founded.
+            6..9 | 12..14 | 19 if self.real.is_some() => self.end_salvage(),
             0..3 => self.kill_some(),
             3..6 => self.start_some(),
             6..9 => self.take_a_snapshot(),
@@ -208,6 +219,17 @@ impl Script<'_> {
             replicas.iter().all(|(_, it)| !matches!(it.standing, Standing::Leading | Standing::Elected))
         };
         let stuck: Vec<_> = groups.filter(|&group| is_stuck(self.world, group)).collect();
+        if self.real.is_none() && !stuck.is_empty() {
+            stuck.iter().for_each(|&group| self.world.order_force(group, &self.up()));
+            self.world.run_for(SECOND);
+            self.world.assert_nothing_is_forced();
+            self.programs.clear();
+            let originals = self.world.originals();
+            self.real =
+                Some(RealCluster { originals, history: self.history.clone(), allowed: self.allowed.clone() });
+            self.world.begin_salvage();
+            return self.force();
+        }
         let is_on_course = self.up().iter().any(|&node| self.kinship(node) == Kinship::Same);
         if stuck.first() == Some(&GroupId::Root) {
             let before: Vec<History> =
@@ -231,6 +253,15 @@ impl Script<'_> {
                 self.allowed[home as usize] = None;
             }
         }
+    }
+
+    fn end_salvage(&mut self) {
+        let Some(RealCluster { originals, history, allowed }) = self.real.take() else { return };
+        self.world.end_salvage(originals);
+        self.programs.clear();
+        self.history = history;
+        self.allowed = allowed;
+        self.world.nodes().for_each(|node| self.start(node));
     }
 
     fn found_anew(&mut self) {
@@ -307,6 +338,10 @@ impl Script<'_> {
         self.next_value += 1;
         let result = self.section(program, home, Some(value));
         self.world.say(format_args!("*** {program:?} wrote {value} at home {home}: {result:?}"));
+        if self.real.is_some() {
+            assert!(result.is_err(), "wrong answer: a salvage has acknowledged a write");
+            return matches!(result, Err(Failure::Invalid(_)));
+        }
         match (result, &mut self.allowed[home]) {
             (Ok(_), allowed) => *allowed = Some([value].into()),
             (Err(Failure::Unknown), Some(allowed)) => _ = allowed.insert(value),
@@ -315,7 +350,7 @@ impl Script<'_> {
         result.is_ok()
     }
 
-    /// With every node back, a few more orders must get the cluster going.
+    /// With every node back, the cluster must serve, or else a salvage must after a few more orders.
     fn end(&mut self) {
         for _ in 0..6 {
             for node in
@@ -334,5 +369,8 @@ impl Script<'_> {
             "no progress: the cluster does not serve\n{}",
             self.world.describe()
         );
+        self.end_salvage();
+        self.world.run_until(RECOVERY_LIMIT / 3, World::is_whole);
+        self.access();
     }
 }

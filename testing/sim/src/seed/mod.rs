@@ -279,7 +279,7 @@ impl<'a> Runner<'a> {
         slowest
     }
 
-    /// The operator gives up on what was lost. Answers may be wrong from here on, but the cluster must work again.
+    /// The operator salvages what is left. Answers may be wrong from here on, but all of it must be readable, for a backup.
     fn force(&mut self) {
         self.world.computes().into_iter().for_each(|peer| self.world.kill(peer, Death::Killed));
         let deadline = self.world.now() + RECOVERY_LIMIT;
@@ -408,7 +408,8 @@ impl<'a> Runner<'a> {
     /// A new compute node must be able to write everywhere and read everything, and the replicas must agree.
     fn demand_service(&mut self) {
         let peer = self.world.attach();
-        for last in [Load::touch_all, Load::sweep] {
+        // A salvage takes no write.
+        for last in [Load::touch_all, Load::sweep].into_iter().skip(self.world.is_salvage().into()) {
             let job = last(self.load, self.world, peer);
             assert!(
                 self.world.finish(job),

@@ -3,14 +3,11 @@
 use holdfast_server::node::{Restore, TooLittleMemory};
 use holdfast_storage::Storage;
 use holdfast_wire::links::LinkSample;
-use holdfast_wire::status::Standing;
-use holdfast_wire::view::forcing::Survivor;
-use holdfast_wire::view::orders::Step;
-use holdfast_wire::{GroupId, Message, NodeId, Peer};
+use holdfast_wire::{NodeId, Peer};
 use rand::Rng;
 
 use super::trace::Brief;
-use super::{Chore, Envelope, Process, World};
+use super::{Chore, Process, World};
 use crate::{Micros, Seen};
 
 /// How far a dying node may still get with the writes that it had queued.
@@ -42,7 +39,10 @@ impl World {
         let (machine, mut restore) = (&mut self.machines[id as usize], Restore::new(config));
         let storage = Storage::open(machine.drive.disk.clone(), identity, self.setup.storage, &mut restore);
         let storage = storage.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"));
-        machine.node = Some(restore.finish(machine.process.clock.read(self.now))?);
+        let node = machine.node.insert(restore.finish(machine.process.clock.read(self.now))?);
+        if self.is_salvage {
+            node.begin_salvage();
+        }
         machine.drive.storage = Some(storage);
         self.begin_chore(id, Chore::Tend);
         self.wake(Peer::Node(id), self.now);
@@ -111,47 +111,6 @@ impl World {
         self.coverage.note(Seen::ClockJump);
         self.process(peer).clock.jump(ahead);
         self.wake(peer, self.now);
-    }
-
-    /// Does what `holdfast force` does, to the first group that is lost.
-    pub fn force_a_lost_group(&mut self) {
-        let mut groups = self.replicas().into_iter();
-        if let Some((group, _)) =
-            groups.find(|(_, all)| all.iter().any(|(_, it)| it.standing == Standing::Lost))
-        {
-            self.force(group);
-        }
-    }
-
-    /// Does what `holdfast force` does, from the replicas on the nodes that are up.
-    pub fn force(&mut self, group: GroupId) {
-        self.force_among(group, &Vec::from_iter(self.nodes()));
-    }
-
-    /// As [`World::force`], for an operator who reaches only these nodes.
-    pub fn force_among(&mut self, group: GroupId, reached: &[NodeId]) {
-        let statuses: Vec<_> =
-            reached.iter().filter_map(|&id| self.node(id)).map(|node| node.status(true)).collect();
-        let views = statuses.iter().filter_map(|status| status.view.as_deref());
-        let Some(mut view) = views.max_by_key(|view| (view.version, view.nodes.len())).cloned() else {
-            return;
-        };
-        let Some((node, replica)) = view.best_replica(group, statuses.iter()) else { return };
-        let survivor = Survivor::new(node, replica);
-        self.coverage.note(Seen::Forced);
-        self.wiretap.tolerant = true;
-        self.setup.shares_cache = false;
-        self.dismiss_oracle();
-        let operator = self.attach();
-        match group {
-            GroupId::Root => {
-                view.salvage(statuses.iter());
-                let message = Message::ForceRoot(survivor, Box::new(view));
-                self.deliver(&Envelope { from: operator, to: Peer::Node(survivor.node), message });
-            }
-            GroupId::Home(home) => self.order(&view, vec![Step::Force(home, survivor)]),
-        }
-        self.kill(operator, Death::Killed);
     }
 
     /// Every node, and every compute node that is alive.

@@ -23,6 +23,7 @@ mod network;
 mod operator;
 mod oracle;
 mod program;
+mod salvage;
 mod scribble;
 mod script;
 mod trace;
@@ -57,6 +58,7 @@ pub use self::network::{Network, Weather};
 pub use self::operator::Operator;
 pub use self::oracle::Oracle;
 pub use self::program::{Books, Program};
+pub use self::salvage::Originals;
 pub use self::scribble::{Glimpse, Scribble, Stroke, Told};
 pub use self::script::Envelope;
 pub use self::trace::{Brief, Trace, raft_kind};
@@ -110,6 +112,7 @@ pub struct World {
     /// The hung machines that share a node's name.
     twins: BTreeMap<NodeId, Machine>,
     histories: Vec<History>,
+    is_salvage: bool,
     /// Indexed by the number in [`Peer::Compute`]. One that died stays dead.
     computes: Vec<(Process, Option<Compute>)>,
     names: names::Names,
@@ -219,6 +222,7 @@ impl World {
             mover: None,
             operator: None,
             expected_ending: None,
+            is_salvage: false,
             oracle: Some(Oracle::new()),
             filed: Vec::new(),
         };

@@ -184,7 +184,7 @@ fn a_fenced_compute_node_that_has_not_heard_of_it_lets_nothing_be_forgotten() {
 }
 
 #[test]
-fn a_forced_witness_does_not_deny_a_commit_that_it_may_have_lost() {
+fn an_order_to_force_the_witness_on_makes_it_forget_no_commit() {
     // Home 1 is on nodes 5 to 7, which hold nothing else.
     let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
     let name_and_commit = async |program| {
@@ -205,12 +205,14 @@ fn a_forced_witness_does_not_deny_a_commit_that_it_may_have_lost() {
     }
     world.start(7);
     world.run_for(2 * SECOND);
-    world.force(GroupId::Home(1));
+    world.order_force(GroupId::Home(1), &[0, 1, 2, 3, 4, 7]);
     world.run_for(2 * SECOND);
+    start_all(&mut world, [5, 6]);
+    await_whole(&mut world);
 
     let asker = world.attach();
-    assert_eq!(read(&mut world, asker, [X, Y]), Ok([1, 0]));
-    assert_eq!([ask(&mut world, asker, id), ask(&mut world, asker, id)], [Forgotten; 2]);
+    assert_eq!(read(&mut world, asker, [X, Y]), Ok([1, 1]));
+    assert_eq!([ask(&mut world, asker, id), ask(&mut world, asker, id)], [Committed; 2]);
     let later = world.perform(asker, name_and_commit);
     let unused = TryId { serial: later.serial + 1, ..later };
     assert_eq!([ask(&mut world, asker, later), ask(&mut world, asker, unused)], [Committed, Aborted]);

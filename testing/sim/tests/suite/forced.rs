@@ -1,4 +1,4 @@
-//! `force` together with moves and stamps: a group that is forced on must cost the intact ones nothing.
+//! `force` in a salvage, together with moves and stamps: a group that is forced on must cost the intact ones nothing.
 //!
 //! The root and home 0 are on nodes 0 to 2, home 1 on nodes 3 to 5, and home 2 on nodes 6 to 8.
 
@@ -9,7 +9,6 @@ use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::TryId;
 use holdfast_wire::message::{FeedCursor, HomeRequest, Led, RootReply, RootRequest, Subscriber};
-use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::PAGES_PER_RUN;
 use holdfast_wire::time::Time;
 use holdfast_wire::view::forcing::Survivor;
@@ -73,8 +72,8 @@ fn begin_waiting<T: 'static>(
     section
 }
 
-fn begin_waiting_write(world: &mut World, at: u64, value: u64) -> Job<Result<(), Failure>> {
-    begin_waiting(world, Mode::Writing, async move |attempt| attempt.write(at, &value.to_le_bytes()))
+fn begin_waiting_read(world: &mut World, at: u64) -> Job<Result<u64, Failure>> {
+    begin_waiting(world, Mode::ReadOnly, async move |attempt| get(attempt, at).await)
 }
 
 fn fresh_read(world: &mut World, at: u64) -> u64 {
@@ -99,6 +98,7 @@ fn force_root_from_node_2(world: &mut World, reached: NodeId) {
     let survivor = Survivor::new(node, replica);
     view.salvage(statuses.iter());
     world.forget_the_past();
+    world.begin_salvage();
     world.deliver(&Envelope {
         from: Peer::Node(3),
         to: Peer::Node(2),
@@ -111,6 +111,7 @@ fn force_home_from(world: &mut World, home: HomeId, node: NodeId) {
     let replica = status.replicas.iter().find(|it| it.group == GroupId::Home(home)).unwrap();
     let view = world.view().unwrap().clone();
     world.forget_the_past();
+    world.begin_salvage();
     world.order(&view, vec![Step::Force(home, Survivor::new(&status, replica))]);
 }
 
@@ -151,13 +152,14 @@ fn a_slot_is_not_given_by_a_leader_whose_log_was_given_up() {
     });
     force_home_from(&mut world, 1, 5);
     world.run_for(SECOND);
-    let newcomer = world.attach();
-    write(&mut world, newcomer, Y, 2);
+    assert_y_is_not_written(&mut world);
 
     [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
     world.run_for(SECOND);
     world.stop_intercepting();
-    assert_y_settles_and_moves(&mut world, 2);
+    world.run_for(SECOND);
+    assert!(!has_y_moved(&world));
+    assert_y_settles_and_moves(&mut world, 1);
 }
 
 /// Nodes 6 and 7 had acknowledged the whole slot. A try in doubt kept it at home 1, until home 2 was forced on without them.
@@ -288,7 +290,7 @@ fn read_after_forcing_a_stale_root(reached: NodeId) -> Result<u64, Failure> {
 
 /// Node 2 missed the move of [`X`] to home 2, both as the root and as home 0. Home 2 is away for a while after both are forced on.
 #[test]
-fn a_forced_home_takes_no_write_to_a_slot_that_may_yet_be_found_elsewhere() {
+fn a_forced_home_serves_no_slot_that_may_yet_be_found_elsewhere() {
     let (mut world, a) = stage_three_homes();
     world.kill(Peer::Node(2), Death::Killed);
     tell_root(&mut world, a, RootRequest::MoveSlot { slot: 0, to: 2 });
@@ -297,15 +299,11 @@ fn a_forced_home_takes_no_write_to_a_slot_that_may_yet_be_found_elsewhere() {
     (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     force_root_from_node_2(&mut world, 6);
     force_home_0(&mut world);
-    assert_eq!(fresh_read(&mut world, Y), 1, "an intact home does not wait");
-    let adder = begin_waiting(&mut world, Mode::Writing, async |attempt| {
-        let value = get(attempt, X).await?;
-        attempt.write(X, &(value + 1).to_le_bytes())
-    });
+    let reader = begin_waiting_read(&mut world, X);
     start_all(&mut world, 6..9);
-    assert_eq!(world.finish(adder), Ok(()));
-    world.run_for(3 * SECOND);
-    assert_eq!([X, Y].map(|at| fresh_read(&mut world, at)), [11, 1]);
+    assert_eq!(world.finish(reader), Ok(10));
+    assert_salvage_takes_no_write(&mut world, X);
+    assert_eq!([X, Y].map(|at| fresh_read(&mut world, at)), [10, 1]);
 }
 
 /// Node 2 missed the move of [`X`] to home 2, where it is 10. That home is lost, and the root and home 0 are forced on.
@@ -323,53 +321,38 @@ fn stage_slot_at_a_lost_home() -> World {
     world
 }
 
-/// The section has waited for its slot. Its program attached before that `force`, so it is refused, and must have had no effect.
-fn force_home_2_under(world: &mut World, section: Job<Result<(), Failure>>) -> Peer {
-    force_home_from(world, 2, 8);
-    assert_eq!(world.finish(section), Err(Failure::OtherHistory));
-    assert_eq!([X, 3 * Y].map(|at| fresh_read(world, at)), [10, 0]);
-    world.attach()
+#[test]
+fn forcing_a_lost_home_brings_back_its_slot_whatever_was_waiting_to_write_it() {
+    for (at, zeroes) in [(3 * Y, false), (X, false), (X, true)] {
+        let mut world = stage_slot_at_a_lost_home();
+        let writer = begin_waiting(&mut world, Mode::Writing, async move |attempt| match zeroes {
+            true => attempt.zero(0, 1),
+            false => attempt.write(at, &20u64.to_le_bytes()),
+        });
+        force_home_from(&mut world, 2, 8);
+        assert_eq!(world.finish(writer), Err(REFUSED_BY_A_SALVAGE));
+        world.run_for(3 * SECOND);
+        assert_eq!([X, 3 * Y].map(|at| fresh_read(&mut world, at)), [10, 0]);
+    }
 }
 
 #[test]
-fn forcing_a_lost_home_brings_back_a_slot_that_nobody_has_written_meanwhile() {
-    let mut world = stage_slot_at_a_lost_home();
-    let writer = begin_waiting_write(&mut world, 3 * Y, 20);
-    let newcomer = force_home_2_under(&mut world, writer);
-    write(&mut world, newcomer, 3 * Y, 20);
-    world.run_for(3 * SECOND);
-    assert_eq!([X, 3 * Y].map(|at| fresh_read(&mut world, at)), [10, 20]);
-}
-
-#[test]
-fn a_write_that_races_with_the_return_of_a_lost_home_is_not_lost() {
+fn a_read_that_races_with_the_return_of_a_lost_home_finds_its_slot() {
     for phase in (0..600).step_by(20) {
         let mut world = stage_slot_at_a_lost_home();
         force_home_from(&mut world, 2, 8);
         assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.forcing.losses == 2)));
         world.run_for(phase * MILLI);
-        let newcomer = world.attach();
-        write(&mut world, newcomer, X, 20);
-        world.run_for(2 * SECOND);
-        assert_eq!(fresh_read(&mut world, X), 20, "written {phase} ms after the force");
+        assert_eq!(fresh_read(&mut world, X), 10, "read {phase} ms after the force");
+        assert_salvage_takes_no_write(&mut world, X);
     }
-}
-
-#[test]
-fn forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile() {
-    let mut world = stage_slot_at_a_lost_home();
-    let writer = begin_waiting_write(&mut world, X, 20);
-    let newcomer = force_home_2_under(&mut world, writer);
-    write(&mut world, newcomer, X, 20);
-    world.run_for(3 * SECOND);
-    assert_eq!(fresh_read(&mut world, X), 20);
 }
 
 /// Home 2 has written [`Y`] and given it on, unknown to the root, which is then forced on again. Home 1 once believed it had the slot.
 #[test]
 fn forcing_the_root_takes_back_no_written_slot_that_is_moving_on() {
     let mut world = stage_y_found_at_home_2();
-    write_y(&mut world);
+    assert_y_is_not_written(&mut world);
     world.intercept(|it| led_of(it, 2).is_some_and(|led| !led.given.is_empty()));
     let operator = world.attach();
     tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 0 });
@@ -378,7 +361,7 @@ fn forcing_the_root_takes_back_no_written_slot_that_is_moving_on() {
     world.stop_intercepting();
     force_root_from_node_2(&mut world, 9);
     force_home_0(&mut world);
-    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert_eq!(fresh_read(&mut world, Y), 2);
 }
 
 /// Home 1 was forced on with an old page of [`Y`], and never hears that the slot is home 2's.
@@ -402,7 +385,6 @@ fn a_sealed_home_gives_no_page_to_a_cache() {
         Message::FromRoot(_) => matches!(envelope.to, Peer::Node(3..6)),
         _ => false,
     });
-    write_y(&mut world);
     let section = world.spawn(reader, async |program| {
         let body = async |attempt: &mut Try<Program>| {
             get(attempt, X).await?;
@@ -413,22 +395,7 @@ fn a_sealed_home_gives_no_page_to_a_cache() {
     });
     world.run_for(SECOND);
     world.stop_intercepting();
-    assert_eq!(world.finish(section), Ok(20));
-}
-
-/// The forced home has no page there, so it would have nothing to erase.
-#[test]
-fn forcing_a_lost_home_takes_back_no_slot_that_was_zeroed_meanwhile() {
-    let mut world = stage_slot_at_a_lost_home();
-    let zeroer = begin_waiting(&mut world, Mode::Writing, async |attempt| attempt.zero(0, 1));
-    let newcomer = force_home_2_under(&mut world, zeroer);
-    let zeroer = world.spawn(newcomer, async |program| {
-        holdfast_sim::load::join(&program).await;
-        run(&program, Mode::Writing, async |attempt| attempt.zero(0, 1)).await
-    });
-    assert_eq!(world.finish(zeroer), Ok(()));
-    world.run_for(3 * SECOND);
-    assert_eq!(fresh_read(&mut world, X), 0);
+    assert_eq!(world.finish(section), Ok(2));
 }
 
 /// Nodes 2 and 5 missed the move of [`Y`] to home 2. Home 1 is forced on first, and the power fails before it has logged what the map
@@ -466,20 +433,12 @@ fn a_home_that_was_forced_on_just_before_the_root_serves_no_slot_that_may_be_els
             world.run_for(SECOND);
         }
 
-        let writer = world.attach();
-        let section = world.spawn(writer, async |program| {
-            holdfast_sim::load::join(&program).await;
-            let body = async |attempt: &mut Try<Program>| {
-                put(attempt, Y, 20);
-                Ok(())
-            };
-            run(&program, Mode::Writing, body).await
-        });
-        world.run_for(2 * SECOND);
+        let reader = begin_waiting_read(&mut world, Y);
+        world.run_for(SECOND);
         start_all(&mut world, 6..9);
-        assert_eq!(world.finish(section), Ok(()), "{phase} µs after the order");
-        world.run_for(3 * SECOND);
-        assert_eq!(fresh_read(&mut world, Y), 20, "{phase} µs after the order");
+        assert_eq!(world.finish(reader), Ok(2), "{phase} µs after the order");
+        assert_y_is_not_written(&mut world);
+        assert_eq!(fresh_read(&mut world, Y), 2, "{phase} µs after the order");
     }
 }
 
@@ -525,9 +484,8 @@ fn force_root_again(world: &mut World) {
     assert!(is_in_census(world) && world.view().is_some_and(|view| view.history.generation() == 2));
 }
 
-fn write_y(world: &mut World) {
-    let writer = world.attach();
-    write(world, writer, Y, 20);
+fn assert_y_is_not_written(world: &mut World) {
+    assert_salvage_takes_no_write(world, Y);
 }
 
 fn read_y_once_home_2_is_back(mut world: World) -> u64 {
@@ -536,28 +494,29 @@ fn read_y_once_home_2_is_back(mut world: World) -> u64 {
     fresh_read(&mut world, Y)
 }
 
-/// A write is begun while home 2 is away. It must end well once that is back, and stay.
-fn assert_y_is_written_once_home_2_is_back(mut world: World) {
-    let writer = begin_waiting_write(&mut world, Y, 20);
+/// A read is begun while home 2 is away. It must wait for that, and not take the page that home 1 still has.
+fn assert_y_is_read_once_home_2_is_back(mut world: World) {
+    let reader = begin_waiting_read(&mut world, Y);
     start_all(&mut world, 6..9);
-    assert_eq!(world.finish(writer), Ok(()));
+    assert_eq!(world.finish(reader), Ok(2));
+    assert_y_is_not_written(&mut world);
     world.run_for(5 * SECOND);
-    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert_eq!(fresh_read(&mut world, Y), 2);
 }
 
 #[test]
-fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_written_since() {
+fn a_root_that_is_forced_on_again_serves_no_old_page_of_a_slot() {
     let mut world = stage_home_2_unheard();
     force_root_again(&mut world);
-    assert_y_is_written_once_home_2_is_back(world);
+    assert_y_is_read_once_home_2_is_back(world);
 }
 
 #[test]
-fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_written_in_between() {
+fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_found_in_between() {
     let mut world = stage_y_found_at_home_2();
-    write_y(&mut world);
+    assert_y_is_not_written(&mut world);
     force_root_again(&mut world);
-    assert_eq!(read_y_once_home_2_is_back(world), 20);
+    assert_eq!(read_y_once_home_2_is_back(world), 2);
 }
 
 #[test]
@@ -590,7 +549,7 @@ fn a_slot_that_was_on_its_way_back_is_served_once_all_who_had_it_are_forced_on()
 
 /// The root's next copy is empty, so its log knows of no earlier forcing. The view that it salvages from home 1's nodes does.
 #[test]
-fn a_root_that_is_forced_on_again_from_nothing_takes_back_no_slot_that_was_written_since() {
+fn a_root_that_is_forced_on_again_from_nothing_serves_no_old_page_of_a_slot() {
     let mut world = stage_home_2_unheard();
     (0..3).chain(6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     (0..3).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
@@ -599,12 +558,12 @@ fn a_root_that_is_forced_on_again_from_nothing_takes_back_no_slot_that_was_writt
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
     force_home_0(&mut world);
-    assert_y_is_written_once_home_2_is_back(world);
+    assert_y_is_read_once_home_2_is_back(world);
 }
 
 /// The root has found the slot at home 2, but neither home 1 nor the root's next copy heard. So home 1 still claims it.
 #[test]
-fn a_root_that_has_forgotten_a_census_takes_back_no_slot_that_was_written_since() {
+fn a_root_that_has_forgotten_a_census_serves_no_old_page_of_a_slot() {
     let mut world = stage_y_at_a_lost_home();
     world.kill(Peer::Node(2), Death::Killed);
     world.run_for(SECOND);
@@ -613,7 +572,7 @@ fn a_root_that_has_forgotten_a_census_takes_back_no_slot_that_was_written_since(
     assert!(world.run_until(5 * SECOND, |world| has_y_moved(world) && !is_in_census(world)));
     world.run_for(SECOND);
     force_root_again(&mut world);
-    assert_y_is_written_once_home_2_is_back(world);
+    assert_y_is_read_once_home_2_is_back(world);
 }
 
 /// Homes 1 and 2 are never forced on. The root finds [`Y`] at home 2, which is the only one not to hear, and then forgets that again.
@@ -768,10 +727,10 @@ fn a_census_gives_away_no_slot_of_a_home_that_is_lost_for_a_while() {
     start_all(&mut world, [root, 8]);
     world.run_for(3 * SECOND);
     world.stop_intercepting();
-    let writer = begin_waiting_write(&mut world, 3 * Y, 20);
+    let reader = begin_waiting_read(&mut world, 3 * Y);
 
     swap_disks(&mut world, disks);
-    assert_eq!(world.finish(writer), Ok(()));
+    assert_eq!(world.finish(reader), Ok(0));
     world.run_for(5 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 2);
 }
@@ -848,7 +807,7 @@ fn a_forced_root_does_not_end_a_move_that_was_called_off() {
 /// Nodes 3 and 4 sleep while home 1 is forced on from node 5. That node goes away, and the root is forced on without a trace of the
 /// order. The sleepers wake up and answer its census, so they are the home from then on.
 #[test]
-fn an_order_that_the_root_has_forgotten_does_not_undo_later_writes() {
+fn an_order_that_the_root_has_forgotten_does_not_undo_its_census() {
     let (mut world, _) = stage_three_homes();
     world.kill(Peer::Node(2), Death::Killed);
     [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
@@ -863,13 +822,14 @@ fn an_order_that_the_root_has_forgotten_does_not_undo_later_writes() {
     force_home_0(&mut world);
     [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
     assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)));
-    write_y(&mut world);
+    assert_y_is_not_written(&mut world);
 
     world.stop_intercepting();
     world.start(5);
     world.run_for(5 * SECOND);
     assert!(world.is_whole(), "{}", world.describe());
-    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert_eq!(fresh_read(&mut world, Y), 1);
+    assert_eq!(generation(status_of(&world, 1).term), 0);
 }
 
 /// The root's nodes are empty, and have heard from no other when the order comes. The operator has.
@@ -892,7 +852,7 @@ fn a_root_that_is_forced_on_from_an_empty_node_goes_on_from_the_others_history()
 }
 
 /// Node 5 has a try's yes, and missed both its decision and the move of [`Y`] that followed. So the try is in doubt again once home 1
-/// is forced on from that node. Meanwhile `Y` is written at its new home, and ordered back.
+/// is forced on from that node. `Y` has been written at its new home since, and is ordered back.
 #[test]
 fn a_try_that_a_forced_home_has_in_doubt_again_overwrites_nothing_in_a_slot_that_comes_back() {
     let (mut world, a) = stage_three_homes();
@@ -913,6 +873,8 @@ fn a_try_that_a_forced_home_has_in_doubt_again_overwrites_nothing_in_a_slot_that
     decisions.iter().for_each(|decision| world.deliver(decision));
     order_y_moved(&mut world, a);
     assert!(world.run_until(2 * SECOND, has_y_moved));
+    let writer = world.attach();
+    write(&mut world, writer, Y, 20);
     [3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.start(5);
     world.run_for(SECOND);
@@ -920,7 +882,6 @@ fn a_try_that_a_forced_home_has_in_doubt_again_overwrites_nothing_in_a_slot_that
     world.run_for(2 * SECOND);
     assert_eq!(status_of(&world, 1).prepared, 1, "{}", world.describe());
 
-    write_y(&mut world);
     let operator = world.attach();
     tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 1 });
     world.run_for(SECOND);
@@ -936,9 +897,12 @@ fn stage_a_withdrawn_order(world: &mut World) {
     withdraw_the_order(world, survivor);
 }
 
-/// Returns the survivor.
+/// Returns the survivor, which has missed that [`Y`] became 20.
 fn stage_an_unheard_order(world: &mut World) -> NodeId {
     let [first, second, survivor] = world.view().unwrap().homes[1].members[..] else { unreachable!() };
+    world.intercept(move |it| is_between(it, &[first, second], &[survivor]));
+    let writer = world.attach();
+    write(world, writer, Y, 20);
     [first, second].into_iter().for_each(|node| world.pause(Peer::Node(node)));
     world.intercept(move |it| {
         is_between(it, &[first, second], &[survivor])
@@ -958,7 +922,7 @@ fn withdraw_the_order(world: &mut World, survivor: NodeId) {
     members.into_iter().filter(|&node| node != survivor).for_each(|node| world.resume(Peer::Node(node)));
     let is_withdrawn = |world: &World| world.view().is_some_and(|it| it.is_withdrawn(GroupId::Home(1), 1));
     assert!(world.run_until(5 * SECOND, is_withdrawn));
-    write_y(world);
+    assert_y_is_not_written(world);
 }
 
 /// The root's copy knows that the order was withdrawn, but not that the home has since gone from nodes 4 to 6 to the idle ones.
@@ -1056,17 +1020,17 @@ fn the_operator_is_told_of_both_sides_of_an_order_that_took_effect() {
     // Node 5 has taken the others as learners, so neither side can elect a leader without the other.
     world.force(GroupId::Home(1));
     world.run_for(3 * SECOND);
-    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert_eq!(fresh_read(&mut world, Y), 1);
 }
 
-/// Node 2 is down and nodes 3 and 4 sleep, while home 1 is forced on from node 5 and [`Y`] is written there. Returns the view then.
+/// Node 2 is down and nodes 3 and 4 sleep, while home 1 is forced on from node 5. Returns the view then.
 fn stage_an_order_in_effect(world: &mut World) -> View {
     world.kill(Peer::Node(2), Death::Killed);
     [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
     world.run_for(2 * SECOND);
     force_home_from(world, 1, 5);
     world.run_for(SECOND);
-    write_y(world);
+    assert_y_is_not_written(world);
     world.view().unwrap().clone()
 }
 
@@ -1111,35 +1075,13 @@ fn stage_home_2_away() -> World {
     world
 }
 
+/// A home that looks intact may be the replicas that a forgotten order discarded, and its slot may be at the one that is away.
 #[test]
-fn an_intact_home_serves_its_slots_while_another_is_away() {
+fn no_home_serves_while_another_is_away() {
     let mut world = stage_home_2_away();
-    assert_eq!([Y, 5 * Y].map(|at| fresh_read(&mut world, at)), [1, 4], "an intact home does not wait");
-    let program = world.attach();
-    write(&mut world, program, Y, 20);
-    let zeroer = world.spawn(program, async |program| {
-        run(&program, Mode::Writing, async |attempt| attempt.zero(5 * PAGES_PER_RUN, 1)).await
-    });
-    assert_eq!(world.finish(zeroer), Ok(()));
-    assert!(is_in_census(&world));
-
+    let readers = [Y, 5 * Y, W].map(|at| begin_waiting_read(&mut world, at));
     start_all(&mut world, 6..9);
-    assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)));
-    assert_eq!(read(&mut world, program, [Y, 5 * Y, W]), Ok([20, 0, 3]));
-}
-
-/// Home 1 was forced on long before the root, and has agreed with a map since.
-#[test]
-fn a_home_that_was_once_forced_on_is_intact_again() {
-    let (mut world, _) = stage_three_homes();
-    stage_an_order_in_effect(&mut world);
-    [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
-    world.run_for(5 * SECOND);
-    (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
-    force_root_from_node_2(&mut world, 6);
-    force_home_0(&mut world);
-    assert_eq!(fresh_read(&mut world, Y), 20);
-    assert!(is_in_census(&world));
+    assert_eq!(readers.map(|reader| world.finish(reader)), [1, 4, 3].map(Ok));
 }
 
 /// The root's copy has [`Y`] at home 1, which has given it to home 2. A zero names a range, so home 1 could say yes and erase nothing.
@@ -1155,8 +1097,8 @@ fn an_intact_home_takes_no_zero_for_a_slot_that_is_not_placed() {
     force_home_0(&mut world);
     let zeroer = begin_waiting(&mut world, Mode::Writing, async |attempt| attempt.zero(PAGES_PER_RUN, 1));
     start_all(&mut world, 6..9);
-    assert_eq!(world.finish(zeroer), Ok(()));
-    assert_eq!(fresh_read(&mut world, Y), 0);
+    assert_eq!(world.finish(zeroer), Err(REFUSED_BY_A_SALVAGE));
+    assert_eq!(fresh_read(&mut world, Y), 1);
 }
 
 /// Home 2 has slept through it all, and hears programs but not the root. Its clock is ahead of the stamps.
@@ -1167,7 +1109,6 @@ fn no_program_reads_at_a_home_that_has_not_been_sealed() {
     world.run_for(SECOND);
     start_all(&mut world, 3..6);
     force_home_0(&mut world);
-    assert_eq!(fresh_read(&mut world, Y), 1);
     let reader = begin_waiting(&mut world, Mode::Writing, async |attempt| get(attempt, W).await);
     (6..9).for_each(|node| world.resume(Peer::Node(node)));
     let asks = |it: &Envelope| matches!((it.from, &it.message), (Peer::Compute(_), Message::ToHome(2, _)));
@@ -1200,6 +1141,7 @@ fn a_survivor_that_never_served_gives_way_to_a_replica_that_needs_its_vote() {
     world.force(GroupId::Root);
     world.run_for(5 * SECOND);
     assert!(world.leader(GroupId::Home(1)).is_some(), "{}", world.describe());
+    force_home_0(&mut world);
     assert_eq!(fresh_read(&mut world, Y), 1);
 }
 
@@ -1227,7 +1169,7 @@ fn commit_and_leave_in_doubt(world: &mut World) {
 
 /// Home 1 cannot tell a yes that it has lost from a no, after which the program may have run the section again. `force` says so.
 #[test]
-fn a_commit_whose_vote_is_given_up_is_undone_where_it_was_still_in_doubt() {
+fn a_salvage_lacks_all_of_a_commit_in_doubt_whose_vote_it_lacks() {
     let (mut world, _) = stage_three_homes();
     world.kill(Peer::Node(5), Death::Killed);
     commit_and_leave_in_doubt(&mut world);
@@ -1264,12 +1206,12 @@ fn go_back_to_the_discarded(world: &mut World) {
     assert_eq!([1, 2].map(|home| status_of(world, home).prepared), [0, 0], "a try is never settled");
 }
 
-/// The prepare named a term of the survivor's, which nodes 3 and 4 will never reach.
+/// A vote of the survivor's would name a term that nodes 3 and 4 will never reach.
 #[test]
-fn discarded_replicas_that_are_the_home_again_deny_the_survivors_votes() {
+fn a_survivor_casts_no_vote_that_the_discarded_replicas_would_have_to_deny() {
     let (mut world, _) = stage_three_homes();
     force_home_1_unknown_to_the_discarded(&mut world);
-    commit_and_leave_in_doubt(&mut world);
+    [Y, W].into_iter().for_each(|at| assert_salvage_takes_no_write(&mut world, at));
     go_back_to_the_discarded(&mut world);
     assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 0]);
 }
@@ -1298,7 +1240,7 @@ fn sleep_through_a_forced_root() -> (World, Vec<(Peer, Peer)>) {
     world.mend(&[3, 4].map(|node| (Peer::Node(5), Peer::Node(node))));
     assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
     world.start(5);
-    write_y(&mut world);
+    assert_y_is_not_written(&mut world);
     world.run_for(5 * SECOND);
 
     (0..8).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
@@ -1316,7 +1258,7 @@ fn a_view_that_slept_through_a_forced_root_voids_neither_side_of_an_order() {
     world.force(GroupId::Root);
     force_home_0(&mut world);
     assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
-    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert_eq!(fresh_read(&mut world, Y), 1);
 }
 
 /// The operator saw only the sleeper and an empty node. That one hears of the later history before the order reaches it.
@@ -1345,7 +1287,7 @@ fn nor_does_it_if_only_the_survivor_has_heard_of_that_root() {
     });
     force_home_0(&mut world);
     assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
-    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert_eq!(fresh_read(&mut world, Y), 1);
 }
 
 /// A new program commits 7 to the words, and dies once it has sent the decision.
@@ -1363,24 +1305,14 @@ fn commit_sevens(world: &mut World, words: &'static [u64]) -> TryId {
     id.expect("every home serves")
 }
 
-fn fresh_outcome(world: &mut World, id: TryId) -> Option<Outcome> {
+/// The real cluster may yet decide otherwise.
+fn assert_no_outcome_is_told(world: &mut World, id: TryId) {
     let asker = world.attach();
-    world.perform(asker, async move |program| {
+    let told = world.perform(asker, async move |mut program| {
         holdfast_sim::load::join(&program).await;
-        holdfast_sim::load::outcome(&program, id).await
-    })
-}
-
-/// The survivor witnessed the commit, and home 2 keeps its part. Whoever believed "aborted" would add that part again.
-#[test]
-fn discarded_replicas_that_are_the_home_again_deny_no_commit_to_a_program() {
-    let (mut world, _) = stage_three_homes();
-    force_home_1_unknown_to_the_discarded(&mut world);
-    let id = commit_sevens(&mut world, &[Y, W]);
-    assert_eq!(id.witness, 1);
-    go_back_to_the_discarded(&mut world);
-    assert_eq!([Y, W].map(|at| fresh_read(&mut world, at)), [1, 7]);
-    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
+        holdfast_client::outcome(&mut program, id).await
+    });
+    assert_eq!(told, Err(REFUSED_BY_A_SALVAGE));
 }
 
 fn lose_one_vote_of_three(unaware: &'static [HomeId]) -> (World, TryId) {
@@ -1416,7 +1348,7 @@ fn a_lost_vote_undoes_no_commit_that_a_third_home_knows_of() {
     (6..9).for_each(|node| world.resume(Peer::Node(node)));
     world.run_for(2 * SECOND);
     assert_eq!([0, Y, W].map(|at| fresh_read(&mut world, at)), [7, 1, 7]);
-    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Committed));
+    assert_no_outcome_is_told(&mut world, id);
 }
 
 /// Home 2 gets the program's decision only after it has told the witness that it has none.
@@ -1435,7 +1367,7 @@ fn an_intact_witness_denies_no_commit_to_a_program_after_another_home_is_forced_
     world.run_for(100 * MILLI);
     world.stop_intercepting();
     assert_eq!([0, Y, W].map(|at| fresh_read(&mut world, at)), [0, 1, 7]);
-    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
+    assert_no_outcome_is_told(&mut world, id);
 }
 
 /// Home 1 is forced on without its vote. The others have the try in doubt and cannot ask. Also returns the decisions that they missed.
@@ -1512,31 +1444,7 @@ fn a_witness_that_has_not_heard_of_the_force_denies_no_commit_to_a_program() {
     world.run_for(3 * SECOND);
     world.deliver(&late);
     assert_eq!(fresh_read(&mut world, 0), 7);
-    assert_eq!(fresh_outcome(&mut world, id), Some(Outcome::Forgotten));
-}
-
-/// The survivor is a deposed leader, whose log ends in a yes that its successor has denied. Nothing left shows that. `force` says so.
-#[test]
-fn a_try_that_failed_takes_effect_if_only_a_deposed_leader_is_left() {
-    let (mut world, a) = stage_three_homes();
-    let deposed = world.leader(GroupId::Home(1)).expect("it serves");
-    let others = Vec::from_iter((3..6).filter(|&node| node != deposed));
-    let links = others.iter().flat_map(|&other| [(deposed, other), (other, deposed)]);
-    world.cut(&Vec::from_iter(links.map(|(from, to)| (Peer::Node(from), Peer::Node(to)))));
-    let commit = world.spawn(a, async |program| {
-        let mut attempt = program.begin(Mode::Writing);
-        put(&mut attempt, Y, 7);
-        attempt.commit_and_settle().await
-    });
-    world.run_for(5 * MILLI);
-    let links = world.isolate(&[Peer::Node(deposed)]);
-    assert_eq!(world.finish(commit), Err(Failure::Conflict(None)));
-    others.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
-    world.mend(&links);
-    world.run_for(2 * SECOND);
-    world.force(GroupId::Home(1));
-    world.run_for(2 * SECOND);
-    assert_eq!(fresh_read(&mut world, Y), 7);
+    assert_no_outcome_is_told(&mut world, id);
 }
 
 /// Home 2 hears nothing from the root, but goes on serving. It gets the program's decision only after the `force`.

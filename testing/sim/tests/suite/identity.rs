@@ -365,31 +365,35 @@ fn the_later_of_two_forced_homes_wins() {
     world.run_for(2 * SECOND);
     world.force(home);
     world.run_for(SECOND);
-    (0..20).for_each(|_| fresh_write(&mut world, Y, 2));
+    assert_eq!(fresh_read(&mut world, Y), Ok(1));
+    assert_salvage_takes_no_write(&mut world, Y);
 
     kill(&mut world, [5]);
+    // The first order has emptied these two.
     start_all(&mut world, [6, 7]);
     world.run_for(2 * SECOND);
     world.force(home);
     world.run_for(SECOND);
-    fresh_write(&mut world, Y, 3);
     world.start(5);
     await_whole(&mut world);
-    assert_eq!(fresh_read(&mut world, Y), Ok(3));
+    assert_eq!(fresh_read(&mut world, Y), Ok(0));
 }
 
 #[test]
 fn two_forced_roots_never_meet() {
     let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));
     write(&mut world, a, X, 1);
+    kill(&mut world, [0]);
+    write(&mut world, a, X, 3);
     kill(&mut world, [1, 2]);
+    world.start(0);
     force_all(&mut world);
-    (0..20).for_each(|_| fresh_write(&mut world, X, 2));
+    assert_eq!(fresh_read(&mut world, X), Ok(1));
+    assert_salvage_takes_no_write(&mut world, X);
 
     kill(&mut world, [0]);
     start_all(&mut world, [1, 2]);
     force_all(&mut world);
-    fresh_write(&mut world, X, 3);
     world.start(0);
     world.run_for(5 * SECOND);
     assert_eq!(fresh_read(&mut world, X), Ok(3));
@@ -405,11 +409,12 @@ fn an_order_to_force_that_came_too_late_is_void_for_good() {
     world.run_for(SECOND);
     let named = world.view().unwrap().forcing.pending[&0].0.node;
     world.intercept(move |envelope| is_of_home_with(envelope, named));
-    write(&mut world, a, X, 2);
+    assert_salvage_takes_no_write(&mut world, X);
     world.run_for(3 * SECOND);
     world.stop_intercepting();
     await_whole(&mut world);
-    assert_eq!(read(&mut world, a, [X]), Ok([2]));
+    assert_eq!(read(&mut world, a, [X]), Ok([1]));
+    assert_eq!(generation(status_of(&world, 0).term), 0, "the order took effect");
 }
 
 #[test]
@@ -582,6 +587,7 @@ fn stage_an_unheard_force() -> World {
     let status = world.node(5).unwrap().status(false);
     let survivor = Survivor::new(&status, &status.replicas[0]);
     let view = world.view().unwrap().clone();
+    world.begin_salvage();
     world.order(&view, vec![Step::Force(1, survivor)]);
     world.run_for(SECOND);
     assert_eq!(standing(&world, GroupId::Home(1), 5), Some(Standing::Elected));
@@ -592,10 +598,10 @@ fn stage_an_unheard_force() -> World {
 }
 
 #[test]
-fn a_force_that_failed_does_not_undo_what_the_home_has_done_since() {
+fn a_force_that_failed_does_not_displace_the_replicas_that_went_on() {
     for survivor_restarts in [false, true] {
         let mut world = stage_an_unheard_force();
-        fresh_write(&mut world, Y, 2);
+        assert_salvage_takes_no_write(&mut world, Y);
         world.run_for(5 * SECOND);
         if survivor_restarts {
             kill(&mut world, [5]);
@@ -611,7 +617,8 @@ fn a_force_that_failed_does_not_undo_what_the_home_has_done_since() {
         }
         world.run_for(2 * SECOND);
         await_whole(&mut world);
-        assert_eq!(fresh_read(&mut world, Y), Ok(2));
+        assert_eq!(fresh_read(&mut world, Y), Ok(1));
+        assert_eq!(generation(status_of(&world, 1).term), 0, "the failed order took effect");
     }
 }
 
@@ -687,18 +694,17 @@ fn twins_that_slept_through_a_force_of_the_root_do_not_replace_their_successors(
             envelope.to == Peer::Node(7)
                 && matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(1))
         });
-        fresh_write(&mut world, Y, 2);
+        assert_salvage_takes_no_write(&mut world, Y);
 
         [5, 6].into_iter().for_each(|node| world.swap_twins(node));
         world.stop_intercepting();
         world.run_for(5 * SECOND);
-        assert_ne!(fresh_read(&mut world, Y), Ok(1));
         for node in [5, 6] {
             assert!(!world.is_up(Peer::Node(node)), "the twin runs on");
             world.swap_twins(node);
         }
         await_whole(&mut world);
-        assert_eq!(fresh_read(&mut world, Y), Ok(2));
+        assert_eq!(fresh_read(&mut world, Y), Ok(1));
     }
 }
 
@@ -720,7 +726,7 @@ fn a_twin_that_slept_through_a_force_of_the_root_does_not_vote_in_its_recovery()
     let next_epoch = |world: &World| world.view().unwrap().next_epoch;
     let epoch = next_epoch(&world);
     let program = world.attach();
-    write(&mut world, program, X, 1);
+    assert_eq!(read(&mut world, program, [X]), Ok([0]));
     world.run_for(SECOND);
     assert!(next_epoch(&world) > epoch);
     world.kill(program, Death::Killed);
@@ -864,7 +870,7 @@ fn a_lone_root_does_not_grow_on_the_word_of_a_note_that_was_never_written() {
 
 /// A home of four that was forced on is the one that grows from three voters to four, with no leaver.
 #[test]
-fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_voter_joined() {
+fn a_home_that_grows_back_after_a_force_takes_no_write() {
     let (mut world, ..) = stage_with(Setup::new(10, 2, 4));
     kill(&mut world, 6..9);
     world.run_for(2 * SECOND);
@@ -874,25 +880,17 @@ fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_vo
     let is_three =
         |world: &World| world.leader(GroupId::Home(1)).is_some() && status_of(world, 1).in_step.len() == 3;
     assert!(world.run_until(10 * SECOND, is_three), "{}", world.describe());
-    let a = world.attach();
-    let has_four_voters = |world: &World| {
-        assert!(
-            world.replicas()[&GroupId::Home(1)].iter().all(|(_, it)| it.members.voters.len() == 4),
-            "{}",
-            world.describe()
-        );
-    };
-    lose_the_disks_that_hold_a_write_as_a_fourth_voter_joins(
-        world,
-        a,
-        |world| world.start(8),
-        has_four_voters,
-    );
+    assert_salvage_takes_no_write(&mut world, Y);
+    world.start(8);
+    await_whole(&mut world);
+    assert_eq!(status_of(&world, 1).members.voters.len(), 4);
+    assert_salvage_takes_no_write(&mut world, Y);
+    assert_eq!(fresh_read(&mut world, Y), Ok(0));
 }
 
 /// Nodes 5 and 6 are a quorum throughout a swap, so the home goes on, and their loss must be noticed all the same.
 #[test]
-fn nor_as_an_heir_took_a_voters_place() {
+fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_an_heir_took_a_voters_place() {
     let (world, a, _) = stage_with(Setup::new(10, 2, 3));
     let is_in_the_swap = |world: &World| {
         let mut others = world
@@ -1023,9 +1021,9 @@ fn four_voters_bear_two_empty_disks_and_are_lost_with_three() {
     }
 }
 
-/// Node 0 is forced on as the root while it is cut off, and dies. The others go on, and move every home to new nodes.
+/// Node 0 is told to go on as the root while it is cut off, and dies. The others go on, and move every home to new nodes.
 #[test]
-fn a_forced_root_that_nobody_heard_of_takes_over_late_but_loses_no_write() {
+fn a_root_that_was_told_to_go_on_while_nobody_heard_never_takes_over() {
     for others_restart in [false, true] {
         let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
         write(&mut world, a, X, 1);
@@ -1033,10 +1031,9 @@ fn a_forced_root_that_nobody_heard_of_takes_over_late_but_loses_no_write() {
         world.run_for(3 * SECOND);
         let status = world.node(0).unwrap().status(true);
         let message = Message::ForceRoot(Survivor::new(&status, &status.replicas[0]), status.view.unwrap());
-        world.forget_the_past();
         world.deliver(&Envelope { from: a, to: Peer::Node(0), message });
         world.run_for(SECOND);
-        assert_eq!(world.note(0).history.generation(), 1);
+        assert_eq!(world.note(0).history.generation(), 0);
         kill(&mut world, [0]);
         world.mend(&links);
         world.run_for(SECOND);
@@ -1050,9 +1047,9 @@ fn a_forced_root_that_nobody_heard_of_takes_over_late_but_loses_no_write() {
         }
         world.start(0);
         world.run_for(10 * SECOND);
-        assert!(world.nodes().all(|node| world.note(node).history.generation() == 1), "{}", world.describe());
+        assert!(world.nodes().all(|node| world.note(node).history.generation() == 0), "{}", world.describe());
         assert_eq!(fresh_read(&mut world, X), Ok(2), "{}", world.describe());
-        assert!(read(&mut world, b, [X]).is_err());
+        assert_eq!(read(&mut world, b, [X]), Ok([2]));
     }
 }
 
@@ -1315,7 +1312,7 @@ fn a_root_that_was_once_forced_is_not_revived_by_a_node_that_it_has_not_lost() {
     force_all(&mut world);
     await_whole(&mut world);
     assert_eq!(world.view().unwrap().history.generation(), 1);
-    fresh_write(&mut world, Y, 1);
+    assert_salvage_takes_no_write(&mut world, Y);
     world.run_for(SECOND);
     let old = world.drive(0).disk.copy();
 

@@ -463,9 +463,14 @@ fn a_forced_home_settles_a_try_that_the_others_have_forgotten() {
     }
     await_whole(&mut world);
     world.demand_agreement(5 * SECOND);
+    assert_eq!(status_of(&world, 1).prepared, 0);
+    assert_salvage_takes_no_write(&mut world, Y);
+}
 
-    // That is for the tries from before. A deposed leader that asked so about a later one could be told anything.
-    let b = world.attach();
+/// Only a forced home may ask as that one does. A deposed leader that asked so could be told anything.
+#[test]
+fn a_home_that_was_not_forced_on_names_its_proposal_when_it_inquires() {
+    let (mut world, b, _) = stage_apart();
     write(&mut world, b, Y, 2);
     half_prepared(&mut world, b);
     world.kill(b, Death::Killed);

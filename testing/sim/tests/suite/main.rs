@@ -34,6 +34,7 @@ mod repairs;
 mod restores;
 mod room;
 mod rules;
+mod salvage;
 mod scale;
 mod seeds;
 mod shipments;

@@ -192,7 +192,7 @@ fn a_root_that_is_forced_on_without_a_move_finds_the_slot() {
         wipe_two_and_force(&mut world);
         let newcomer = world.attach();
         assert_eq!(read(&mut world, newcomer, [Y]), Ok([1 + u64::from(arrives)]));
-        write(&mut world, newcomer, Y, 3);
+        assert_salvage_takes_no_write(&mut world, Y);
     }
 }
 

@@ -773,6 +773,7 @@ impl Puppets {
 
     /// Orders the home forced on from the subject as it is now.
     fn order_force(&mut self, generation: u64) {
+        self.world.begin_salvage();
         let survivor = Survivor::new(&self.world.node(self.subject).unwrap().status(false), &self.status());
         self.change_view(|view| {
             view.ordered_at = view.version;
@@ -1258,6 +1259,7 @@ fn an_order_to_force_that_was_withdrawn_does_nothing() {
     let mut it = Puppets::around_leaderless(1);
     let survivor = Survivor::new(&it.world.node(1).unwrap().status(false), &it.status());
     let term = it.term;
+    it.world.begin_salvage();
     it.change_view(|view| {
         view.forcing.pending.insert(0, (survivor, 1));
         view.apply(&Change::ForceWithdrawn { home: 0, term, generation: 1 });

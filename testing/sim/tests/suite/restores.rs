@@ -147,7 +147,6 @@ fn a_forced_root_keeps_a_half_restored_cluster_closed() {
     world.force(GroupId::Home(0));
     assert!(world.run_until(10 * SECOND, |world| !world.view().unwrap().forcing.is_in_census));
     assert_eq!(world.view().unwrap().restoring, Some(BACKUP));
-    assert!(world.view().unwrap().forcing.doubts_restore);
     let program = world.attach();
     assert!(join(&mut world, program).is_err());
 }

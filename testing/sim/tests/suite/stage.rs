@@ -126,6 +126,18 @@ pub fn write(world: &mut World, peer: Peer, at: u64, value: u64) {
     assert_eq!(world.perform(peer, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
 }
 
+/// A new program tries to write the word, and is refused.
+pub fn assert_salvage_takes_no_write(world: &mut World, at: u64) {
+    let writer = world.attach();
+    let written = world.perform(writer, async move |program| {
+        load::join(&program).await;
+        run(&program, Mode::Writing, async |attempt| attempt.write(at, &u64::MAX.to_le_bytes())).await
+    });
+    assert_eq!(written, Err(REFUSED_BY_A_SALVAGE));
+}
+
+pub const REFUSED_BY_A_SALVAGE: Failure = Failure::Invalid("a salvage takes no write, and tells no outcome");
+
 /// An open try that has written 1 to [`X`] and [`Y`], with home 0 as its witness.
 pub fn write_both(world: &mut World, peer: Peer) -> Try<Program> {
     world.perform(peer, async |program| {

@@ -158,6 +158,7 @@ fn only_the_replica_that_the_operator_was_shown_is_forced_on() {
     let view = status.view.unwrap();
     let mut of_another_layout = view.clone();
     of_another_layout.homes.clear();
+    world.begin_salvage();
     let mut is_forced = |survivor, view| {
         let (from, message) = (world.attach(), Message::ForceRoot(survivor, view));
         world.deliver(&Envelope { from, to: Peer::Node(0), message });

@@ -594,10 +594,8 @@ impl<T> Coordinator<T> {
             && let Some((id, whose)) = self.rounds.outcome_asked_for(request)
         {
             let progress = || progress_of(id, &self.tries, &self.waiting, &self.voting);
-            // The witness may not have heard of a `force` that this program has.
-            let told = self.router.view().vouched_outcome(id.epoch, *outcome);
             (*outcome, ends_doubt) =
-                self.outcomes.handle_answer(id, whose, told, *evidence, progress, &self.clock);
+                self.outcomes.handle_answer(id, whose, *outcome, *evidence, progress, &self.clock);
         }
         if let Some(round) = self.rounds.handle_answer(home, request, answer, ends_doubt, &self.clock) {
             round.complete(&mut self.tries, &self.clock, &mut self.completions);

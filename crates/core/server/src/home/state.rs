@@ -75,8 +75,6 @@ pub enum Command<O = Ops> {
     Seal(u64),
     /// Like `Forget`, by one home's own word.
     ForgetWith(Box<Mark>),
-    /// Sets [`Books::agreed_in`].
-    Agree(u64),
 }
 
 /// A logged yes.
@@ -150,8 +148,6 @@ pub struct Books {
     pub ownership_table: OwnershipTable,
     /// The generation of the last history that sealed this home. No leader acts on a view of an earlier one.
     pub sealed_in: u64,
-    /// The home's last generation in which its records of slots agreed with a whole map. Forcing it on may have lost some.
-    pub agreed_in: u64,
 }
 
 impl Books {
@@ -191,7 +187,6 @@ impl State {
             commits,
             ownership_table: OwnershipTable::new(home, homes),
             sealed_in: 0,
-            agreed_in: 0,
         };
         State {
             pages: Pages::new(books.ownership_table.slot_count()),
@@ -246,7 +241,6 @@ impl State {
                 }
             }
             Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
-            Command::Agree(generation) => self.books.agreed_in = generation,
             Command::Seal(generation) => self.books.sealed_in = generation,
             Command::Purge { slot, by_move: number } => {
                 if let Ownership::Given { by_move, to, from, since, kept: true } =

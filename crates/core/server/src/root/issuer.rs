@@ -103,10 +103,8 @@ impl Issuer {
             self.start = self.start.max(state.ceiling_count());
             self.issued = self.issued.map(|_| state.ceiling_count());
         }
-        if let (
-            Change::Moved { since, .. } | Change::Mapped { since, .. } | Change::Resumed { since, .. },
-            Some(issued),
-        ) = (change, &mut self.issued)
+        if let (Change::Moved { since, .. } | Change::Mapped { since, .. }, Some(issued)) =
+            (change, &mut self.issued)
         {
             *issued = since.stamp_count().max(*issued);
         }

@@ -47,7 +47,7 @@ impl Leader {
             supervisor: Supervisor::new(cx),
             period: Period::default(),
             balancer: Balancer::default(),
-            census: Census::new(cx.clock.now),
+            census: Census::default(),
             activity: Activity::default(),
         };
         if !state.view.history.is_founded() {
@@ -63,7 +63,7 @@ impl Leader {
                 self.issuer.note_change(change, state);
                 self.log.note_applied(change);
                 if let Change::Mapped { .. } = change {
-                    self.census = Census::new(cx.clock.now);
+                    self.census = Census::default();
                 }
                 if let Change::Joined(compute, _) = change {
                     self.members.note_joined(compute.peer, state, cx);
@@ -89,6 +89,7 @@ impl Leader {
                 self.log.propose(Change::MoveBegan { slot, to });
                 None
             }
+            (_, RootRequest::Order(order)) if order.forces() && !cx.shared.is_salvage => None,
             (_, RootRequest::Order(order)) if state.view.accepts(&order) => {
                 self.log.propose(Change::Ordered(order));
                 None
@@ -132,9 +133,8 @@ impl Leader {
         if let Some(joined) = state.joined(peer, view_version) {
             return Some(joined);
         }
-        // No home could serve it, and a restore needs them all. It asks again, as when the root has no leader.
-        let forcing = &state.view.forcing;
-        if forcing.is_in_census && (forcing.resumed.is_empty() || purpose != Purpose::Program) {
+        // No home could serve it. It asks again, as when the root has no leader.
+        if state.view.forcing.is_in_census {
             return None;
         }
         if !state.view.admits(purpose) {
@@ -266,27 +266,20 @@ impl Leader {
                 tracing::info!(?change, "tending the nodes");
                 self.log.propose(change);
             }
-            self.advance_census(state, cx);
+            self.advance_census(state);
             self.balance(state, cx);
         }
         self.log.take_entries(leadership)
     }
 
-    fn advance_census(&mut self, state: &State, cx: &Host) {
-        if !state.view.forcing.is_in_census || !self.log.is_idle() {
-            return;
-        }
-        if let Some((slots, since)) = self.census.result(&state.view) {
-            if self.issuer.prepare_leap(since, state) {
-                tracing::warn!("every home has said which slots it has");
-                self.log.propose(Change::Mapped { slots, since });
-            }
-        } else if self.census.is_overdue(cx)
-            && let Some((homes, since)) = self.census.sure_homes(&state.view)
+    fn advance_census(&mut self, state: &State) {
+        if state.view.forcing.is_in_census
+            && self.log.is_idle()
+            && let Some((slots, since)) = self.census.result(&state.view)
             && self.issuer.prepare_leap(since, state)
         {
-            tracing::warn!(count = homes.len(), "intact homes go on without those that have not answered");
-            self.log.propose(Change::Resumed { homes, since });
+            tracing::warn!("every home has said which slots it has");
+            self.log.propose(Change::Mapped { slots, since });
         }
     }
 

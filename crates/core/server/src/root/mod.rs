@@ -80,7 +80,6 @@ impl State {
                 self.view.next_epoch = leap(self.view.next_epoch);
                 self.view.computes.clear();
                 self.view.begin_census();
-                self.view.forcing.doubts_restore = self.view.restoring.is_some();
                 // A node that was away may have noted a step that this branch has given up.
                 self.view.set_restoring(self.view.restoring);
                 self.recent.clear();

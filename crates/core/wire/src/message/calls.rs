@@ -104,7 +104,7 @@ pub enum CallOutcome {
     Withdrawn,
     /// It has had no effect, because a [copy](crate::copies) of the program has committed another call under its id.
     Taken,
-    /// The id has been acknowledged, or the witness was forced on and may have lost it.
+    /// The id has been acknowledged.
     Forgotten,
 }
 

@@ -525,6 +525,8 @@ pub enum Refusal {
     WrongHome,
     /// The request broke the protocol's rules or limits. Sending it again will not help.
     Malformed,
+    /// The node runs on a throwaway copy, for `holdfast force`, and takes no write and tells no outcome.
+    Salvage,
     /// The try is a call's, and calls gather at the line at this offset. It should be sent there.
     Busy(u64),
     /// The try is a batch, and has a call of this epoch, which is fenced.

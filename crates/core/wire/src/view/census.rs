@@ -8,16 +8,12 @@
 //! 4. The root logs the map that the answers [yield](map_of), with a new entry for every slot.
 //! 5. Each home logs what the map says of its slots, and serves again.
 //!
-//! Intact homes need not wait for step 4. A slot leaves a home only by an entry in that home's log, so a home whose log has lost
-//! nothing is [sure](Holdings::is_sure) of the slots that it holds. The root [resumes](super::Change::Resumed) it with those. Programs are
-//! admitted from then on, and talk only to the homes that were resumed.
-//!
 //! A root that is forced on again begins again, and needs to know nothing of how far the last one got.
 
 use serde::{Deserialize, Serialize};
 
 use super::{Moved, SLOTS_PER_HOME, View};
-use crate::ids::{GroupId, HomeId, SlotId, Term};
+use crate::ids::{HomeId, SlotId, Term};
 use crate::time::Time;
 
 /// A sealed home's answer.
@@ -27,8 +23,6 @@ pub struct Holdings {
     pub sealed_in: u64,
     /// The home has written nothing later, and promised nothing about a later time.
     pub until: Time,
-    /// It was never forced on, or its records have agreed with a whole map since. So no other home can have a slot that it holds.
-    pub is_sure: bool,
     /// One for each slot that the home has had, or was sent.
     pub claims: Vec<Claim>,
 }
@@ -74,60 +68,33 @@ pub fn map_of(claims: &[&[Claim]]) -> Vec<HomeId> {
 }
 
 impl View {
-    /// Step 1. What is left in `slots` means nothing until the slot is [placed](View::has_placed).
+    /// Step 1. What is left in `slots` means nothing until step 4.
     pub fn begin_census(&mut self) {
         self.forcing.is_in_census = true;
         self.forcing.pending.clear();
-        self.forcing.resumed.clear();
+        self.forcing.sealed.clear();
         self.forcing.first_epoch = self.next_epoch;
         self.moves.clear();
         self.moved.clear();
     }
 
-    /// Whether [`View::slots`] is right about the slot.
-    pub fn has_placed(&self, slot: SlotId) -> bool {
-        !self.forcing.is_in_census || self.moved.contains_key(&slot)
-    }
-
-    /// Whether the root has settled which replicas are this group, and its stamps have passed all that those know of.
-    pub fn has_resumed(&self, group: GroupId) -> bool {
-        !self.forcing.is_in_census
-            || matches!(group, GroupId::Home(home) if self.forcing.resumed.contains_key(&home))
-    }
-
     /// Whether programs may talk to the home's leader of `term`. One from before the seal may go by a former root's map.
     pub fn trusts(&self, home: HomeId, term: Term) -> bool {
-        self.forcing.resumed.get(&home).map_or(!self.forcing.is_in_census, |&sealed| term >= sealed)
+        self.forcing.sealed.get(&home).map_or(!self.forcing.is_in_census, |&sealed| term >= sealed)
     }
 
-    /// Lets these homes serve these slots. The new numbers outrank every claim from before, also one on a disk that comes back
-    /// later. A slot that this census has placed already may have been written since, and stays as it is.
-    pub(crate) fn resume(&mut self, homes: &[(HomeId, Vec<SlotId>)], since: Time) {
-        if !self.forcing.is_in_census {
+    /// Step 4. The new numbers outrank every claim from before, also one on a disk that comes back later.
+    pub(crate) fn end_census(&mut self, slots: &[HomeId], since: Time) {
+        if !std::mem::take(&mut self.forcing.is_in_census) {
             return;
         }
-        for &(home, ref slots) in homes {
-            let term = self.homes[home as usize].leader.map_or(0, |(_, term)| term);
-            self.forcing.resumed.entry(home).or_insert(term);
-            for &slot in slots {
-                if !self.has_placed(slot) {
-                    self.slots[slot as usize] = home;
-                    self.moved.insert(slot, Moved { number: self.version, from: home, since });
-                }
-            }
+        let terms = self.homes.iter().map(|home| home.leader.map_or(0, |(_, term)| term));
+        self.forcing.sealed = (0..).zip(terms).collect();
+        for (slot, &home) in (0..).zip(slots) {
+            self.slots[slot as usize] = home;
+            self.moved.insert(slot, Moved { number: self.version, from: home, since });
         }
         self.map_version += 1;
-        self.forcing.placed_at = self.map_version;
-    }
-
-    /// Step 4.
-    pub(crate) fn end_census(&mut self, slots: &[HomeId], since: Time) {
-        let mut homes = Vec::from_iter((0..self.homes.len() as HomeId).map(|home| (home, Vec::new())));
-        for (slot, &home) in (0..).zip(slots) {
-            homes[home as usize].1.push(slot);
-        }
-        self.resume(&homes, since);
-        self.forcing.is_in_census = false;
     }
 }
 

@@ -1,5 +1,7 @@
 //! `holdfast force`: the operator's word that a group which has lost its majority goes on from one replica.
 //!
+//! Only a salvage obeys it: nodes that run on throwaway copies of their directories, and take no write.
+//!
 //! A home is forced through the root, which gives each such order a [generation] of its own. So
 //! of two orders the later wins, whatever the replicas knew of each other. The root has nobody above it, so forcing it begins a
 //! branch of the [history](crate::identity::History), and two branches never meet.
@@ -21,7 +23,6 @@ use crate::disk::Members;
 use crate::identity::{History, Kinship, ProcessId, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, Term};
 use crate::layout::NodeInfo;
-use crate::outcome::Outcome;
 use crate::time::Time;
 
 /// Far more versions, epochs and stamps than a forced root can have lost, once it has taken in what the nodes knew.
@@ -73,14 +74,10 @@ pub struct Forcing {
     pub salvaged_time: Time,
     /// The root was forced on, and has yet to hear from every home. Until then, slots and homes may not be where the view says.
     pub is_in_census: bool,
-    /// The homes that the last census has let serve, each with the term of its leader then.
-    pub resumed: BTreeMap<HomeId, Term>,
-    /// The version of the map in which a census last placed slots. An older map may name a home that has never heard of its slot.
-    pub placed_at: u64,
+    /// The term of each home's leader when the last census ended.
+    pub sealed: BTreeMap<HomeId, Term>,
     /// Any lower epoch is a former root's.
     pub first_epoch: Epoch,
-    /// The root was forced on with [`View::restoring`] set. It may have forgotten that the restore ended, and programs have written since.
-    pub doubts_restore: bool,
 }
 
 impl View {
@@ -132,7 +129,7 @@ impl View {
         let GroupId::Home(home) = group else { return false };
         let withdrawn = self.forcing.withdrawn.get(&home);
         withdrawn.is_some_and(|&last| self.generation_of(group) < ordered && ordered <= last)
-            || (self.is_forgotten(group, ordered) && self.has_resumed(group))
+            || (self.is_forgotten(group, ordered) && !self.forcing.is_in_census)
     }
 
     /// That of the group's last leader that the root has heard of.
@@ -166,16 +163,6 @@ impl View {
             let first = Moved { number: 0, from: to.from, since: Time::ZERO };
             self.moved.entry(slot).or_insert(first).number = self.version;
             self.map_version += 1;
-        }
-    }
-
-    /// What a witness may say of a try, given what its ledger says. After a `force` none can tell "no" from "lost": it may have
-    /// aborted for a vote that another home lost, or be the replicas that a forgotten order discarded.
-    pub fn vouched_outcome(&self, epoch: Epoch, outcome: Outcome) -> Outcome {
-        if self.is_from_before_force(epoch) && outcome == Outcome::Aborted {
-            Outcome::Forgotten
-        } else {
-            outcome
         }
     }
 
@@ -337,22 +324,15 @@ mod tests {
     }
 
     #[test]
-    fn a_forced_witness_still_vouches_for_the_commits_that_it_has() {
-        let mut view = view();
-        view.note_forced(0, 1);
-        assert_eq!(view.vouched_outcome(view.next_epoch - 1, Outcome::Committed), Outcome::Committed);
-    }
-
-    #[test]
-    fn after_a_force_a_witness_denies_only_the_tries_of_later_epochs() {
+    fn a_force_puts_only_the_earlier_epochs_in_doubt() {
         let forces: [fn(&mut View); 2] = [|view| view.note_forced(0, 1), View::begin_census];
         for force in forces {
             let mut view = view();
-            let told = |view: &View, epoch| view.vouched_outcome(epoch, Outcome::Aborted);
-            assert_eq!(told(&view, view.next_epoch - 1), Outcome::Aborted);
+            assert!(!view.is_from_before_force(view.next_epoch - 1));
             force(&mut view);
-            assert_eq!(told(&view, view.next_epoch - 1), Outcome::Forgotten);
-            assert_eq!(told(&view, view.next_epoch), Outcome::Aborted);
+            assert!(
+                view.is_from_before_force(view.next_epoch - 1) && !view.is_from_before_force(view.next_epoch)
+            );
         }
     }
 

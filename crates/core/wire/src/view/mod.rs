@@ -232,13 +232,6 @@ pub enum Change {
         /// Above every time that a home knew of. Every later stamp is at least this.
         since: Time,
     },
-    /// Lets some homes serve before the [`census`] ends.
-    Resumed {
-        /// Each with the slots that it is sure of.
-        homes: Vec<(HomeId, Vec<SlotId>)>,
-        /// Above every time that those homes knew of. Every later stamp is at least this.
-        since: Time,
-    },
 }
 
 /// Brings a copy of the view up to date.
@@ -453,7 +446,6 @@ impl View {
                 }
             }
             Change::Mapped { slots, since } => self.end_census(slots, *since),
-            Change::Resumed { homes, since } => self.resume(homes, *since),
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {
                     self.moves.remove(&slot);

@@ -89,6 +89,13 @@ pub enum Step {
     },
 }
 
+impl Order {
+    /// Whether it would force a home on, which only a salvage allows.
+    pub fn forces(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Force(..)))
+    }
+}
+
 impl View {
     /// `Serving`, unless an order has said otherwise.
     #[inline]
@@ -219,7 +226,6 @@ impl View {
                 Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
                     self.set_restoring(None);
-                    self.forcing.doubts_restore = false;
                     self.computes.remove(&restorer);
                 }
             }

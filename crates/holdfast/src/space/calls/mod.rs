@@ -55,7 +55,7 @@ impl<I: Pod, O: Pod> Procedure<I, O> {
     ///
     /// `Ok`: the call took effect exactly once, whichever processes died meanwhile, and the output is from that run. After
     /// an error it has had no effect. The error is never [`Error::Unknown`]: the call waits for its outcome, past the timeout
-    /// if need be. Only after `holdfast force`, or in a copy of a process, can that be lost: [`Error::Forgotten`] says so.
+    /// if need be. Only in a copy of a process can that be lost: [`Error::Forgotten`] says so.
     pub fn call(&self, about: impl Into<Addr>, input: &I) -> Result<O> {
         let mut output = O::zeroed();
         self.space.call(

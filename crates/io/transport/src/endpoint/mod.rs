@@ -222,7 +222,7 @@ impl Endpoint {
                 is_command: false,
             },
             registrations: Vec::new(),
-            credentials: Credentials::new(&cluster.secret),
+            credentials: Credentials::new(&cluster.key()),
             poll,
             events: Events::with_capacity(MAX_EVENTS_PER_POLL),
             waker,

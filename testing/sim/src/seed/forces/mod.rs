@@ -1,6 +1,10 @@
-//! Runs in which slots move, groups lose their majority, and an operator forces them on, again and again and in any order.
+//! Runs in which slots move, groups lose their majority, and an operator salvages what is left. Each has three acts.
 //!
-//! The hard cases need a move that the survivors of several groups have all missed. So replicas are taken down before
+//! 1. The real cluster is written to and struck. It is told to go on by force, and must refuse.
+//! 2. A salvage is forced on, again and again and in any order. It must take no write, and in the end serve every word.
+//! 3. The salvage is thrown away, and the lost disks come back. The real cluster must have every write, with no excuse.
+//!
+//! The hard cases of a salvage need a move that the survivors of several groups have all missed. So replicas are taken down before
 //! slots move, and are then the ones whose disks survive. Whole homes stay away, leaders and twins sleep through a
 //! `force`, and the next disaster often strikes while the last order is still taking effect. Links are cut, and the
 //! disks that a group has lost may come back, before or after it is forced on. Sections run throughout,
@@ -63,6 +67,8 @@ struct Script<'a> {
     paused: BTreeSet<NodeId>,
     /// The disks that were lost and may yet come back.
     mislaid: BTreeMap<NodeId, Mislaid>,
+    /// Some disk that was lost will never come back.
+    has_lost_a_disk: bool,
     /// The links that are cut.
     cut: Vec<(Peer, Peer)>,
     /// As the trace last told it.
@@ -101,8 +107,6 @@ const AFTERSHOCK: Disaster = Disaster { blackout: 0.8, root_lost: 0.9, home_lost
 
 pub fn run(world: &mut World) {
     assert!(world.run_until(RECOVERY_LIMIT, World::is_whole), "no progress: not founded");
-    // A forced root may have forgotten which of two twins came first.
-    world.expected_ending = Some(Ending::Replaced);
     let mut script = Script {
         ledger: Rc::new(RefCell::new(Ledger::new(SLOTS))),
         history: world.note(0).history.clone(),
@@ -112,27 +116,64 @@ pub fn run(world: &mut World) {
         sections: Vec::new(),
         paused: BTreeSet::new(),
         mislaid: BTreeMap::new(),
+        has_lost_a_disk: false,
         cut: Vec::new(),
         told_map: String::new(),
         write_share: world.rng.random_range(0.05..0.7),
         aftershock_share: world.rng.random_range(0.0..0.5),
         world,
     };
-    for _ in 0..script.world.rng.random_range(1..=3) {
-        if script.chance(0.25) {
-            script.make_or_wake_a_twin();
-        }
-        script.move_slots();
-        let disaster = if script.chance(0.6) { EARTHQUAKE } else { TREMOR };
-        script.strike(disaster);
-        for _ in 0..script.world.rng.random_range(2..14) {
-            script.step();
-        }
+    script.move_slots_and_strike();
+    for _ in 0..script.world.rng.random_range(0..3) {
+        script.step();
     }
-    script.end();
+
+    script.stop_programs();
+    let originals = script.world.originals();
+    let (history, ledger) = (script.history.clone(), script.ledger.borrow().clone());
+    let mislaid = script.mislaid.iter().map(|(&node, it)| (node, it.disk.copy(), it.note.clone()));
+    let (mislaid, has_lost_a_disk) = (Vec::from_iter(mislaid), script.has_lost_a_disk);
+    script.salvage();
+
+    script.world.end_salvage(originals);
+    script.world.expected_ending = None;
+    (script.history, script.view_version) = (history, 0);
+    script.ledger.replace(ledger);
+    script.mislaid.clear();
+    for (node, disk, note) in mislaid {
+        script.world.drive(node).disk = disk;
+        script.world.set_note(node, note);
+    }
+    script.bring_back(script.world.nodes().collect());
+    script.pass_until(RECOVERY_LIMIT, |script| script.world.is_whole());
+    script.read_every_word(!has_lost_a_disk);
 }
 
 impl Script<'_> {
+    fn move_slots_and_strike(&mut self) {
+        if self.chance(0.25) {
+            self.make_or_wake_a_twin();
+        }
+        self.move_slots();
+        let disaster = if self.chance(0.6) { EARTHQUAKE } else { TREMOR };
+        self.strike(disaster);
+    }
+
+    fn salvage(&mut self) {
+        self.world.begin_salvage();
+        // A forced root may have forgotten which of two twins came first.
+        self.world.expected_ending = Some(Ending::Replaced);
+        for round in 0..self.world.rng.random_range(1..=3) {
+            if round > 0 {
+                self.move_slots_and_strike();
+            }
+            for _ in 0..self.world.rng.random_range(2..14) {
+                self.step();
+            }
+        }
+        self.end();
+    }
+
     fn step(&mut self) {
         match self.world.rng.random_range(0..26) {
             0..13 => self.force_one(),
@@ -189,7 +230,8 @@ impl Script<'_> {
             let disk = std::mem::replace(&mut self.world.drive(node).disk, empty);
             let homes = (0..).map(GroupId::Home).zip(self.generations.iter().copied());
             let generations = homes.chain([(GroupId::Root, self.history.generation())]).collect();
-            self.mislaid.insert(node, Mislaid { disk, note: self.world.note(node).clone(), generations });
+            let mislaid = Mislaid { disk, note: self.world.note(node).clone(), generations };
+            self.has_lost_a_disk |= self.mislaid.insert(node, mislaid).is_some();
             self.world.lose_note(node);
         }
     }
@@ -218,6 +260,7 @@ impl Script<'_> {
                 if self.mislaid.get(node).is_some_and(|it| generation(replica.term) <= it.generations[&group])
                 {
                     self.mislaid.remove(node);
+                    self.has_lost_a_disk = true;
                 }
             }
         }
@@ -403,7 +446,9 @@ impl Script<'_> {
         if !reached.iter().any(|&node| self.kinship(node) == Kinship::Same) {
             return;
         }
-        if stuck.contains(&GroupId::Root) {
+        if !self.world.is_salvage() {
+            stuck.into_iter().for_each(|group| self.world.order_force(group, &reached));
+        } else if stuck.contains(&GroupId::Root) {
             self.force_root(&reached);
         } else if let Some(&GroupId::Home(home)) = stuck.iter().choose(&mut self.world.rng) {
             self.force_home(home, &reached);
@@ -504,6 +549,9 @@ impl Script<'_> {
     /// Tells the ledger where the slots are, and which homes have been forced on.
     fn look(&mut self) {
         self.forget_old_disks();
+        if !self.world.is_salvage() {
+            self.world.assert_nothing_is_forced();
+        }
         for node in self.world.nodes().filter_map(|node| self.world.node(node)) {
             self.orders.follow(node.view());
         }
@@ -511,7 +559,7 @@ impl Script<'_> {
         let Some(view) = self.world.view().filter(|view| view.version >= self.view_version) else { return };
         self.view_version = view.version;
         let mut ledger = self.ledger.borrow_mut();
-        for slot in (0..SLOTS).filter(|&slot| view.has_placed(slot as SlotId)) {
+        for slot in (0..SLOTS).filter(|_| !view.forcing.is_in_census) {
             ledger.note_mapped(slot, view.slots[slot]);
             view.moves.get(&(slot as SlotId)).into_iter().for_each(|to| ledger.note_home(slot, to.home));
         }
@@ -519,9 +567,9 @@ impl Script<'_> {
         for (home, (place, known)) in (0..).zip(view.homes.iter().zip(&mut self.generations)) {
             let shown = place.leader.map_or(0, |(_, term)| generation(term));
             // A root that has forgotten a home's forcing may go on from the replicas which that discarded, and `force` says so.
-            let has_gone_back =
-                shown < *known && view.has_resumed(GroupId::Home(home)) && view.history == self.history;
-            if shown > *known || has_gone_back {
+            let has_gone_back = shown < *known && !view.forcing.is_in_census && view.history == self.history;
+            // Only a salvage is excused any loss.
+            if self.world.is_salvage() && (shown > *known || has_gone_back) {
                 self.orders.check_change(home, *known, shown, view);
                 *known = shown;
                 ledger.note_forced_home(home);
@@ -547,7 +595,7 @@ impl Script<'_> {
         }
     }
 
-    /// Nodes that the operator has declared dead may be a cluster of their own, until they meet one that knows better.
+    /// Whether the nodes that run have heard of the last forced root.
     fn is_of_one_history(&self) -> bool {
         self.running().into_iter().all(|node| self.kinship(node) == Kinship::Same)
     }
@@ -555,9 +603,6 @@ impl Script<'_> {
     /// Begins a section on each word that has none, and does not wait for it.
     fn use_the_space(&mut self) {
         self.pass_until(200 * MILLI, Script::is_of_one_history);
-        if !self.is_of_one_history() {
-            return;
-        }
         let old = self.world.computes().choose(&mut self.world.rng).copied();
         let program = old.filter(|_| self.chance(0.7)).unwrap_or_else(|| self.world.attach());
         self.sections.retain(|(_, section)| !section.is_done());
@@ -584,11 +629,11 @@ impl Script<'_> {
         self.world.say(format_args!("*** {program:?} reads and writes these slots: {accesses:?}"));
         accesses.iter().for_each(|&(slot, _)| self.ledger.borrow_mut().begin_section(slot));
         let writes = accesses.iter().any(|(_, value)| value.is_some());
-        let ledger = self.ledger.clone();
+        let (ledger, is_salvage) = (self.ledger.clone(), self.world.is_salvage());
         self.world.spawn(program, async move |program| {
             let mut attempt = program.begin(if writes { Mode::Writing } else { Mode::ReadOnly });
             loop {
-                match access(&mut attempt, &accesses, &ledger).await {
+                match access(&mut attempt, &accesses, &ledger, is_salvage).await {
                     Err(Failure::Conflict(_) | Failure::Fenced) if attempt.retry().await.is_ok() => {}
                     result => return result.is_ok(),
                 }
@@ -596,7 +641,7 @@ impl Script<'_> {
         })
     }
 
-    /// With every node back, a few more orders must get the cluster going, and every word must be read.
+    /// With every node back, a few more orders must get the salvage going, and every word must be read.
     fn end(&mut self) {
         self.aftershock_share = 0.0;
         for _ in 0..self.generations.len() + 2 {
@@ -609,13 +654,21 @@ impl Script<'_> {
         self.mend_links();
         self.bring_back(self.world.nodes().collect());
         self.pass(3 * SECOND);
+        self.read_every_word(true);
+    }
+
+    fn read_every_word(&mut self, must_serve: bool) {
         self.stop_programs();
         let program = self.world.attach();
         for slot in 0..SLOTS {
             let section = self.begin_section(program, vec![(slot, None)]);
             let has_read = self.world.finish(section);
             self.ledger.borrow().judge();
-            assert!(has_read, "no progress: slot {slot} is not served\n{}", self.world.describe());
+            assert!(
+                has_read || !must_serve,
+                "no progress: slot {slot} is not served\n{}",
+                self.world.describe()
+            );
         }
     }
 }
@@ -643,6 +696,7 @@ async fn access(
     attempt: &mut Try<Program>,
     accesses: &[Access],
     ledger: &RefCell<Ledger>,
+    is_salvage: bool,
 ) -> Result<(), Failure> {
     let mut found = Vec::new();
     for &(slot, value) in accesses {
@@ -656,7 +710,8 @@ async fn access(
             Some(value) => attempt.write(at, &value.to_le_bytes())?,
         }
     }
-    for &(slot, value) in accesses {
+    // What a salvage is asked to write must never show.
+    for &(slot, value) in accesses.iter().filter(|_| !is_salvage) {
         value.into_iter().for_each(|value| ledger.borrow_mut().begin_write(slot, value));
     }
     attempt.commit().await?;
@@ -664,6 +719,7 @@ async fn access(
     for (&(slot, value), found) in accesses.iter().zip(found) {
         ledger.note_read(slot, found);
         let Some(value) = value else { continue };
+        assert!(!is_salvage, "wrong answer: a salvage has acknowledged a write");
         ledger.acknowledge(slot, value);
         for &(partner, _) in accesses.iter().filter(|&&(other, _)| other != slot) {
             ledger.note_partner(slot, partner);

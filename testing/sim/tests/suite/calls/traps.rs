@@ -541,9 +541,9 @@ pub fn a_copy_does_not_get_the_result_of_the_others_call() {
     assert_eq!((answers.take(), count(&mut world)), (vec![Ok(Some(2)), Ok(Some(1))], 2));
 }
 
-/// Node 2 never got the batch, and the operator goes on from there. "It had no effect" would be a lie.
+/// Node 2 never got the batch, and the operator tries to go on from there.
 #[test]
-fn a_forced_witness_does_not_deny_a_call_that_it_may_have_lost() {
+fn an_order_to_force_the_witness_on_loses_no_call() {
     let (mut world, _, caller, _) = warm_stage();
     let links = [0, 1].map(|node| (Peer::Node(node), Peer::Node(2)));
     world.intercept(move |envelope| {
@@ -551,13 +551,12 @@ fn a_forced_witness_does_not_deny_a_call_that_it_may_have_lost() {
     });
     let job = send(&mut world, caller);
     world.run_until_sent(SECOND, is_answer).unwrap();
-    for node in 0..2 {
-        world.kill(Peer::Node(node), Death::PowerLoss);
-        world.drive(node).disk = MemoryDisk::new(1);
-    }
+    (0..2).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.stop_intercepting();
-    start_all(&mut world, 0..2);
     world.run_for(3 * SECOND);
-    world.force(GroupId::Home(0));
-    assert_eq!(world.finish(job), Err(Failure::Forgotten));
+    world.order_force(GroupId::Home(0), &Vec::from_iter(world.nodes()));
+    world.run_for(2 * SECOND);
+    assert!(!job.is_done());
+    start_all(&mut world, 0..2);
+    assert!(world.finish(job).is_ok());
 }

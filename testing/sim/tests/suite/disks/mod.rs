@@ -753,6 +753,7 @@ fn a_replica_whose_force_is_withdrawn_while_it_saves_takes_its_lost_page_after_a
     scene.world.drive(0).stalled_until = scene.world.now() + 6 * SECOND;
     let view = scene.world.view().unwrap().clone();
     let status = scene.world.node(0).unwrap().status(false);
+    scene.world.begin_salvage();
     scene.world.order(&view, vec![Step::Force(0, Survivor::new(&status, &scene.replica(0)))]);
     assert!(
         scene.world.run_until(2 * SECOND, |world| !world.node(0).unwrap().view().forcing.pending.is_empty())

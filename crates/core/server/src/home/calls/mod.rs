@@ -239,14 +239,11 @@ impl Calls {
     /// Returns whether the call has ended.
     fn answer_from_ledger(&mut self, peer: Peer, call: CallId, about: Option<u64>, facts: Facts) -> bool {
         let Some(known) = facts.ledger.find(call.id.epoch, call.id.serial) else { return false };
-        // A home that was forced on may have closed a call whose commit it had lost.
-        let may_be_lost = facts.view.is_from_before_force(call.id.epoch);
         let outcome = match known {
             Known::Record(&Record::Returned { tag, succeeded, ref result }) => {
                 returned(call, tag, succeeded, result, about.is_some_and(|about| is_busy(about, facts.busy)))
             }
             Known::Acknowledged => CallOutcome::Forgotten,
-            Known::Record(Record::Closed(_)) if may_be_lost => CallOutcome::Forgotten,
             Known::Record(Record::Closed(Closure::Declined)) => CallOutcome::Declined,
             Known::Record(Record::Closed(Closure::Withdrawn)) => CallOutcome::Withdrawn,
         };

@@ -65,7 +65,7 @@ pub(super) fn answers_for(
 ) -> Result<Span, Blocked> {
     let slot = state.books.ownership_table.slot_of(page);
     match moves.ownership(slot, state) {
-        _ if moves.awaits(slot) => Err(Blocked::Wait(PageList::new())),
+        _ if moves.awaits_map() => Err(Blocked::Wait(PageList::new())),
         Ownership::Held { since, .. } if !(for_latest && moves.is_frozen(slot)) => {
             Ok(Span { from: since, until: Time::MAX })
         }

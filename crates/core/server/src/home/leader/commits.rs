@@ -121,6 +121,10 @@ impl Leader {
 
     /// Returns the time to propose.
     fn validate(&mut self, from: Peer, prepare: &Prepare, state: &State, cx: &Host) -> Result<Time, Refusal> {
+        // A salvage is thrown away, and the write would go with it.
+        if cx.shared.is_salvage {
+            return Err(Refusal::Salvage);
+        }
         let epoch = prepare.key.epoch;
         if cx.view.is_fenced(epoch) && !planted(Bug::IgnoredFence) {
             return Err(Refusal::Fenced(epoch));

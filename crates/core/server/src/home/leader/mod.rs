@@ -227,13 +227,15 @@ impl Leader {
                 }
             }
             HomeRequest::Acknowledge(acks) => self.witness.acks.add(*acks),
+            // A copy cannot speak for the real cluster, which may yet decide otherwise.
+            HomeRequest::AskOutcome(request, _) if cx.shared.is_salvage => {
+                reply(self.home, from, HomeReply::Failed(request, Refusal::Salvage), cx);
+            }
             HomeRequest::AskOutcome(_, id) if self.latecomers.has_try(from, id) => {}
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
             HomeRequest::Inquire { key, term, asker, proposal, way } => {
                 let inquiry = settle::Inquiry { key, term, asker, proposal };
-                if let Some(testimony) =
-                    self.settler.testify(inquiry, &self.tries, &mut self.orders, state, cx)
-                {
+                if let Some(testimony) = self.settler.testify(inquiry, &self.tries, &mut self.orders, state) {
                     let answer = HomeRequest::Testimony { key, from: self.home, testimony };
                     let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
                     cx.outbox.send(from, wrap(asker, answer));

@@ -21,7 +21,6 @@ use holdfast_wire::message::{HomeRequest, Led, Message, Readers, RootReply, Ship
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::view::census::Holdings;
 use holdfast_wire::view::{Move, Moved};
-use rustc_hash::FxHashSet;
 
 use super::clock::Clock;
 use super::interests::Interests;
@@ -87,10 +86,6 @@ pub(super) struct Moves {
     taken: BTreeSet<(SlotId, u64)>,
     /// It serves no slot until it is sure which are its own.
     awaits_map: bool,
-    /// The slots that a census has yet to place, by this home's state. It has no say on those.
-    unplaced: FxHashSet<SlotId>,
-    /// It has logged that its records agree with the map.
-    has_agreed: bool,
     /// The generation of the last seal that this leader has logged.
     sealed_in: u64,
     /// The last version of the map that the state was found to agree with. After a census, that takes a look at every slot.
@@ -113,8 +108,6 @@ impl Moves {
             giving: None,
             taken: BTreeSet::new(),
             awaits_map: cx.view.history.generation() > 0,
-            unplaced: FxHashSet::default(),
-            has_agreed: false,
             sealed_in: 0,
             caught_up_with: None,
             map_version: 0,
@@ -122,14 +115,10 @@ impl Moves {
         }
     }
 
+    /// Whether it cannot tell yet which slots are its own.
+    #[inline]
     pub fn awaits_map(&self) -> bool {
         self.awaits_map
-    }
-
-    /// Whether it cannot tell yet if the slot is its own.
-    #[inline]
-    pub fn awaits(&self, slot: SlotId) -> bool {
-        self.awaits_map || self.unplaced.contains(&slot)
     }
 
     #[cfg(test)]
@@ -140,7 +129,7 @@ impl Moves {
     /// Whether new prepares on the slot must be refused.
     pub fn is_frozen(&self, slot: SlotId) -> bool {
         let is_leaving = |it: &Departure| it.slot == slot && !matches!(it.phase, Phase::Streaming { .. });
-        self.awaits(slot) || self.departure.as_ref().is_some_and(is_leaving)
+        self.awaits_map || self.departure.as_ref().is_some_and(is_leaving)
     }
 
     /// A zero names a range, not pages, so a coordinator with another map may count on this home for a slot that it does
@@ -155,8 +144,6 @@ impl Moves {
         };
         (map_version == cx.view.map_version || !ownership_table.changed().any(is_in_doubt))
             && !self.awaits_map
-            && map_version >= cx.view.forcing.placed_at
-            && !self.unplaced.iter().any(|&slot| is_touched(slot))
             && self.departure.as_ref().is_none_or(|it| !(self.is_frozen(it.slot) && is_touched(it.slot)))
             && ownership_table.changed().all(|it| is_settled(it) || !is_touched(it.0))
     }
@@ -175,11 +162,8 @@ impl Moves {
             let has_caught_up = !anything_was_forced(self.term, cx)
                 || self.caught_up_with == Some(self.map_version)
                 || self.catch_up_with_map(leader, state, cx);
-            if has_caught_up && self.departure.is_none() && cx.view.has_resumed(GroupId::Home(self.home)) {
+            if has_caught_up && self.departure.is_none() && !cx.view.forcing.is_in_census {
                 self.has_changed |= std::mem::take(&mut self.awaits_map);
-            }
-            if has_caught_up && !cx.view.forcing.is_in_census {
-                self.agree(leader.log, state);
             }
             if !self.awaits_map {
                 self.begin_departure(state, cx);
@@ -439,7 +423,6 @@ impl Moves {
                 Ownership::Held { by_move, .. } | Ownership::Given { by_move, .. } => by_move,
             };
             if known >= by_move {
-                self.has_changed |= self.unplaced.remove(&slot);
                 continue;
             }
             has_caught_up = false;
@@ -465,21 +448,12 @@ impl Moves {
     }
 
     /// A census begins with no moves in the view, under way or done. So nothing that a leader logs behind the seal changes a
-    /// slot's ownership, until its view has placed that slot.
+    /// slot's ownership, until its view has the new map.
     fn seal(&mut self, log: &mut Unapplied, cx: &Host) {
-        self.awaits_map |= !cx.view.has_resumed(GroupId::Home(self.home));
+        self.awaits_map = true;
         let generation = cx.view.history.generation();
         if std::mem::replace(&mut self.sealed_in, generation) < generation {
-            self.awaits_map = true;
-            self.unplaced = (0..cx.view.slots.len() as SlotId).collect();
             log.push(Command::Seal(generation));
-        }
-    }
-
-    /// From here on the log has every departure again, as if the home had never been forced on.
-    fn agree(&mut self, log: &mut Unapplied, state: &State) {
-        if state.books.agreed_in < generation(self.term) && !std::mem::replace(&mut self.has_agreed, true) {
-            log.push(Command::Agree(generation(self.term)));
         }
     }
 
@@ -505,12 +479,10 @@ impl Moves {
     }
 
     pub fn report(&self, led: &mut Led, clock: &Clock, state: &State, cx: &Host) {
-        let Books { sealed_in, agreed_in, ceiling, ownership_table, .. } = &state.books;
+        let Books { sealed_in, ceiling, ownership_table, .. } = &state.books;
         if cx.view.forcing.is_in_census && *sealed_in == cx.view.history.generation() {
             let until = clock.time().max(ceiling.time());
-            let is_sure = *agreed_in == generation(self.term);
-            led.holdings =
-                Some(Holdings { sealed_in: *sealed_in, until, is_sure, claims: ownership_table.claims() });
+            led.holdings = Some(Holdings { sealed_in: *sealed_in, until, claims: ownership_table.claims() });
         }
         for (&slot, to) in &cx.view.moves {
             if let Ownership::Given { by_move, since, .. } = state.books.ownership_table.of_slot(slot)

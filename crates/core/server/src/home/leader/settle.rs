@@ -112,7 +112,6 @@ impl Settler {
         tries: &Tries,
         orders: &mut Orders,
         state: &mut State,
-        cx: &Host,
     ) -> Option<Testimony> {
         let Inquiry { key, term, asker, proposal } = inquiry;
         if let Some(prepared) = state.prepared.get(&key) {
@@ -123,9 +122,8 @@ impl Settler {
         if let Some(time) = state.books.commits.time_of(key) {
             return Some(Testimony::Decided(Decision::Commit(time)));
         }
-        // A later leader than this one may have said yes. That counts for nothing if the order that made it is void.
-        let is_void = cx.view.is_withdrawn(GroupId::Home(self.home), generation(term));
-        let is_deposed = self.term < term && !is_void && !planted(Bug::DeposedLeaderDeniesYes);
+        // A later leader than this one may have said yes.
+        let is_deposed = self.term < term && !planted(Bug::DeposedLeaderDeniesYes);
         // From below its own mark the asker must be deposed, and the commit may be forgotten here.
         if is_deposed || tries.get(key).is_some() || state.books.commits.is_settled_at(asker, key, proposal) {
             return None;

@@ -151,7 +151,6 @@ impl Witness {
         let open =
             key.and_then(|&key| tries.get(key).map(|open| (key, open.settling.is_none() && !open.decided)));
         if let (None, Some((outcome, evidence))) = (open, answer) {
-            let outcome = cx.view.vouched_outcome(epoch, outcome);
             reply(self.home, asker.0, HomeReply::Outcome(asker.1, outcome, evidence, self.latest_commit), cx);
             return None;
         }
@@ -181,7 +180,6 @@ impl Witness {
         cx: &mut Host,
     ) {
         let Some(outcome) = outcome else { return };
-        let outcome = cx.view.vouched_outcome(epoch, outcome);
         for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
             reply(self.home, peer, HomeReply::Outcome(request, outcome, evidence, self.latest_commit), cx);
         }

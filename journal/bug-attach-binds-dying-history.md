@@ -1,0 +1,11 @@
+# attach-binds-dying-history: a program that attached as a forced root returned was refused for good
+
+**How it showed.** In two seeds of `--histories`.
+
+**Cause.** It bound itself to the former history, just before the forced one took over.
+
+**Fix.** A cluster is no longer forced on: see [discarded-serve](bug-discarded-serve.md). A salvage has a new secret, so no earlier process or program meets it. If its own processes are made to meet this, it costs only that salvage, which is begun again.
+
+**Test.** The tests in `testing/sim/tests/suite/salvage.rs` show that no real root is forced on, and `a_second_salvage_knows_nothing_of_the_first`, in `crates/cli/tests/commands/force.rs`, that a salvage can be begun again.
+
+**Cost.** As for [discarded-serve](bug-discarded-serve.md).
