@@ -352,8 +352,14 @@ impl Group {
                 && leading.is_some_and(|leading| leading.in_step.contains(node))
                 && answers.get(node).is_some_and(|it| it.standing.is_confirmed() && it.repair.is_none())
         });
+        // A home's leader stops serving then.
+        let is_disputed = |it: &&ReplicaStatus| {
+            matches!(it.standing, Standing::Leading | Standing::Elected)
+                && Some(it.term) == term
+                && it.comparisons.is_disputed
+        };
         let state = match leader {
-            _ if leading.is_some_and(|leading| leading.comparisons.is_disputed) => GroupState::Disputed,
+            _ if answers.values().any(is_disputed) => GroupState::Disputed,
             Some(_) if behind.is_empty() => GroupState::Healthy,
             Some(_) => GroupState::Degraded,
             None if answers.values().any(|replica| replica.standing == Standing::Lost) => GroupState::Lost,

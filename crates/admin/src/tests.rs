@@ -170,6 +170,8 @@ fn damage_and_differences_are_never_called_healthy() {
     let mut scene = Scene::new(3, 3, 1);
     scene.of_home_0(0).comparisons.is_disputed = true;
     assert!(scene.status().verdict().starts_with("DISPUTED") && !scene.status().healthy);
+    scene.of_home_0(0).standing = Standing::Elected;
+    assert!(scene.status().verdict().starts_with("DISPUTED") && !scene.status().healthy);
 
     let mut scene = Scene::new(3, 3, 1);
     scene.of_home_0(2).repair = Some(RepairStatus { lost_pages: 3, missing_entries: 4 });

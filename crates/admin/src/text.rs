@@ -52,7 +52,7 @@ impl Status {
         } else if lost > 0 {
             format!("LOST: too many copies of {lost} of {all} homes are gone. See `holdfast force --help`.")
         } else if self.groups().any(|(_, group)| group.state == GroupState::Disputed) {
-            "DISPUTED: replicas differ and no majority agrees, so answers may be wrong. See docs/operations/running.md.".into()
+            "DISPUTED: replicas differ and no majority agrees, so their home does not serve. See docs/operations/running.md.".into()
         } else if self.root.leader.is_none() {
             "UNAVAILABLE: the root has no leader, so no section can begin.".into()
         } else if leaderless > 0 {

@@ -72,6 +72,14 @@ impl Log {
     }
 }
 
+/// For an entry that was whole when it came. The disk has it as it was, so a restart cures this.
+pub fn stop_if_spoilt(entry: &Entry) {
+    assert!(
+        !entry.is_spoilt(),
+        "an entry has changed in memory, so this node stops. Test this machine's memory"
+    );
+}
+
 fn size_of_entry(entry: &Entry) -> usize {
     entry.data.len() + ENTRY_OVERHEAD_BYTES
 }

@@ -110,6 +110,8 @@ pub struct Policy {
     pub may_lag: bool,
     /// A node keeps its replica when the group has moved away.
     pub is_kept_after_leaving: bool,
+    /// It does not serve while its replicas differ and no majority agrees.
+    pub stops_in_dispute: bool,
 }
 
 /// An entry is closed once it is this large.

@@ -49,10 +49,16 @@ impl StateMachine for Machine {
                 may_lag: false,
                 // Its log outlives a note that is lost.
                 is_kept_after_leaving: true,
+                // It holds no program's data, and without it the operator could give no order.
+                stops_in_dispute: false,
             },
-            GroupId::Home(_) => {
-                Policy { makes_views: false, is_small: false, may_lag: true, is_kept_after_leaving: false }
-            }
+            GroupId::Home(_) => Policy {
+                makes_views: false,
+                is_small: false,
+                may_lag: true,
+                is_kept_after_leaving: false,
+                stops_in_dispute: true,
+            },
         }
     }
 

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::identity::{Admission, History};
 use crate::ids::{GroupId, NodeId, Position, Term};
@@ -91,8 +92,36 @@ pub struct Entry {
     pub at: Position,
     /// Whether it changes the configuration rather than the state.
     pub reconfigures: bool,
-    /// The encoded commands, or the new configuration. Storage never looks inside.
+    /// The encoded commands and their checksum, or the new configuration. Storage never looks inside.
     pub data: Bytes,
+}
+
+const COMMANDS_SUM_BYTES: usize = 8;
+
+impl Entry {
+    /// Adds a checksum that stays with the commands for good. Those of disks and links are made anew by each node that passes
+    /// them on, and so vouch for whatever its memory has done to them.
+    pub fn of_commands(at: Position, commands: Bytes) -> Entry {
+        let mut data = Vec::from(commands);
+        if !data.is_empty() {
+            let sum = xxh3_64(&data).to_le_bytes();
+            data.reserve_exact(sum.len());
+            data.extend(sum);
+        }
+        Entry { at, reconfigures: false, data: data.into() }
+    }
+
+    /// Of an entry that does not reconfigure.
+    pub fn commands(&self) -> Bytes {
+        self.data.slice(..self.data.len().saturating_sub(COMMANDS_SUM_BYTES))
+    }
+
+    /// Whether it has commands that are not those that its leader made.
+    pub fn is_spoilt(&self) -> bool {
+        let is_whole =
+            |(commands, sum): (&[u8], &[u8; COMMANDS_SUM_BYTES])| xxh3_64(commands).to_le_bytes() == *sum;
+        !(self.reconfigures || self.data.is_empty() || self.data.split_last_chunk().is_some_and(is_whole))
+    }
 }
 
 /// Which entries a log has, without their data.

@@ -4,7 +4,7 @@ use raft::eraftpb::{Entry as RaftEntry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use super::codec;
-use crate::log::Log;
+use crate::log::{Log, stop_if_spoilt};
 
 pub struct Store {
     pub log: Log,
@@ -34,6 +34,7 @@ impl raft::Storage for Store {
                 break;
             }
             room = room.saturating_sub(entry.data.len() as u64);
+            stop_if_spoilt(entry);
             taken.push(codec::raft_entry(entry.clone()));
         }
         Ok(taken)
@@ -56,5 +57,26 @@ impl raft::Storage for Store {
     /// Copies are streamed outside Raft.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::disk::Entry;
+    use holdfast_wire::ids::Position;
+    use raft::Storage;
+
+    use super::*;
+
+    /// Its followers would refuse the entry for ever.
+    #[test]
+    #[should_panic = "an entry has changed in memory"]
+    fn a_leader_stops_rather_than_send_an_entry_that_has_changed_in_its_memory() {
+        let entry = Entry::of_commands(Position { term: 1, index: 1 }, vec![7; 20].into());
+        let mut data = entry.data.to_vec();
+        data[3] ^= 1;
+        let mut store = Store { log: Log::default(), initial: RaftState::default() };
+        store.log.put(Entry { data: data.into(), ..entry });
+        let _ = store.entries(1, 2, None, GetEntriesContext::empty(true));
     }
 }

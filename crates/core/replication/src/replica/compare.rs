@@ -5,7 +5,7 @@
 //! when it has applied that entry. Nothing is logged for it, no packet is sent for it, and applying an entry costs one comparison more.
 //!
 //! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
-//! right: nothing is touched, and the operator is told.
+//! right: nothing is touched, a home stops serving, and the operator is told. Every voter knows of the dispute, so it outlasts the leader.
 //!
 //! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second opinion. It stops being
 //! so once all voters have agreed on each of its pages, since no replica then knows better.
@@ -21,6 +21,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::core::Core;
+use crate::consensus::Kind;
 use crate::host::{DiskQueue, Host};
 use crate::machine::StateMachine;
 
@@ -81,7 +82,10 @@ impl Comparison {
     }
 
     /// What is to travel with the next of Raft's messages to `node`.
-    pub fn take_message(&mut self, node: NodeId) -> Option<CompareMessage> {
+    pub fn take_message(&mut self, node: NodeId, kind: Kind) -> Option<CompareMessage> {
+        if kind == Kind::Vote && self.tally.is_disputed {
+            return Some(CompareMessage::Disputed(self.from));
+        }
         self.outbox.remove(&node)
     }
 
@@ -96,7 +100,7 @@ impl Comparison {
         if !leads || core.members().voters.len() < 2 {
             self.round = None;
             self.next_at = None;
-            self.tally.is_disputed = false;
+            self.tally.is_disputed &= core.members().voters.len() > 1;
             return Verdict::Stands;
         }
         if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) {
@@ -128,7 +132,10 @@ impl Comparison {
             if voter == core.me {
                 self.handle_ask(core, machine, voter, sample, agreed, &mut cx.disk);
             } else {
-                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed });
+                self.outbox.insert(
+                    voter,
+                    CompareMessage::Ask { sample, agreed, is_disputed: self.tally.is_disputed },
+                );
             }
         }
         Verdict::Stands
@@ -154,8 +161,11 @@ impl Comparison {
             let side = digests.values().filter(|it| (it.digest == commonest) == agrees);
             side.filter(|it| !it.is_borrowed).count().max(1)
         };
+        // The replica that differed may only be absent.
+        let is_contested =
+            !others.is_empty() || (self.tally.is_disputed && digests.len() < core.members().voters.len());
         let has_majority = votes(&commonest) > core.members().voters.len() / 2
-            && (others.is_empty() || origins(true) > origins(false));
+            && (!is_contested || origins(true) > origins(false));
         let Comparison { from, tally, .. } = self;
         if !others.is_empty() {
             cx.health.has_met_contradiction = true;
@@ -182,8 +192,17 @@ impl Comparison {
         disk: &mut DiskQueue,
     ) -> Verdict {
         match message {
-            CompareMessage::Ask { sample, agreed } => {
+            CompareMessage::Ask { sample, agreed, is_disputed } => {
+                if core.raft.leader() == Some(from) {
+                    self.tally.is_disputed = is_disputed;
+                    self.from = sample.from;
+                }
                 self.handle_ask(core, machine, from, sample, agreed, disk)
+            }
+            CompareMessage::Disputed(place) => {
+                self.tally.is_disputed = true;
+                self.from = place;
+                self.round = None;
             }
             CompareMessage::Answer { sample, digest, is_borrowed } => {
                 self.note_answer(from, sample, Answer { digest, is_borrowed })

@@ -171,7 +171,7 @@ impl Durability {
             // An entry of an earlier term can sit on a majority and still be replaced.
             let of_this_term = new.filter(|entry| entry.at.term == term || planted(Bug::OldEntryReported));
             for entry in of_this_term.filter(|entry| !entry.reconfigures) {
-                machine.report_held(&entry.data, cx);
+                machine.report_held(&entry.commands(), cx);
             }
         }
         self.reported = flushed;

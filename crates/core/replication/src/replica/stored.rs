@@ -114,9 +114,10 @@ impl<M: StateMachine> Stored<M> {
         entry.at.term > self.log.last().term
     }
 
-    /// Returns false if the entry does not follow what was read before.
+    /// Returns false if the entry does not follow what was read before, or was spoilt on its way to the disk.
     pub fn load_entry(&mut self, entry: Entry) -> bool {
-        let follows = (self.applied + 1..=self.log.last().index + 1).contains(&entry.at.index);
+        let follows =
+            (self.applied + 1..=self.log.last().index + 1).contains(&entry.at.index) && !entry.is_spoilt();
         if follows {
             self.log.put(entry);
         }
@@ -139,7 +140,7 @@ impl<M: StateMachine> Stored<M> {
             if entry.reconfigures {
                 self.members = membership::decode(&entry.data);
             } else {
-                self.machine.apply(&entry.data, cx);
+                self.machine.apply(&entry.commands(), cx);
             }
         }
         self.applied = self.applied.max(commit);

@@ -43,7 +43,7 @@ impl Pages {
         extents.clone().for_each(|extent| self.warm_record(extent.page));
         for extent in extents {
             let page = self.get(extent.page);
-            warm(page.read(extent));
+            warm(page.unchecked(extent));
             if page.written_at > recent
                 && let Some(time) = page.history.first_line(extent)
             {

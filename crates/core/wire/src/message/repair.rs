@@ -96,6 +96,8 @@ pub enum CompareMessage {
         sample: Sample,
         /// The sample before it, if all voters made the same digest.
         agreed: Option<Sample>,
+        /// These pages have been found to differ, with no majority.
+        is_disputed: bool,
     },
     /// To the leader, from a voter that has applied the entry.
     Answer {
@@ -108,6 +110,8 @@ pub enum CompareMessage {
     },
     /// From the leader: a majority of the voters agree on another digest than yours.
     Outvoted(Sample),
+    /// With a vote: the pages from this place on are in dispute, which the candidate may have missed or forgotten.
+    Disputed(Place),
 }
 
 /// The pages from this one on, as of an entry.

@@ -7,7 +7,7 @@ mod pairs;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
-use holdfast_sim::{MILLI, SECOND, Seen, Setup, World};
+use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
 use holdfast_wire::identity::generation;
 use holdfast_wire::message::{RepairMessage, ReplicaBody};
@@ -788,6 +788,11 @@ fn the_scrubber_heals_damage_that_no_start_could_repair() {
 impl Scene {
     /// Has a bit of the next commit flip in a follower's memory, before any checksum is made of it.
     fn commit_wrongly_at(&mut self, followers: &[NodeId]) {
+        self.commit_with_a_flipped_bit_at(followers, true);
+    }
+
+    /// With a new checksum, it stands for a bug in applying the entry.
+    fn commit_with_a_flipped_bit_at(&mut self, followers: &[NodeId], is_summed_anew: bool) {
         let (number, victims) = (self.commits.len(), followers.to_vec());
         self.world.intercept(move |envelope| {
             victims.iter().any(|&node| envelope.to == Peer::Node(node)) && is_raft(envelope, "append")
@@ -804,7 +809,7 @@ impl Scene {
         self.world.run_for(5 * MILLI);
         self.world.tolerate_differences();
         for mut envelope in self.world.stop_intercepting() {
-            spoil(&mut envelope, number);
+            spoil(&mut envelope, number, is_summed_anew);
             self.world.deliver(&envelope);
         }
         assert_eq!(self.world.finish(job), Ok(()));
@@ -818,16 +823,33 @@ impl Scene {
     }
 }
 
-fn spoil(envelope: &mut Envelope, commit: usize) {
+fn spoil(envelope: &mut Envelope, commit: usize, is_summed_anew: bool) {
     let Message::Replica(message) = &mut envelope.message else { unreachable!() };
     let ReplicaBody::Raft(raft) = &mut message.body else { unreachable!() };
     for entry in &mut raft.entries {
         let mut data = entry.data.to_vec();
         if let Some(at) = data.windows(8).position(|bytes| bytes == label(commit)) {
             data[at + 3] ^= 1;
+            entry.data = data.into();
+            if is_summed_anew {
+                *entry = holdfast_wire::disk::Entry::of_commands(entry.at, entry.commands());
+            }
         }
-        entry.data = data.into();
     }
+}
+
+/// Both followers get the entry as a leader's bad memory would have left it, and would agree with each other.
+#[test]
+fn an_entry_that_was_spoilt_on_its_way_does_not_outvote_the_replica_that_is_right() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.commit_with_a_flipped_bit_at(&[1, 2], false);
+    scene.world.run_for(6 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 0, 0]);
+    scene.assert_all_served();
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    scene.assert_all_served();
 }
 
 #[test]
@@ -1119,8 +1141,69 @@ impl Scene {
     fn assert_disputed(&mut self) {
         self.world.run_for(10 * SECOND);
         assert_eq!(self.outvoted(), [0, 0, 0]);
-        assert!(self.replica(self.world.leader(HOME).unwrap()).comparisons.is_disputed);
+        let is_elected = |it: &ReplicaStatus| it.standing == Standing::Elected;
+        let mut running = self.world.nodes().filter(|&node| self.world.is_up(Peer::Node(node)));
+        assert!(
+            running.any(|node| is_elected(&self.replica(node)) && self.replica(node).comparisons.is_disputed)
+        );
     }
+
+    /// Of the commit that some replica has wrong.
+    fn read_the_wrong_commit(&mut self, commit: usize) -> Result<[u64; 1], Failure> {
+        let reader = self.world.attach();
+        self.world.perform(reader, async move |program| {
+            load::join(&program).await;
+            get(&mut program.begin(Mode::ReadOnly), place(commit, 0)).await.map(|word| [word])
+        })
+    }
+
+    /// Node 1 has the last commit wrong, node 0 has it right, and node 2 is down. Returns the commit's number.
+    fn with_two_replicas_that_differ() -> (Scene, usize) {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        scene.world.kill(Peer::Node(2), Death::Killed);
+        scene.world.run_for(SECOND);
+        scene.commit_wrongly_at(&[1]);
+        scene.world.dismiss_oracle();
+        let commit = scene.commits.len() - 1;
+        (scene, commit)
+    }
+}
+
+#[test]
+fn a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decides() {
+    let (mut scene, commit) = Scene::with_two_replicas_that_differ();
+    scene.world.run_for(6 * SECOND);
+    assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
+    for pauses in [0, 1, 0] {
+        scene.world.pause(Peer::Node(pauses));
+        scene.world.run_for(2 * SECOND);
+        scene.world.resume(Peer::Node(pauses));
+        assert!(!scene.world.run_until(5 * SECOND, |world| world.leader(HOME).is_some()));
+    }
+    scene.world.start(2);
+    scene.world.run_for(15 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 1, 0]);
+    scene.assert_all_served();
+}
+
+/// The others are the wrong replica and its copy.
+#[test]
+fn a_dispute_does_not_end_because_the_replica_that_is_right_goes_away() {
+    let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+    scene.assert_disputed();
+    scene.world.pause(Peer::Node(2));
+    assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
+}
+
+#[test]
+fn a_leader_that_differs_answers_rightly_before_it_is_compared() {
+    let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+    let commit = scene.commits.len() - 2;
+    let read = scene.read_the_wrong_commit(commit);
+    holdfast_known::known_issue("differing-leader-answers", "bytes that nobody wrote", || {
+        assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
+    });
 }
 
 #[test]

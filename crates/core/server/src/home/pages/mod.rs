@@ -12,6 +12,7 @@
 //!
 //! Walks, like those of the [`streams`], keep only a [`Place`] in the [`table`].
 
+mod content;
 mod ration;
 mod streams;
 mod table;
@@ -28,6 +29,7 @@ use holdfast_wire::space::{
 };
 use holdfast_wire::time::Time;
 
+use self::content::Content;
 pub use self::ration::Ration;
 use self::streams::Stream;
 use self::table::Table;
@@ -45,7 +47,7 @@ static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 #[derive(Debug)]
 pub struct Page {
     /// None once the page is zeroed: it then only remembers when.
-    bytes: Option<Box<[u8; PAGE_BYTES]>>,
+    bytes: Option<Content>,
     /// No byte of the page has changed since.
     pub written_at: Time,
     /// Empty unless a leader made the page's last write, and no part of the replicated state.
@@ -63,7 +65,13 @@ impl Page {
     }
 
     pub fn read(&self, extent: Extent) -> &[u8] {
-        &self.bytes.as_deref().unwrap_or(&ZEROES)[extent.bytes()]
+        self.bytes.as_ref().map_or(&ZEROES[extent.bytes()], |content| content.read(extent.bytes()))
+    }
+
+    /// Only for bringing the bytes into the processor's cache.
+    #[inline]
+    pub fn unchecked(&self, extent: Extent) -> &[u8] {
+        self.bytes.as_ref().map_or(&[], |content| content.unchecked(extent.bytes()))
     }
 }
 
@@ -254,8 +262,7 @@ impl Pages {
             if bytes.is_empty() {
                 page.bytes = None;
             } else {
-                let content = page.bytes.get_or_insert_with(|| Box::new([0; PAGE_BYTES]));
-                content[usize::from(start)..][..bytes.len()].copy_from_slice(bytes);
+                page.bytes.get_or_insert_with(Content::zeroed).write(start.into(), bytes);
             }
         });
         for stream in &mut self.streams {

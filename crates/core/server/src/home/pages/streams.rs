@@ -111,7 +111,7 @@ impl Pages {
             let page = self.table.get(page_at(place)).expect("the walk finds only records");
             let blank = self.zeroing.find(place).filter(|_| page.is_held()).map(|(_, blank)| blank);
             let time = page.written_at.max(blank.unwrap_or(page).written_at);
-            let bytes = blank.unwrap_or(page).bytes.as_deref().map_or(&[][..], |bytes| bytes);
+            let bytes = blank.unwrap_or(page).bytes.as_ref().map_or(&[][..], |it| it.read(0..PAGE_BYTES));
             encode(&Piece::Bytes { page: page_at(place), start: 0, time, bytes }, &mut chunk);
             stream.passed = place + 1;
         }

@@ -172,3 +172,31 @@ fn how_long_the_longest_steps_take_with_6_gib() {
         budget == 0
     });
 }
+
+#[test]
+fn a_bit_that_flips_in_memory_is_neither_served_nor_copied_nor_summed_anew() {
+    const FLIPPED: u16 = 2100;
+    let uses: [fn(&mut Pages); 5] = [
+        |pages| _ = pages.read(Extent { page: 7, start: FLIPPED, len: 1 }),
+        |pages| _ = pages.get(7).read(Extent::whole(7)),
+        |pages| pages.write(7, FLIPPED + 1, &[1; 1500], Time(2)),
+        |pages| pages.write(7, 0, &[1; FLIPPED as usize], Time(2)),
+        |pages| {
+            pages.open_stream(1, None);
+            pages.stream(1, PAGE_BYTES);
+        },
+    ];
+    for (nth, use_it) in uses.into_iter().enumerate() {
+        for is_flipped in [false, true] {
+            let mut pages = Pages::new(SLOTS);
+            pages.write(7, 2000, &[5; 200], Time(1));
+            if is_flipped {
+                pages
+                    .table
+                    .change(7, Time::ZERO, |page| page.bytes.as_mut().unwrap().flip_a_bit(FLIPPED.into()));
+            }
+            let used = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| use_it(&mut pages)));
+            assert_eq!(used.is_err(), is_flipped, "use {nth}");
+        }
+    }
+}
