@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_wire::View;
+use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::message::{Digest, Malformed, encode};
 use holdfast_wire::room::Quota;
@@ -47,7 +48,7 @@ pub trait StateMachine: Sized {
     /// Whether it leads, and is ready for requests.
     fn is_serving(&self) -> bool;
 
-    /// Ends a leader's round, and returns the entries to append.
+    /// Ends a leader's round, and returns the entries to append, as a [`CommandBatch`] has [sealed](Entry::seal) them.
     fn advance(&mut self, leadership: &Leadership, tick: bool, cx: &mut Host<Self::Shared>) -> Vec<Bytes>;
 
     /// When a leader needs a round even if nothing happens, apart from the ticks.
@@ -130,7 +131,7 @@ impl CommandBatch {
         encode(command, &mut self.open);
         let is_full = self.open.len() >= ENTRY_BYTES;
         if is_full {
-            self.closed.push(std::mem::take(&mut self.open).into());
+            self.closed.push(Entry::seal(&std::mem::take(&mut self.open)));
         }
         is_full
     }
@@ -150,7 +151,7 @@ impl CommandBatch {
             return Vec::new();
         }
         if !self.open.is_empty() {
-            self.closed.push(Bytes::copy_from_slice(&self.open));
+            self.closed.push(Entry::seal(&self.open));
             self.open.clear();
         }
         std::mem::take(&mut self.closed)

@@ -99,16 +99,14 @@ pub struct Entry {
 const COMMANDS_SUM_BYTES: usize = 8;
 
 impl Entry {
-    /// Adds a checksum that stays with the commands for good. Those of disks and links are made anew by each node that passes
-    /// them on, and so vouch for whatever its memory has done to them.
-    pub fn of_commands(at: Position, commands: Bytes) -> Entry {
-        let mut data = Vec::from(commands);
-        if !data.is_empty() {
-            let sum = xxh3_64(&data).to_le_bytes();
-            data.reserve_exact(sum.len());
-            data.extend(sum);
+    /// The data of an entry with these commands. Their checksum stays with them for good. Those of disks and links are made anew by
+    /// each node that passes them on, and so vouch for whatever its memory has done to them.
+    pub fn seal(commands: &[u8]) -> Bytes {
+        if commands.is_empty() {
+            Bytes::new()
+        } else {
+            [commands, &xxh3_64(commands).to_le_bytes()].concat().into()
         }
-        Entry { at, reconfigures: false, data: data.into() }
     }
 
     /// Of an entry that does not reconfigure.

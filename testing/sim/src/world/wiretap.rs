@@ -226,6 +226,7 @@ impl Wiretap {
             | HomeReply::Executor(_)
             | HomeReply::Caller(..)
             | HomeReply::Passed(..)
+            | HomeReply::LastOrder(..)
             | HomeReply::Failed(..) => {}
         }
         Ok(())

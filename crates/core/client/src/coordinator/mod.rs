@@ -563,6 +563,11 @@ impl<T> Coordinator<T> {
             }
             HomeReply::Ahead(ahead) => self.shared.cache.insert_ahead(home, &ahead),
             HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
+            HomeReply::LastOrder(epoch, order) => {
+                if self.membership.epoch() == Some(epoch) && !self.voting.skip_orders(epoch, order) {
+                    self.fence();
+                }
+            }
             HomeReply::Passed(key, reading) => {
                 self.voting.handle_passed(home, key, reading);
                 self.release_staged();

@@ -72,11 +72,10 @@ mod tests {
     #[test]
     #[should_panic = "an entry has changed in memory"]
     fn a_leader_stops_rather_than_send_an_entry_that_has_changed_in_its_memory() {
-        let entry = Entry::of_commands(Position { term: 1, index: 1 }, vec![7; 20].into());
-        let mut data = entry.data.to_vec();
+        let mut data = Entry::seal(&[7; 20]).to_vec();
         data[3] ^= 1;
         let mut store = Store { log: Log::default(), initial: RaftState::default() };
-        store.log.put(Entry { data: data.into(), ..entry });
+        store.log.put(Entry { at: Position { term: 1, index: 1 }, reconfigures: false, data: data.into() });
         let _ = store.entries(1, 2, None, GetEntriesContext::empty(true));
     }
 }

@@ -115,7 +115,10 @@ pub(super) fn begin_generation<S>(core: &mut Core, generation: u64, command: Byt
     };
     let last = Position { term, index: at.index + 1 };
     let mut log = core.log().clone();
-    for entry in [membership::entry(at, &members), Entry::of_commands(last, command)] {
+    for entry in [
+        membership::entry(at, &members),
+        Entry { at: last, reconfigures: false, data: Entry::seal(&command) },
+    ] {
         log.put(entry.clone());
         cx.disk.log(Record::Entry { group: core.group, entry });
     }

@@ -1,5 +1,7 @@
 //! A home's replicated state, and the commands of its log.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use holdfast_replication::host::Bulk;
@@ -75,6 +77,8 @@ pub enum Command<O = Ops> {
     Seal(u64),
     /// Like `Forget`, by one home's own word.
     ForgetWith(Box<Mark>),
+    /// Adds to [`Books::ruled_out`].
+    RuleOut(TryKey),
 }
 
 /// A logged yes.
@@ -148,6 +152,8 @@ pub struct Books {
     pub ownership_table: OwnershipTable,
     /// The generation of the last history that sealed this home. No leader acts on a view of an earlier one.
     pub sealed_in: u64,
+    /// Tries whose prepares named a term that this home had not reached. No leader gives them a yes. Kept while their epochs live.
+    pub ruled_out: BTreeSet<TryKey>,
 }
 
 impl Books {
@@ -187,6 +193,7 @@ impl State {
             commits,
             ownership_table: OwnershipTable::new(home, homes),
             sealed_in: 0,
+            ruled_out: BTreeSet::new(),
         };
         State {
             pages: Pages::new(books.ownership_table.slot_count()),
@@ -230,6 +237,7 @@ impl State {
             Command::Age { live, next_epoch, sweep_below } => {
                 self.books.ledgers.age(&live, next_epoch);
                 self.books.calls.age(&live, next_epoch);
+                self.books.ruled_out.retain(|key| key.epoch >= next_epoch || live.contains(&key.epoch));
                 self.pages.sweep(sweep_below);
             }
             Command::Load(SlotPart { slot, shipment, part, bytes }) => {
@@ -241,6 +249,7 @@ impl State {
                 }
             }
             Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
+            Command::RuleOut(key) => _ = self.books.ruled_out.insert(key),
             Command::Seal(generation) => self.books.sealed_in = generation,
             Command::Purge { slot, by_move: number } => {
                 if let Ownership::Given { by_move, to, from, since, kept: true } =

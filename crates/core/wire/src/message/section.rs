@@ -288,6 +288,8 @@ pub enum HomeReply {
     InLine(RequestId),
     /// Answers a `Barrier`, with the leader's clock as in a `Challenge`.
     Passed(TryKey, Reading),
+    /// Goes before an `Unsure`: the leader votes on no prepare of the epoch up to this [order](TryKey::order).
+    LastOrder(Epoch, u64),
 }
 
 /// A section that still wants its places in line, and whose it is. The thread is for the operator.

@@ -832,7 +832,7 @@ fn spoil(envelope: &mut Envelope, commit: usize, is_summed_anew: bool) {
             data[at + 3] ^= 1;
             entry.data = data.into();
             if is_summed_anew {
-                *entry = holdfast_wire::disk::Entry::of_commands(entry.at, entry.commands());
+                entry.data = holdfast_wire::disk::Entry::seal(&entry.commands());
             }
         }
     }
@@ -1157,13 +1157,13 @@ impl Scene {
         })
     }
 
-    /// Node 1 has the last commit wrong, node 0 has it right, and node 2 is down. Returns the commit's number.
+    /// Node 1 has the last commit wrong, the others have it right, and node 2 is down. Returns the commit's number.
     fn with_two_replicas_that_differ() -> (Scene, usize) {
         let mut scene = Scene::new();
         scene.commit_to_all();
-        scene.world.kill(Peer::Node(2), Death::Killed);
-        scene.world.run_for(SECOND);
         scene.commit_wrongly_at(&[1]);
+        scene.world.run_for(20 * MILLI);
+        scene.world.kill(Peer::Node(2), Death::Killed);
         scene.world.dismiss_oracle();
         let commit = scene.commits.len() - 1;
         (scene, commit)
@@ -1184,6 +1184,19 @@ fn a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decide
     scene.world.start(2);
     scene.world.run_for(15 * SECOND);
     assert_eq!(scene.outvoted(), [0, 1, 0]);
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_dispute_in_a_pair_ends_when_the_operator_empties_the_wrong_node() {
+    let mut scene = Scene::with(Setup::new(3, 1, 2));
+    scene.commit_to_all();
+    scene.commit_wrongly_at(&[1]);
+    scene.assert_disputed();
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    scene.world.drive(1).disk = MemoryDisk::new(0);
+    scene.world.start(1);
+    scene.world.run_for(10 * SECOND);
     scene.assert_all_served();
 }
 

@@ -218,6 +218,16 @@ impl<T> Voting<T> {
         (!lines.is_empty()).then(|| Box::new(Subscription { subscriber: subscriber(), lines }))
     }
 
+    /// Another program has sent a prepare in this epoch's name, and a home would vote on no lower order. Returns false if that leaves
+    /// too few, so that the epoch must be given up.
+    pub fn skip_orders(&mut self, epoch: Epoch, order: u64) -> bool {
+        let has_room = order < u64::MAX / 2;
+        if has_room {
+            self.last_key = self.last_key.max(TryKey { epoch, order, tag: 0 });
+        }
+        has_room
+    }
+
     fn next_key(&mut self, epoch: Epoch, tag: Tag) -> TryKey {
         let last = self.last_key;
         let order = if last.epoch == epoch { last.order + 1 } else { 1 };

@@ -420,6 +420,7 @@ impl Session {
             }
             Order::Explore(_) => {}
             Order::Urge(lines, age) => self.urge(lines, age),
+            Order::Keep(lines) | Order::Share(lines) | Order::Release(lines) if !is_valid(lines) => {}
             Order::Keep(lines) => {
                 self.lines.keep(lines, now);
                 notices.push(Notice::Stirred(lines.page));

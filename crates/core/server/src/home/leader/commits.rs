@@ -101,6 +101,9 @@ impl Leader {
         if !is_named || !self.orders.take_order(key, cx) {
             // A repeat of one that this leader accepted is answered by the first one's vote.
             if self.tries.get(key).is_none_or(|open| open.coordinator != Some(from)) {
+                if let Some(order) = self.orders.later_than(key).filter(|_| is_named) {
+                    reply(self.home, from, HomeReply::LastOrder(key.epoch, order), cx);
+                }
                 reply(self.home, from, HomeReply::Vote(key, Vote::Unsure), cx);
             }
             return;

@@ -148,6 +148,7 @@ impl Leader {
 
     /// Takes over the tries that earlier leaders prepared, locks first.
     fn inherit(&mut self, state: &State, cx: &Host) {
+        state.books.ruled_out.iter().for_each(|&key| self.orders.rule_out(key));
         for (&key, prepared) in &state.prepared {
             self.witness.inherit(&prepared.yes);
             if prepared.enacted != Some(Decision::Abort) && !planted(Bug::PreparedCallsLostOnFailover) {
@@ -235,7 +236,9 @@ impl Leader {
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
             HomeRequest::Inquire { key, term, asker, proposal, way } => {
                 let inquiry = settle::Inquiry { key, term, asker, proposal };
-                if let Some(testimony) = self.settler.testify(inquiry, &self.tries, &mut self.orders, state) {
+                if let Some(testimony) =
+                    self.settler.testify(inquiry, &self.tries, &mut self.orders, &mut self.log, state)
+                {
                     let answer = HomeRequest::Testimony { key, from: self.home, testimony };
                     let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
                     cx.outbox.send(from, wrap(asker, answer));

@@ -30,6 +30,11 @@ impl Orders {
         is_new
     }
 
+    /// The epoch's last order, if that is later than the key's.
+    pub fn later_than(&self, key: TryKey) -> Option<u64> {
+        self.last.get(&key.epoch).copied().filter(|&last| last > key.order)
+    }
+
     /// The prepare will get no vote, should it still come.
     pub fn rule_out(&mut self, key: TryKey) {
         let last = self.last.entry(key.epoch).or_default();

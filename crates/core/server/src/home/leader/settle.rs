@@ -16,7 +16,8 @@ use holdfast_wire::time::Time;
 
 use super::orders::Orders;
 use super::tries::{Open, Settling, Tries};
-use crate::home::state::State;
+use super::unapplied::Unapplied;
+use crate::home::state::{Command, State};
 use crate::host::Host;
 
 /// Who is asking or answering. The progress of each inquiry is kept with its try, and goes with it.
@@ -111,6 +112,7 @@ impl Settler {
         inquiry: Inquiry,
         tries: &Tries,
         orders: &mut Orders,
+        log: &mut Unapplied,
         state: &mut State,
     ) -> Option<Testimony> {
         let Inquiry { key, term, asker, proposal } = inquiry;
@@ -123,9 +125,14 @@ impl Settler {
             return Some(Testimony::Decided(Decision::Commit(time)));
         }
         // A later leader than this one may have said yes.
-        let is_deposed = self.term < term && !planted(Bug::DeposedLeaderDeniesYes);
+        let may_be_deposed = self.term < term && !planted(Bug::DeposedLeaderDeniesYes);
+        // Or the program named a term that never was. If this entry commits, every later leader has it, and gives no yes.
+        if may_be_deposed && !state.books.ruled_out.contains(&key) {
+            log.push(Command::RuleOut(key));
+            return None;
+        }
         // From below its own mark the asker must be deposed, and the commit may be forgotten here.
-        if is_deposed || tries.get(key).is_some() || state.books.commits.is_settled_at(asker, key, proposal) {
+        if tries.get(key).is_some() || state.books.commits.is_settled_at(asker, key, proposal) {
             return None;
         }
         // No earlier leader's yes survived. This makes sure that this one gives none either.

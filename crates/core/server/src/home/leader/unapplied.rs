@@ -71,7 +71,7 @@ impl Unapplied {
         let count = if data.is_empty() {
             0
         } else {
-            let is_next = self.entries.pop_front().is_some_and(|own| std::ptr::eq(&own[..], &data[..]));
+            let is_next = self.entries.pop_front().is_some_and(|own| own.as_ptr() == data.as_ptr());
             assert!(is_next, "a leader applies only its own entries, in order");
             self.counts.pop_front().expect("each entry has a count")
         };
