@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
+use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{Running, compile, in_repository, program, run, shell};
@@ -47,6 +48,21 @@ fn a_program_that_only_links_to_the_library_is_left_alone() {
 fn a_try_leaves_nothing_in_the_arguments_for_the_next() {
     let cluster = Cluster::start(1, 2);
     run(&cluster, &compile_c(&cluster, "retries"), &[]);
+}
+
+#[test]
+fn a_commit_that_the_process_has_no_room_to_pack_is_refused() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "memory"), &["no_room_to_pack_a_commit"]);
+}
+
+#[test]
+fn a_read_that_the_process_has_no_room_for_does_not_end_it() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile_c(&cluster, "memory");
+    known_issue("program-oom-aborts", "memory allocation of", || {
+        run(&cluster, &binary, &["no_room_for_what_is_read"]);
+    });
 }
 
 #[test]

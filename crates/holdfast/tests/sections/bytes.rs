@@ -88,6 +88,14 @@ fn sixteen_mebibytes_commit_as_one_field_of_each_record() {
 }
 
 #[test]
+fn sixteen_mebibytes_commit_as_three_bytes_of_each_page() {
+    let cluster = Cluster::start_with(1, 1, |layout| layout.space_bytes = 32 << 30);
+    let mut section = attach(&cluster).begin().unwrap();
+    (0..(16 << 20) / 3).try_for_each(|page| section.write(at(page * PAGE), &[1; 3])).unwrap();
+    holdfast_known::known_issue("16-MiB-refused", "writes too much", || section.commit().unwrap());
+}
+
+#[test]
 fn scattered_writes_conflict_only_on_their_own_lines() {
     let (_cluster, space) = start();
     for (line, conflicts) in [(3, false), (4, true)] {

@@ -11,7 +11,7 @@ use holdfast_wire::time::Time;
 use smallvec::SmallVec;
 
 use super::reading::{MAX_FETCH_BYTES, covering};
-use super::{Mode, State, TOO_LARGE, Try};
+use super::{Mode, OUT_OF_MEMORY, State, TOO_LARGE, Try};
 use crate::buffers::write_buffer::{Page, runs};
 use crate::port::{self, Commit, Done, Failure, News, Note, Port, STAMP_LIFE, Shares, Task, Whose};
 
@@ -107,7 +107,7 @@ impl<P: Port> Try<P> {
         // Nothing more will be read, and that memory is warm.
         self.this.reads.drop_pieces();
         let buffer = self.this.reads.lend_buffer();
-        let (mut shares, ops) = self.pack(buffer);
+        let (mut shares, ops) = self.pack(buffer)?;
         if ops.full_len_bytes() > MAX_TRY_BYTES {
             return Err(TOO_LARGE);
         }
@@ -154,7 +154,7 @@ impl<P: Port> Try<P> {
         Ok(())
     }
 
-    fn pack(&self, mut buffer: Vec<u8>) -> (Shares, OpsBuilder) {
+    fn pack(&self, mut buffer: Vec<u8>) -> Result<(Shares, OpsBuilder), Failure> {
         let (slot_map, reads, writes) = (&self.this.slot_map, &self.this.reads, &self.this.writes);
         let mut parts = SmallVec::<[(HomeId, Part); 24]>::new();
         for pages in writes.zeroed() {
@@ -174,7 +174,9 @@ impl<P: Port> Try<P> {
 
         let size =
             |(_, part): &(_, Part)| if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 };
-        buffer.reserve(parts.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES));
+        buffer
+            .try_reserve(parts.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES))
+            .map_err(|_| OUT_OF_MEMORY)?;
         let (mut shares, mut ops) = (Shares::new(), OpsBuilder::within(buffer));
         for share in parts.chunk_by(|a, b| a.0 == b.0) {
             let start = ops.len_bytes();
@@ -189,7 +191,7 @@ impl<P: Port> Try<P> {
             }
             shares.push((share[0].0, (ops.len_bytes() - start) as u32));
         }
-        (shares, ops)
+        Ok((shares, ops))
     }
 
     /// Only a read can claim, so a retry that writes without reading reads just for that, and ignores the bytes.

@@ -479,6 +479,26 @@ fn a_call_that_has_outlived_two_executors_is_declined() {
 }
 
 #[test]
+fn so_is_one_whose_witness_failed_over_between_the_two() {
+    let (mut world, first, caller, _) = warm_stage();
+    let [second, third] = [(); 2].map(|()| attach(&mut world));
+    let [stuck, survivor] = [second, third].map(|peer| start_executor(&mut world, peer));
+    // Whichever of them gets the call next, it has not committed when that one dies.
+    [&stuck, &survivor].into_iter().for_each(|bumper| bumper.is_stuck.set(true));
+    let job = send(&mut world, caller);
+    assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, first);
+    world.kill(first, Death::Killed);
+    fail_over(&mut world, 0);
+    let victim = world.run_until_sent(P6_BOUND, is_handing_out).unwrap().to;
+    world.kill(victim, Death::Killed);
+    [&stuck, &survivor].into_iter().for_each(|bumper| bumper.is_stuck.set(false));
+    let answer = world.finish(job);
+    known_issue("crash-kills-executors", "a third executor", || {
+        assert_eq!(answer, Ok(None), "a third executor has run the call");
+    });
+}
+
+#[test]
 fn a_call_that_its_executor_declines_stays_declined_under_the_next_leader() {
     let (mut world, _, caller, bumper) = warm_stage();
     bumper.declines.set(true);
