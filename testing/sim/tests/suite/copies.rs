@@ -448,7 +448,8 @@ fn nor_is_a_third_program_that_has_the_name_from_that_copy() {
 fn a_name_that_was_taken_in_doubt_still_serves_others_once_the_doubt_is_over() {
     for drops_the_future in [false, true] {
         let (mut world, program, supervisor) = stage();
-        let mut attempt = write_both(&mut world, program);
+        let mut attempt = world.perform(program, async |program| program.begin(Mode::Writing));
+        [X, Y].into_iter().for_each(|word| put(&mut attempt, word, 1));
         world.intercept(move |envelope| {
             !drops_the_future
                 && envelope.to == program
@@ -520,10 +521,17 @@ fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
         let (stamps, data): (Vec<_>, Vec<_>) =
             answers.take().into_iter().partition(|it| matches!(it.message, Message::FromRoot(_)));
         assert!(!data.is_empty() && !stamps.is_empty());
-        stamps.into_iter().for_each(|answer| world.deliver(&Envelope { to: copy, ..answer }));
         if mode == Mode::Writing {
-            data.into_iter().for_each(|answer| world.deliver(&Envelope { to: copy, ..answer }));
+            // It has asked, and its own answer is late.
+            world.intercept(move |envelope| {
+                envelope.to == copy
+                    && matches!(envelope.message, Message::FromHome(_, HomeReply::Data { .. }))
+            });
+            assert!(world.run_until(5 * SECOND, |world| !world.intercepted().is_empty()));
+            world.stop_intercepting();
         }
+        let replayed = if mode == Mode::Writing { data } else { stamps };
+        replayed.into_iter().for_each(|answer| world.deliver(&Envelope { to: copy, ..answer }));
         assert!(world.run_until(20 * SECOND, |_| read.borrow().contains_key(&number(copy))));
         let value = read.borrow()[&number(copy)];
         assert!(matches!(value, Ok(222) | Err(_)), "{mode:?} read {value:?}");
