@@ -35,6 +35,8 @@ struct State {
     capacity_bytes: u64,
     /// How many more changes succeed before the power fails.
     changes_left: Option<u64>,
+    /// How many more writes find room, on a file system that needs some even to overwrite a block.
+    writes_left: Option<u64>,
     fail_next_flush: bool,
     /// How many reads were asked for, and which ones fail.
     reads: u64,
@@ -85,6 +87,7 @@ impl MemoryDisk {
             unflushed_names: Vec::new(),
             capacity_bytes: 1 << 40,
             changes_left: None,
+            writes_left: None,
             fail_next_flush: false,
             reads: 0,
             failing_reads: 0..0,
@@ -121,6 +124,12 @@ impl MemoryDisk {
     /// how to crash in the middle of a call: it returns an error, and then comes [`MemoryDisk::crash`].
     pub fn fail_after(&self, changes: u64) {
         self.0.lock().changes_left = Some(changes);
+    }
+
+    /// Lets this many more writes succeed, and finds no room for the others until [`MemoryDisk::mend`], even if they only overwrite.
+    /// So does a full file system that copies on write.
+    pub fn fill_up_after(&self, writes: u64) {
+        self.0.lock().writes_left = Some(writes);
     }
 
     /// Makes the next flush of a file fail, and lose part of what it was to save.
@@ -165,6 +174,7 @@ impl MemoryDisk {
     pub fn mend(&self) {
         let mut state = self.0.lock();
         state.changes_left = None;
+        state.writes_left = None;
         state.fail_next_flush = false;
     }
 
@@ -356,6 +366,9 @@ impl File for MemoryFile {
         assert_whole_blocks(offset, bytes.len());
         let range = offset as usize..offset as usize + bytes.len();
         let mut state = self.disk.change()?;
+        if let Some(left) = &mut state.writes_left {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
+        }
         let content = state.content(self.inode, range.end)?;
         let sectors = content.bytes[range.clone()].as_chunks::<SECTOR_BYTES>().0;
         for (start, sector) in range.clone().step_by(SECTOR_BYTES).zip(sectors) {

@@ -284,3 +284,50 @@ fn a_base_on_a_full_disk_that_goes_bad_has_not_cost_what_it_replaces() {
 fn empty_base(index: u64) -> Record {
     Record::Base { group: GROUP, file: None, at: entry(3, index).at, members: Box::default() }
 }
+
+/// A power loss tears a long frame, whose last entry is of a term that nothing else records. The start has no room to erase that.
+#[test]
+fn nothing_is_logged_until_what_a_torn_frame_has_left_is_erased() {
+    for writes in 0..4 {
+        let (disk, _) = before_its_record(|| {
+            let (disk, mut storage) = with_entries(0);
+            let long = Entry { data: vec![7; 1000].into(), ..entry(4, 51) };
+            storage
+                .log
+                .append(2, [long, entry(4, 52)].map(|entry| Record::Entry { group: GROUP, entry }).into());
+            (disk, storage)
+        });
+        let segment = names(&disk, "log").remove(0);
+        let frame = *starts_of(b"RECS", &disk.peek(&segment)).last().unwrap();
+        disk.tamper(&segment, |bytes| bytes[frame..][..256].fill(0));
+
+        disk.fill_up_after(0);
+        let (mut storage, _) = open(&disk);
+        disk.fill_up_after(writes);
+        // The term is used again.
+        let other = Entry { data: vec![8].into(), ..entry(4, 51) };
+        storage.log.append(1, vec![Record::Entry { group: GROUP, entry: other.clone() }]);
+        let flushed = DiskEvent::Flushed { batch: 1 };
+        let is_flushed = storage.run(Default::default()).unwrap().contains(&flushed);
+        assert_eq!(is_flushed, writes == 3, "the erasure, the frame and its record are one write each");
+        disk.mend();
+        assert_eq!(storage.run(Default::default()).unwrap().contains(&flushed), !is_flushed);
+
+        disk.crash();
+        assert_eq!(recall(&mut open(&disk.copy()).0, 51), [other]);
+        lose_the_record(&disk);
+        assert_eq!(open(&disk).1.loose, []);
+    }
+}
+
+/// So a term that anybody has heard of is never used again, and no loose entry passes for another of the same term.
+#[test]
+fn a_vote_is_remembered_though_its_frame_is_gone() {
+    let (disk, mut storage) = with_entries(1);
+    let before = all_files(&disk);
+    let vote = Record::State { group: GROUP, term: 4, vote: Some(1), commit: 50, blank: false };
+    storage.log.append(2, vec![vote.clone()]);
+    storage.run(Default::default()).unwrap();
+    names(&disk, "log").iter().for_each(|name| disk.tamper(name, |bytes| bytes.clone_from(&before[name])));
+    assert_eq!(open(&disk).1.remains.get(&GROUP).and_then(|it| it.state.clone()), Some(vote));
+}
