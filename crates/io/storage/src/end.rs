@@ -23,8 +23,8 @@ use crate::names::{Directory, Listing, Name, SegmentNumber};
 const HEADROOM_BYTES: usize = 256;
 /// The record's number, in front of the end and the catalogue.
 const NUMBER_BYTES: usize = 8;
-/// A new log's second slot has this name until both are flushed. No log begins at segment 0.
-const UNFINISHED: Name = Name::End { log: 0, slot: 1 };
+/// A new log's second slot has this number until both are flushed. While it has, the log has not begun.
+pub(crate) const UNFINISHED: u8 = 2;
 
 /// What the slots of one log say.
 pub(crate) struct Recorded {
@@ -41,10 +41,8 @@ pub(crate) struct Recorded {
 
 /// The newest log that begins before segment `before`, by its first segment.
 pub(crate) fn newest_log(listing: &Listing, before: SegmentNumber) -> Option<SegmentNumber> {
-    let has_begun = |&(log, slot): &(SegmentNumber, u8)| {
-        (1..before).contains(&log) && (slot == 1 || listing.segments.range(log..before).next().is_some())
-    };
-    listing.ends.keys().copied().rfind(has_begun).map(|(log, _)| log)
+    let has_begun = |&log: &SegmentNumber| log < before && !listing.ends.contains_key(&(log, UNFINISHED));
+    listing.ends.keys().map(|&(log, _)| log).rfind(has_begun)
 }
 
 /// `None` if neither slot can be read.
@@ -112,11 +110,13 @@ impl Recorder {
         let bytes = slot_bytes_for(directory, body.len() + HEADROOM_BYTES);
         let mut recorder = Recorder { log, next: 0, slot_bytes: [bytes; 2] };
         let mut write_both = || {
-            for name in [recorder.slot(0), UNFINISHED] {
-                recorder.write_to(directory, &mut *directory.create(name)?, &body)?;
-            }
+            let unfinished = Name::End { log, slot: UNFINISHED };
+            let mut second = directory.create(unfinished)?;
             directory.flush_names()?;
-            directory.rename(UNFINISHED, recorder.slot(1))?;
+            recorder.write_to(directory, &mut *directory.create(recorder.slot(0))?, &body)?;
+            recorder.write_to(directory, &mut *second, &body)?;
+            directory.flush_names()?;
+            directory.rename(unfinished, recorder.slot(1))?;
             directory.flush_names()
         };
         Ok(unless_full(write_both())?.map(|()| recorder))

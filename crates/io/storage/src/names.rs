@@ -8,6 +8,7 @@ use holdfast_wire::disk::FileId;
 use parking_lot::Mutex;
 
 use crate::disk::{Disk, File};
+use crate::end::UNFINISHED;
 use crate::error::{Doing, Result};
 
 /// Counts the log's segments from 1.
@@ -41,7 +42,10 @@ impl Name {
             ("checkpoint", file) => Name::Checkpoint(FileId::from_str_radix(file, 16).ok()?),
             ("end", rest) => {
                 let (log, slot) = rest.split_once('-').filter(|(log, _)| log.len() == 12)?;
-                Name::End { log: log.parse().ok()?, slot: slot.parse().ok().filter(|&slot| slot < 2)? }
+                Name::End {
+                    log: log.parse().ok()?,
+                    slot: slot.parse().ok().filter(|&slot| slot <= UNFINISHED)?,
+                }
             }
             _ => return None,
         };

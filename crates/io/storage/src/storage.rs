@@ -90,11 +90,11 @@ impl Storage {
                 unnamed.push(Name::Checkpoint(file));
             }
         }
-        let newest_log = end::newest_log(&listing, SegmentNumber::MAX);
         for (&(log, slot), &bytes) in &listing.ends {
-            if log == 0 || Some(log) > newest_log {
-                // That log never began.
-                unnamed.push(Name::End { log, slot });
+            if listing.ends.contains_key(&(log, end::UNFINISHED)) {
+                // That log never began, and the name that says so goes last.
+                directory.remove(Name::End { log, slot })?;
+                directory.flush_names()?;
             } else if log < ledger.log {
                 ledger.kept.insert(Name::End { log, slot }, bytes);
             }

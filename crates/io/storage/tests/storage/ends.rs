@@ -236,6 +236,17 @@ fn one_bad_block_in_each_slot_costs_nothing_and_the_record_is_healed() {
 }
 
 #[test]
+fn any_one_file_of_a_log_shows_that_the_disk_was_not_empty() {
+    let (original, _) = logged();
+    let files = [names(&original, "end"), names(&original, "log")].concat();
+    for kept in &files {
+        let disk = original.copy();
+        files.iter().filter(|&name| name != kept).for_each(|name| disk.remove(name).unwrap());
+        assert!(doubts(&disk).may_hide_entries, "{kept}");
+    }
+}
+
+#[test]
 fn a_record_that_vanishes_while_the_node_runs_is_written_again() {
     let (disk, mut storage) = with_entries(3);
     lose_the_record(&disk);

@@ -25,8 +25,8 @@ use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
 /// These have failed before, and are too rare for the sample.
-const REGRESSIONS: [u64; 7] =
-    [160_998, 237_527, 1_008_078, 1_157_731, 2_422_212, 1_000_117_090, 2_000_000_930];
+const REGRESSIONS: [u64; 8] =
+    [160_998, 237_527, 1_008_078, 1_157_731, 2_422_212, 1_000_117_090, 2_000_000_930, 2_000_018_578];
 /// From this seed on, segments are also cut short. The earlier ones must keep their stories.
 const FIRST_WITH_CUTS: u64 = 1_000_000_000;
 /// From this one on, blocks are also zeroed, and all faults also befall the end record.
@@ -206,6 +206,7 @@ impl History {
     }
 
     fn run(&mut self) -> Verdict {
+        let mut newest_log = None;
         for _ in 0..STARTS {
             if self.chance(0.25) {
                 self.disk.fail_after(self.random.random_range(0..12));
@@ -222,12 +223,25 @@ impl History {
                 self.disk.crash();
             }
             self.disk.mend();
+            newest_log = newest_log.max(self.newest_log());
             self.harm();
+            // With the last of that log's files the disk has become an old or an empty one, which no storage can see.
+            let newest_segment = names(&self.disk, "log").last().map(|name| name[4..].to_owned());
+            if self.newest_log().max(newest_segment) < newest_log {
+                return Ok(());
+            }
         }
         self.disk.read_well();
         self.is_refusing = false;
         self.disk.set_capacity(u64::MAX);
         self.start()?.map(drop).ok_or("a sound disk does not start")
+    }
+
+    /// The number of the first segment, as in the names, of the last log that has begun and that has a slot left.
+    fn newest_log(&self) -> Option<String> {
+        let slots = names(&self.disk, "end");
+        let mut logs = slots.iter().map(|name| name[4..16].to_owned());
+        logs.rfind(|log| !slots.contains(&format!("end-{log}-2")))
     }
 
     fn start(&mut self) -> std::result::Result<Option<Life>, &'static str> {
