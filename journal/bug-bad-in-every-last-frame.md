@@ -1,0 +1,3 @@
+# An entry that was bad in every last frame was lost in silence
+
+This is the bug that the case [last-frame](bug-last-frame.md) shows. Its cause, fix, test and cost are there.

@@ -1,0 +1,11 @@
+# Loose entries could pass for those of a term that was used again
+
+**How it showed.** By reading. A damaged last frame could hold the only record of a term. If the term was used again, the frame's other entries passed for the new leader's.
+
+**Cause.** A start dropped the frame with the term in it, counted as whole, and kept its entries as loose ones.
+
+**Fix.** A term that was reported is in [the end record](bug-last-frame.md), and is remembered whatever befalls its frame. A frame that was not reported is erased, entries and all. Entries are now loose only behind an unknown end, where the replica does not count as whole.
+
+**Test.** In storage, `ends::a_vote_is_remembered_though_its_frame_is_gone`, and `ends::nothing_is_logged_until_what_a_torn_frame_has_left_is_erased`, which uses the term again. A loose entry that adds a member in the middle of a campaign still has no test.
+
+**Cost.** That of the end record.

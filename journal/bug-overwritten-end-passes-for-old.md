@@ -1,0 +1,3 @@
+# A log whose end was overwritten passed for an old disk
+
+This is the bug that the case [blank-end](bug-blank-end.md) shows. Its cause, fix, test and cost are there.

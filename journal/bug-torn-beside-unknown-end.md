@@ -1,0 +1,3 @@
+# A torn frame beside an unknown end left a group lost
+
+This is the bug that the case [torn-beside-damage](bug-torn-beside-damage.md) shows. Its cause, fix, test and cost are there.

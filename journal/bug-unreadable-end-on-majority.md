@@ -1,0 +1,3 @@
+# Unreadable ends on two disks left a group lost
+
+This is the bug that the case [bad-block-ahead](bug-bad-block-ahead.md) shows. Its cause, fix, test and cost are there.
