@@ -53,8 +53,8 @@ pub(crate) struct Last {
 pub(crate) struct KnownEnd {
     pub end: Spot,
     pub recorder: Recorder,
-    /// The last frame is whole, and has yet to be recorded.
-    pub is_ahead: bool,
+    /// The last frame is whole, and this record of it has yet to be written.
+    pub owed_record: Option<Vec<u8>>,
     /// The slots have no damage.
     pub is_intact: bool,
     /// Blocks of the slots that must be erased first.
@@ -94,12 +94,10 @@ pub(crate) fn last_catalogue(
         // A later record is lost. Or these slots are older than the frames, which no power loss brings about.
         _ => return Ok(behind.with_an_unknown_end()),
     };
-    // No start has vouched for an earlier log's frame that was never recorded, and none can record it now.
-    let (catalogue, end) = match is_latest && (before != SegmentNumber::MAX || behind.hole.is_some()) {
-        true => (catalogue, end),
-        false => (behind.catalogue, behind.end),
-    };
-    let known = KnownEnd { end, recorder, is_ahead, is_intact, leftovers };
+    let (catalogue, end) =
+        if behind.hole.is_some() { (catalogue, end) } else { (behind.catalogue, behind.end) };
+    let owed_record = is_ahead.then(|| end::encode(end, &catalogue));
+    let known = KnownEnd { end, recorder, owed_record, is_intact, leftovers };
     Ok(Last { catalogue, tail: Tail::At(end), known: Some(known) })
 }
 

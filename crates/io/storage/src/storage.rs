@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::budget::Config;
 use crate::checkpoint::{self, Checkpoints};
 use crate::disk::Disk;
-use crate::end;
+use crate::end::{self, Recorder};
 use crate::error::{Doing, Result};
 use crate::identity::Identity;
 use crate::keeper::Keeper;
@@ -110,15 +110,12 @@ impl Storage {
         for segment in &ledger.written {
             head.insert(Head::open(&directory, *segment, ledger.head_offset)?).flush()?;
         }
-        if let Some(KnownEnd { end, mut recorder, is_ahead, is_intact, .. }) = known {
-            let record = end::encode(end, &ledger.catalogue);
-            if is_ahead
-                && !(recorder.reserve(&directory, &record)? && recorder.record(&directory, &record)?)
-            {
-                return Err(StorageFull.into()).doing("record", "the log's end");
-            }
-            ledger.recorder = Some(recorder);
-            ledger.owed_frames = if is_intact { u8::from(!earlier.is_empty()) } else { 2 };
+        for (known, _) in &earlier {
+            record_last_frame(&directory, known)?;
+        }
+        if let Some(known) = known {
+            ledger.recorder = Some(record_last_frame(&directory, &known)?);
+            ledger.owed_frames = if known.is_intact { u8::from(!earlier.is_empty()) } else { 2 };
         }
         unnamed.into_iter().try_for_each(|name| directory.remove(name))?;
         directory.flush_names()?;
@@ -191,4 +188,16 @@ fn clear_behind(
     }
     let behind = remnants::leftovers_behind(directory, listing, known.end)?;
     remnants::erase(directory, &[&known.leftovers[..], &behind].concat())
+}
+
+/// A frame that was found behind the record is recorded before the node vouches for it. The room for that was taken before the frame
+/// was written, so only a file system that cannot even overwrite keeps the node from starting.
+fn record_last_frame(directory: &Directory, known: &KnownEnd) -> Result<Recorder> {
+    let mut recorder = known.recorder;
+    if let Some(record) = &known.owed_record
+        && !(recorder.reserve(directory, record)? && recorder.record(directory, record)?)
+    {
+        return Err(StorageFull.into()).doing("record", "the log's end");
+    }
+    Ok(recorder)
 }

@@ -25,8 +25,17 @@ use crate::harness::{IDENTITY, names};
 
 const SAMPLE: Range<u64> = 0..3000;
 /// These have failed before, and are too rare for the sample.
-const REGRESSIONS: [u64; 8] =
-    [160_998, 237_527, 1_008_078, 1_157_731, 2_422_212, 1_000_117_090, 2_000_000_930, 2_000_018_578];
+const REGRESSIONS: [u64; 9] = [
+    160_998,
+    237_527,
+    1_008_078,
+    1_157_731,
+    2_422_212,
+    1_000_117_090,
+    2_000_000_930,
+    2_000_018_578,
+    2_000_144_320,
+];
 /// From this seed on, segments are also cut short. The earlier ones must keep their stories.
 const FIRST_WITH_CUTS: u64 = 1_000_000_000;
 /// From this one on, blocks are also zeroed, and all faults also befall the end record.
