@@ -17,14 +17,12 @@ use crate::catalogue::{Catalogue, Spot};
 use crate::disk::File;
 use crate::error::{Doing, Error, Result, unless_full};
 use crate::frame::{HEADER_BYTES, Header, Kind, Reader};
-use crate::names::{Directory, Listing, Name, SegmentNumber};
+use crate::names::{Directory, Listing, Name, SegmentNumber, UNFINISHED};
 
 /// A slot grows this much before it must, so that a disk that has filled up can still record the base that makes room.
 const HEADROOM_BYTES: usize = 256;
 /// The record's number, in front of the end and the catalogue.
 const NUMBER_BYTES: usize = 8;
-/// A new log's second slot has this number until both are flushed. While it has, the log has not begun.
-pub(crate) const UNFINISHED: u8 = 2;
 
 /// What the slots of one log say.
 pub(crate) struct Recorded {

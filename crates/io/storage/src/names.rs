@@ -8,11 +8,13 @@ use holdfast_wire::disk::FileId;
 use parking_lot::Mutex;
 
 use crate::disk::{Disk, File};
-use crate::end::UNFINISHED;
 use crate::error::{Doing, Result};
 
 /// Counts the log's segments from 1.
 pub(crate) type SegmentNumber = u64;
+
+/// A new log's second slot has this number until both are flushed. While it has, the log has not begun.
+pub(crate) const UNFINISHED: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Name {

@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use crate::budget::Config;
 use crate::checkpoint::{self, Checkpoints};
 use crate::disk::Disk;
-use crate::end::{self, Recorder};
+use crate::end::Recorder;
 use crate::error::{Doing, Result};
 use crate::identity::Identity;
 use crate::keeper::Keeper;
 use crate::ledger::{Ledger, Meter, Segment};
 use crate::log::{Head, Log};
-use crate::names::{Directory, Listing, Name, SegmentNumber};
+use crate::names::{Directory, Listing, Name, SegmentNumber, UNFINISHED};
 use crate::recall::Recall;
 use crate::remnants;
 use crate::replay::{Replayed, replay};
@@ -91,7 +91,7 @@ impl Storage {
             }
         }
         for (&(log, slot), &bytes) in &listing.ends {
-            if listing.ends.contains_key(&(log, end::UNFINISHED)) {
+            if listing.ends.contains_key(&(log, UNFINISHED)) {
                 // That log never began, and the name that says so goes last.
                 directory.remove(Name::End { log, slot })?;
                 directory.flush_names()?;
