@@ -112,3 +112,17 @@ of each of the 13.
 - A move that is redirected halfway, a node that returns to a home that it left, and the removal of nodes from the cluster.
 - Whether the timers let a recovery election finish. The model shows only that one can be won.
 - In the former design, accounts that are given at different times.
+
+## Without dismissal
+The model followed the code when dismissal was removed. It gained the root's outsiders, the rule on empty voters, the operator's word on a node that runs empty, and entries that end an admission.
+Two new kinds of faults show what those are for: any number of empty disks beside the old ones, and any number of old disks while one voter has everything. The walks that had been dropped
+[are back](bug-two-empty-disks-two-leaders.md), with two words of the operator's, and a walk's counterexample is now shrunk before it is printed.
+
+It found two holes in drafts of the rule on empty voters, each with one twin and one empty disk in a root of three. In both, the twin's successor was admitted by a recovery election whose entry the third voter never got.
+
+1. That voter still counted as having kept running. So a vote now ends that, but for elections among the same processes. The model does not keep that exception: the same processes have forgotten nothing.
+2. The empty voter counted as never admitted, by its own term, which it had lost. So every voter's term is looked at.
+
+The test that demanded a loss beside a twin and an *old* disk now demands the write, and is marked as expected to fail.
+One thing is kept from the enemy: beside an empty disk it has no old one from a time of a single voter. To that disk an emptied heir looks like a new learner, which is [an old disk in a group of one](bug-lone-root-old-disk.md).
+A vote in the founding now makes a disk whole, so nothing is found any more without the rule that a group has served only once it has committed.

@@ -1,10 +1,10 @@
 //! Spells without faults, in which every message between some processes arrives. They make up openings, and show that the
 //! group can recover.
 
-use super::Scope;
 use super::faults::Condition;
 use super::log::Set;
 use super::world::{Id, Step, World};
+use super::{Faults, Scope};
 
 /// Part of an opening. It consists of the model's own steps, and panics if the rules do not allow it.
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +106,14 @@ impl World {
     /// others, and they must be able to commit even if it steps down before it knows that.
     pub fn recovers(&self, scope: &Scope) -> bool {
         let mut present = self.present(scope);
+        // Beside a disk that was emptied, the group may wait for the operator.
+        let is_doubted = |id| {
+            self[id].condition == Condition::Emptied
+                || self[id].blank && !self[id].is_written_off && self.left.spoilings < scope.budget.spoilings
+        };
+        if scope.faults == Faults::EmptyBesideOld && present.iter().any(is_doubted) {
+            return true;
+        }
         // The word is there so that the others can do without those nodes, as long as their own disks are whole.
         let stay: Set = present.iter().filter(|&id| !self.word.gone.has(self[id].node)).collect();
         let is_trusted = |id| self.heeds_word(scope, id, stay) && self.is_member(id) && !self[id].blank;

@@ -1,10 +1,8 @@
 //! Ordinary elections, and recovery elections.
 
-use super::absentees::Absentees;
-use super::faults::Condition;
-use super::log::{Incarnation, Kind, MAX_NODES, Members, ORIGIN, Set, Start, Term};
+use super::log::{Entry, Incarnation, Kind, MAX_NODES, Members, ORIGIN, Set, Start, Term};
 use super::world::{Id, World};
-use super::{Design, Group, Rule, Scope};
+use super::{Design, Faults, Group, Rule, Scope};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Campaign {
@@ -19,6 +17,11 @@ pub struct Recovery {
     pub asked: Set,
     /// The voters whose disks are not known to be empty.
     whole: Set,
+    /// The voters with empty disks that are not written off, and those that have kept running.
+    doubted: Set,
+    kept_running: Set,
+    /// Those that had been in a later term than the candidate's log ends in.
+    in_later_terms: Set,
     has_served: bool,
     knows_newcomers: bool,
     to_admit: [Option<(Incarnation, Start)>; MAX_NODES],
@@ -30,6 +33,13 @@ pub struct Recovery {
     /// replaced since. Without twins nothing is put down as unsound, so that a slow election can gather many faults.
     pub machines: Set,
     pub unsound: Set,
+}
+
+/// Whose votes a recovery election needs. Nodes that are given up are in neither set.
+struct Electorate {
+    all_of: Set,
+    /// The root's nodes that are no members.
+    most_of: Set,
 }
 
 impl World {
@@ -56,14 +66,21 @@ impl World {
     }
 
     pub fn stand_for_recovery(&mut self, scope: &Scope, id: Id, term: Term) {
+        let in_later_terms = self.if_in_a_later_term(scope, id, id);
         self.follow(scope, id, term);
         // To be named, a twin must be awake now, and a group that has one voter bears no such fault.
         let is_lone =
             self.members(id).voters.len() == 1 && self.tree[self.committed].members.voters.len() == 1;
         let asked = self.ids().filter(|&it| !is_lone || self.may_wake(scope, it, Set::default())).collect();
-        let recovery = Recovery { asked, ..Recovery::default() };
+        let recovery = Recovery { asked, in_later_terms, ..Recovery::default() };
         self[id].campaign = Some(Campaign { recovery: Some(recovery), ..Campaign::default() });
         self.vote(scope, id, id);
+    }
+
+    /// The voter's node, or none. It is kept only where an empty disk may be doubted.
+    fn if_in_a_later_term(&self, scope: &Scope, id: Id, candidate: Id) -> Set {
+        let is_later = scope.faults == Faults::EmptyBesideOld && self[id].term > self[candidate].last.term;
+        is_later.then_some(self[id].node).into_iter().collect()
     }
 
     /// A vote that would not count is left out: it would only keep the voter from voting again.
@@ -85,9 +102,9 @@ impl World {
             self[candidate].term >= self[id].term
         };
         let is_up_to_date = self[candidate].last >= self[id].last || !scope.obeys(Rule::VoterComparesLogs);
-        let (electorate, absentees) = self.electorate(scope, candidate, recovery);
-        let answers_after_all = absentees.is_by_word && self.word.gone.has(self[id].node);
-        (electorate.has(self[id].node) || answers_after_all)
+        // A node that is given up may answer after all.
+        let electorate = self.electorate(scope, candidate, recovery, Set::default());
+        electorate.all_of.union(electorate.most_of).has(self[id].node)
             && (recovery.asked.has(id) || !scope.obeys(Rule::ElectionNamesItsVoters))
             && (self.votes_as_outsider(scope, id) || (is_new_term && is_up_to_date))
             && !self.knows_of_later_members(scope, id, candidate)
@@ -120,8 +137,7 @@ impl World {
         last_change > self[candidate].last && scope.obeys(Rule::VoterComparesTheLastChange)
     }
 
-    /// Who must vote in a recovery election, and whom it goes on without.
-    fn electorate(&self, scope: &Scope, candidate: Id, recovery: Recovery) -> (Set, Absentees) {
+    fn electorate(&self, scope: &Scope, candidate: Id, recovery: Recovery, gone: Set) -> Electorate {
         let applied = self.members(candidate);
         let pending = self.tree[self[candidate].last].members;
         let mut electorate = Set::default();
@@ -133,20 +149,28 @@ impl World {
         }
         let is_lone = applied.voters.len() == 1 && scope.obeys(Rule::LoneVoterAsksEveryNode);
         let is_founding = self[candidate].applied == ORIGIN && scope.obeys(Rule::FoundersAskEveryNode);
-        if scope.group == Group::Root && (is_lone || is_founding) {
-            electorate = electorate.union(if recovery.knows_newcomers {
-                Set::first(scope.nodes)
-            } else {
-                scope.founders
-            });
-        }
-        let absentees = self.absentees(scope, candidate, electorate, recovery.machines);
-        (electorate.minus(absentees.excused), absentees)
+        let nodes = if recovery.knows_newcomers { Set::first(scope.nodes) } else { scope.founders };
+        let (all_of, most_of) = match scope.group {
+            Group::Root if is_lone || is_founding => (electorate.union(nodes), Set::default()),
+            Group::Root
+                if applied.voters.len() > 1
+                    && self[candidate].applied != ORIGIN
+                    && scope.obeys(Rule::RootAsksOutsiders) =>
+            {
+                (electorate, nodes.minus(electorate))
+            }
+            _ => (electorate, Set::default()),
+        };
+        Electorate { all_of: all_of.minus(gone), most_of: most_of.minus(gone) }
     }
 
     pub fn vote(&mut self, scope: &Scope, id: Id, candidate: Id) {
         let mut campaign = self[candidate].campaign.expect("it stands");
         campaign.votes = campaign.votes.with(self[id].node);
+        if let Some(recovery) = campaign.recovery.as_mut().filter(|_| id != candidate) {
+            recovery.in_later_terms =
+                recovery.in_later_terms.union(self.if_in_a_later_term(scope, id, candidate));
+        }
         if campaign.recovery.is_none() || !self.votes_as_outsider(scope, id) {
             self.follow(scope, id, self[candidate].term);
             self[id].has_voted = true;
@@ -166,16 +190,27 @@ impl World {
         self.wake(scope, id);
         recovery.knows_newcomers |= voter.knows_newcomers;
         recovery.machines = recovery.machines.with(id);
-        if voter.condition != Condition::Sound && self.has_twins(scope) {
+        if voter.condition.counts() && self.has_twins(scope) {
             recovery.unsound = recovery.unsound.with(voter.node);
         }
         if !voter.blank && !is_outsider {
             recovery.whole = recovery.whole.with(voter.node);
+        } else if scope.faults == Faults::EmptyBesideOld && !voter.is_written_off {
+            recovery.doubted = recovery.doubted.with(voter.node);
+        }
+        if voter.has_kept_running && !is_outsider {
+            recovery.kept_running = recovery.kept_running.with(voter.node);
+        }
+        self[id].has_kept_running &= !scope.obeys(Rule::VoteEndsTheEvidence);
+        // A candidate with an empty log stands only if nobody says that the group has served.
+        if self.tree.entries().len() == 1 && !is_outsider && scope.obeys(Rule::FounderIsWhole) {
+            self[id].blank = false;
         }
         let evidence = if scope.obeys(Rule::ServingMeansCommitting) { voter.applied } else { voter.last };
         recovery.has_served |= evidence != ORIGIN
             || match scope.group {
                 Group::Home => self.committed != ORIGIN,
+                Group::Root if scope.faults == Faults::EmptyBesideOld => self.committed != ORIGIN,
                 Group::Root => voter.heard.is_some(),
             };
         if !voter.dropped && (!is_outsider || scope.obeys(Rule::OutsiderIsAdmittedToo)) {
@@ -191,24 +226,37 @@ impl World {
     fn has_won(&self, scope: &Scope, candidate: Id, campaign: Campaign) -> bool {
         let applied = self.members(candidate);
         let Some(recovery) = campaign.recovery else { return applied.has_quorum_in(campaign.votes) };
-        let (electorate, absentees) = self.electorate(scope, candidate, recovery);
-        if absentees.left_out.has(self[candidate].node) {
-            return false;
-        }
-        let has_the_votes = if scope.obeys(Rule::EveryVoterVotes) {
-            campaign.votes.covers(electorate)
+        let gone = self.absentees(scope, candidate, recovery.machines);
+        let Electorate { all_of, most_of } = self.electorate(scope, candidate, recovery, gone);
+        let has_the_members = if scope.obeys(Rule::EveryVoterVotes) {
+            campaign.votes.covers(all_of)
         } else {
-            campaign.votes.is_quorum_of(electorate)
+            campaign.votes.is_quorum_of(all_of)
         };
+        let has_the_votes =
+            has_the_members && (most_of == Set::default() || campaign.votes.is_quorum_of(most_of));
         let pending = self.tree[self[candidate].last].members;
-        let are_whole = |members: Members, rule| {
-            let overlaps_every_quorum = !members.has_quorum_without(recovery.whole.union(members.dismissed));
-            let are_all_whole = recovery.whole.covers(members.voters.minus(absentees.excused));
-            overlaps_every_quorum && (are_all_whole || !absentees.is_by_word) || !scope.obeys(rule)
+        let are_whole =
+            |members: Members, rule| !members.has_quorum_without(recovery.whole) || !scope.obeys(rule);
+        let is_in_doubt = |Entry { members, admitted, .. }: &Entry| {
+            let has_stayed_out = |&node: &u8| {
+                let suspects = if scope.obeys(Rule::LaterTermMayHaveAdmitted) {
+                    campaign.votes
+                } else {
+                    Set::of(&[node])
+                };
+                admitted[usize::from(node)].is_none()
+                    && campaign.votes.has(node)
+                    && !recovery.in_later_terms.meets(suspects)
+            };
+            let sure = recovery.kept_running.union(members.voters.iter().filter(has_stayed_out).collect());
+            // Otherwise the logs that lack those admissions may be old themselves.
+            let is_any_running = members.voters.meets(recovery.kept_running);
+            members.voters.meets(recovery.doubted) && (members.has_quorum_without(sure) || !is_any_running)
         };
-        let is_as_applied = (pending.voters, pending.dismissed) == (applied.voters, applied.dismissed);
         let has_the_disks = are_whole(applied, Rule::EnoughDisksAreWhole)
-            && (is_as_applied || are_whole(pending, Rule::EnoughPendingDisksAreWhole));
+            && (pending.voters == applied.voters || are_whole(pending, Rule::EnoughPendingDisksAreWhole))
+            && !(scope.obeys(Rule::EmptyVoterIsNoEvidence) && self.changes(candidate).any(is_in_doubt));
         let has_replaced_voter = scope.group == Group::Home
             && scope.obeys(Rule::ViewRefusesReplacedVoters)
             && recovery.first_replacement.is_some_and(|start| start <= recovery.newest_view);
@@ -219,6 +267,11 @@ impl World {
 
     fn win(&mut self, scope: &Scope, id: Id, campaign: Campaign) {
         self[id].campaign = None;
+        if campaign.recovery.is_some()
+            && matches!(scope.faults, Faults::AnyNumberEmpty | Faults::EmptyBesideOld)
+        {
+            self.forget_traceless_terms(scope);
+        }
         let winner = self[id];
         self.has_lost |= winner.term > self.committed.term && !self.tree.holds(winner.last, self.committed);
         self.has_two_leaders |= self.tree.entries().iter().any(|entry| entry.at.term == winner.term);
@@ -227,12 +280,10 @@ impl World {
         }
         let kind = if campaign.recovery.is_some() { Kind::AdmitsVoters } else { Kind::Empty };
         let members = self.members(id).all().union(self.tree[winner.last].members.all());
-        let left_out = campaign.recovery.map(|recovery| self.electorate(scope, id, recovery).1.left_out);
         let entry = self.tree.append(winner.last, winner.term, kind, winner.applied);
-        if let Some((recovery, left_out)) = campaign.recovery.zip(left_out) {
+        if let Some(recovery) = campaign.recovery {
             for node in members.iter() {
                 match recovery.to_admit[usize::from(node)] {
-                    _ if left_out.has(node) && entry.members.all().has(node) => entry.dismiss(node),
                     Some((incarnation, started)) => entry.admit(node, incarnation, started),
                     None => entry.admitted[usize::from(node)] = None,
                 }

@@ -2,7 +2,7 @@
 
 use super::accounts::Floor;
 use super::election::Recovery;
-use super::log::{Entry, NOBODY, ORIGIN, Position, Set};
+use super::log::{Entry, Kind, ORIGIN, Position, Set};
 use super::world::{Id, Process, World};
 use super::{Design, Faults, Group, Rule, Scope};
 
@@ -31,8 +31,21 @@ pub enum Condition {
     Sound,
     /// It may lack what its node has acknowledged.
     Spoiled,
+    /// The same, but it shows, and the operator has not written it off. Only with [`Faults::EmptyBesideOld`].
+    Emptied,
     /// Its twin has caught up.
     Replaced,
+}
+
+impl Condition {
+    /// Whether it is one of the bad disks that a group bears, once it takes part.
+    pub fn counts(self) -> bool {
+        matches!(self, Condition::Spoiled | Condition::Replaced)
+    }
+
+    fn may_have_forgotten(self) -> bool {
+        matches!(self, Condition::Spoiled | Condition::Emptied)
+    }
 }
 
 fn tolerance(voters: Set) -> u32 {
@@ -66,7 +79,8 @@ impl World {
 
     /// A group that shrank with spoiled disks would break the assumption after the event.
     pub fn bears_faults_with(&self, scope: &Scope, voters: Set) -> bool {
-        scope.faults == Faults::AnyNumberEmpty || self.spoiled().len() <= tolerance(voters)
+        matches!(scope.faults, Faults::AnyNumberEmpty | Faults::OneCopyLeft)
+            || self.spoiled().len() <= tolerance(voters)
     }
 
     pub fn end_fault(&mut self, scope: &Scope, id: Id) {
@@ -101,13 +115,13 @@ impl World {
 
     /// Whether the process may be admitted, or take part in a recovery election in which `unsound` already have.
     pub fn may_wake(&self, scope: &Scope, id: Id, unsound: Set) -> bool {
-        let more = if self[id].condition == Condition::Sound { unsound } else { unsound.with(self[id].node) };
+        let more = if self[id].condition.counts() { unsound.with(self[id].node) } else { unsound };
         scope.faults == Faults::TwinsAreFree || self.spoiled().covers(more) || self.bears(more)
     }
 
     /// The process is admitted, or takes part in a recovery election.
     pub fn wake(&mut self, scope: &Scope, id: Id) {
-        if self[id].condition == Condition::Replaced && scope.faults == Faults::Assumed {
+        if self[id].condition == Condition::Replaced && scope.faults != Faults::TwinsAreFree {
             self[id].condition = Condition::Spoiled;
         }
     }
@@ -129,14 +143,58 @@ impl World {
     }
 
     fn may_spoil(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
-        if scope.faults != Faults::AnyNumberEmpty {
-            return self.bears(Set::of(&[self[id].node]));
-        }
         let remembers = |other: Id| {
             scope.founders.has(self[other].node)
                 && (self[other].applied != ORIGIN || self[other].heard.is_some())
         };
-        disk == Disk::Empty && (scope.group == Group::Home || self.ids().any(|it| it != id && remembers(it)))
+        let has_a_copy = |other: Id| {
+            self[other].condition == Condition::Sound
+                && self.tree[self.committed].members.voters.has(self[other].node)
+                && self.tree.holds(self[other].last, self.committed)
+        };
+        let mut others = self.ids().filter(|&other| other != id);
+        match (scope.faults, disk) {
+            (Faults::AnyNumberEmpty, Disk::Empty) => scope.group == Group::Home || others.any(remembers),
+            (Faults::EmptyBesideOld, Disk::Empty) => true,
+            // A lone voter's disk bears no going back, and an emptied heir looks to it like a learner that has only just begun.
+            (Faults::EmptyBesideOld, Disk::Old { applied, .. })
+                if self.tree[applied].members.voters.len() == 1 =>
+            {
+                false
+            }
+            (Faults::OneCopyLeft, Disk::Old { .. }) => {
+                scope.voters.has(self[id].node) && others.any(has_a_copy)
+            }
+            (Faults::AnyNumberEmpty | Faults::OneCopyLeft, _) => false,
+            _ => self.bears(Set::of(&[self[id].node])),
+        }
+    }
+
+    /// Former voters can elect a leader, and commit its empty first entry, while another has already applied the change. If their disks
+    /// are then emptied, the term may be used again. That harms nobody if the term has left no trace: its leader is gone, it has
+    /// committed nothing but that entry, no log has any of it, and none can still get any. Such a term is taken out of the tree.
+    pub fn forget_traceless_terms(&mut self, scope: &Scope) {
+        for term in (1..=self.tree.entries().last().map_or(0, |entry| entry.at.term)).rev() {
+            let entries = || self.tree.entries().iter().filter(|entry| entry.at.term == term);
+            let Some(&first) = entries().next() else { continue };
+            let is_a_trace = |entry: &Entry| {
+                let may_be_committed = self.tree.holds(self.committed, entry.at)
+                    || entry.kind == Kind::Write && self.may_confirm(entry.at);
+                may_be_committed && entry.kind != Kind::Empty
+                    || self.tree.entries().iter().any(|later| later.base == entry.at)
+                    || self
+                        .ids()
+                        .any(|id| self[id].last == entry.at || self.may_append(scope, id, term, entry.at))
+            };
+            if !entries().any(is_a_trace) {
+                self.tree.remove_term(term);
+                self.reigns.retain(|reign| reign.last.term != term);
+                self.caught_up.iter_mut().filter(|at| at.term == term).for_each(|at| *at = first.base);
+                if self.committed.term == term {
+                    self.committed = first.base;
+                }
+            }
+        }
     }
 
     pub fn may_restart(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
@@ -184,17 +242,22 @@ impl World {
         };
         self[id] = match disk {
             Disk::Intact | Disk::Unflushed => self.as_flushed(scope, id),
+            // An old disk may have voted, so it counts until its node has caught up.
+            Disk::Empty if scope.faults == Faults::EmptyBesideOld && !before.condition.counts() => {
+                Process { blank: true, condition: Condition::Emptied, ..spoiled }
+            }
             Disk::Empty => Process { blank: true, ..spoiled },
             Disk::Old { last, applied } => {
-                let was_admitted = self.tree.prefixes(last).any(|at| {
-                    self.tree[at].admitted[usize::from(before.node)]
-                        .is_some_and(|it| it.incarnation != NOBODY)
-                }) && self.tree[last].admitted[usize::from(before.node)].is_some();
+                let admits = |at: Position| self.tree[at].admitted[usize::from(before.node)].is_some();
+                let was_admitted =
+                    self.tree.prefixes(last).any(admits) && self.tree[last].members.all().has(before.node);
                 let blank = scope.design == Design::Admissions && !was_admitted;
                 Process { term: last.term, last, applied, blank, ..spoiled }
             }
         };
         self[id].floor = Floor::at_start(scope);
+        self[id].has_kept_running = false;
+        self[id].is_written_off = false;
         if scope.registry {
             let start =
                 self.processes.iter().map(|it| it.started).chain([before.started]).max().unwrap_or(0) + 1;
@@ -249,12 +312,19 @@ impl World {
         self.latest_entries().all(|entry| !entry.members.all().has(self[id].node))
     }
 
-    /// A member that hears more only refuses more, so members hear nothing but that nodes have joined.
+    /// A member that hears more only refuses more, so voters hear nothing but that nodes have joined.
     pub fn may_hear(&self, scope: &Scope, id: Id) -> bool {
         let news = self.news(scope);
         let members = self.tree[news].members;
         let is_concerned = match scope.group {
             Group::Home => members.removed.has(self[id].node),
+            // Other nodes' notes matter only while a learner waits for them.
+            Group::Root
+                if members.voters.len() > 1
+                    && Self::wanted(scope, members).is_some_and(|it| it.1.meets(members.learners)) =>
+            {
+                !members.voters.has(self[id].node)
+            }
             Group::Root => scope.founders.union(members.removed).minus(members.all()).has(self[id].node),
         };
         let may_learn_of_newcomers =
@@ -262,7 +332,7 @@ impl World {
         let is_news = (is_concerned && self[id].heard < Some(news))
             || (may_learn_of_newcomers && !self[id].knows_newcomers);
         self.committed != ORIGIN
-            && (is_news || (self[id].condition == Condition::Spoiled && self.is_outside(id)))
+            && (is_news || (self[id].condition.may_have_forgotten() && self.is_outside(id)))
     }
 
     pub fn hear(&mut self, scope: &Scope, id: Id) {
@@ -283,7 +353,7 @@ impl World {
         }
         self[id].knows_newcomers = self.has_newcomers(scope);
         self[id].heard = (scope.group == Group::Root || news != ORIGIN).then_some(news);
-        if self[id].condition == Condition::Spoiled && self.is_outside(id) {
+        if self[id].condition.may_have_forgotten() && self.is_outside(id) {
             self.end_fault(scope, id);
         }
     }

@@ -11,9 +11,6 @@ pub type Incarnation = u8;
 /// A place in the order in which the root registered processes. Always 0 in a scope without the registry.
 pub type Start = u8;
 
-/// What a dismissal admits in a member's place.
-pub const NOBODY: Incarnation = Incarnation::MAX;
-
 /// A set of nodes, or of processes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Set(pub(super) u16);
@@ -114,8 +111,6 @@ pub struct Members {
     pub voters: Set,
     pub learners: Set,
     pub removed: Set,
-    /// The members for which nobody is admitted, because they fell silent.
-    pub dismissed: Set,
     /// Joint consensus: a voter that leaves and the one that takes its place, who count as one if both agree.
     pub swap: Option<(Node, Node)>,
     /// The entry that made these the members.
@@ -182,12 +177,6 @@ pub struct Entry {
 impl Entry {
     pub fn admit(&mut self, node: Node, incarnation: Incarnation, started: Start) {
         self.admitted[usize::from(node)] = Some(Admission { incarnation, started, at: self.at });
-        self.members.dismissed = self.members.dismissed.without(node);
-    }
-
-    pub fn dismiss(&mut self, node: Node) {
-        self.admit(node, NOBODY, self.admitted[usize::from(node)].map_or(0, |former| former.started));
-        self.members.dismissed = self.members.dismissed.with(node);
     }
 
     pub fn previous(&self) -> Position {
@@ -239,6 +228,10 @@ impl Tree {
     /// The log that ends at `last` and its prefixes, longest first, without the empty one.
     pub fn prefixes(&self, last: Position) -> impl Iterator<Item = Position> {
         std::iter::successors(Some(last), |&at| Some(self[at].previous())).take_while(|&at| at != ORIGIN)
+    }
+
+    pub fn remove_term(&mut self, term: Term) {
+        self.0.retain(|entry| entry.at.term != term);
     }
 
     pub fn writes_of(&mut self, term: Term) -> impl Iterator<Item = &mut Entry> {

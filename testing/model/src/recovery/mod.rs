@@ -29,7 +29,7 @@ mod world;
 pub use self::calm::Scene;
 pub use self::faults::Disk;
 pub use self::log::{Position, Set};
-pub use self::sample::sample;
+pub use self::sample::{sample, shrink};
 pub use self::world::Step;
 
 /// The property of election safety.
@@ -41,7 +41,7 @@ pub const STAMPS_ARE_FRESH: &str = "a stamp's tally shows that no later leader w
 /// The property of liveness, checked from every state if [`Scope::liveness`] is set.
 pub const RECOVERS: &str = "the group recovers when everybody is present";
 
-/// The clauses of the design. Each can be left out. The tests name three without which nothing is found to fail.
+/// The clauses of the design. Each can be left out. The tests name four without which nothing is found to fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     /// A start cannot tell whether its disk is old, so it never inherits the admission of the one before.
@@ -103,26 +103,20 @@ pub enum Rule {
     /// Without it, a group counts as having served once any log has an entry.
     ServingMeansCommitting,
 
-    /// A recovery election goes on without a member only if the candidate knows its dismissal to be committed.
-    OnlyACommittedDismissalExcuses,
-    /// It needs the member again as soon as a later entry admits it, committed or not.
-    LoggedReturnEndsTheExcuse,
-    /// The winner admits no member that any of its configurations dismisses. The others must commit that by themselves.
-    WinnerKeepsDismissals,
-    /// A lone voter can admit a learner and promote it by itself, so its learners vote even if they are dismissed.
-    LoneVoterExcusesNobody,
-    /// No dismissal or change leaves the voters that are not dismissed without a quorum.
-    QuorumRemains,
+    /// An empty voter holds the election up, unless every quorum has a replica that has kept running or the operator writes it off.
+    EmptyVoterIsNoEvidence,
+    /// A replica that has voted in a recovery election has kept running only for that one, until it is admitted again. It may
+    /// have voted beside the successor of a twin. The code lets it count in later ones among the same processes.
+    VoteEndsTheEvidence,
+    /// A voter that no log admits needs no such replica beside it. But not if any voter has been in a later term than the best log
+    /// shows, since an election may have admitted it then. Without the rule, only its own term is looked at.
+    LaterTermMayHaveAdmitted,
+    /// A vote in the founding makes a disk whole. Otherwise a founder that missed the first entry would need the operator.
+    FounderIsWhole,
     /// The operator's word to the root holds only for the processes that ran when it was given.
     WordNamesItsVoters,
     /// Nor does it hold once anybody has been admitted since.
     WordEndsWithAnAdmission,
-    /// If those who count are too few without the node that was given up, the dismissed vote and are admitted.
-    WordRecallsTheDismissed,
-    /// It admits no more of them than a quorum needs, so its entry is committed only once every voter that counted has it.
-    RecallIsLeast,
-    /// If such a recall is cut short, the next winner finishes it. To keep both dismissals would leave no quorum.
-    RecallOutlastsTheWord,
     /// A voter and its heir share a seat for a while. Without it, one entry puts the heir in the voter's place.
     SwapIsJoint,
 
@@ -138,6 +132,10 @@ pub enum Rule {
     LoneVoterWaitsForNotes,
     /// Those notes must also show that the root has shrunk to one voter.
     NotesShowTheLoneVoter,
+    /// Any root's recovery election needs more than half of the nodes that are no members.
+    RootAsksOutsiders,
+    /// The root promotes a learner only when half of the nodes that are no voters have noted it.
+    PromotionWaitsForNotes,
     /// Empty disks found a root only if no node remembers an earlier one.
     FoundersAskEveryNode,
     /// No voter leaves until all who stay have the last change.
@@ -177,6 +175,12 @@ pub enum Faults {
     TwinsAreFree,
     /// Any number, but only by being emptied, and some node remembers that the group has served.
     AnyNumberEmpty,
+    /// As [`Faults::Assumed`], and beside those any number of empty disks, until the operator writes them off. No old
+    /// disk is from a time of one voter. The nodes' markers
+    /// show that the group has served. With the other kinds of faults, every empty disk is written off at once.
+    EmptyBesideOld,
+    /// Any number of the first voters may have old disks, while another voter has all that is committed.
+    OneCopyLeft,
 }
 
 /// How often each kind of step may be taken after the opening. Other steps are not limited.
@@ -190,11 +194,11 @@ pub struct Budget {
     pub writes: u8,
     /// Entries that admit an incarnation.
     pub admissions: u8,
+    /// Entries that end an admission, and put none in its place.
+    pub endings: u8,
     /// Entries that change the members.
     pub changes: u8,
-    /// Entries that dismiss a member.
-    pub dismissals: u8,
-    /// Times that the operator gives a node up. That node counts as a spoiled disk, and runs on.
+    /// Times that the operator gives up a node, which runs on, or an empty disk. Either counts as a spoiled disk.
     pub words: u8,
     /// With the disk intact.
     pub restarts: u8,

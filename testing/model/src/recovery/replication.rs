@@ -2,7 +2,7 @@
 
 use super::log::{Entry, Kind, MAX_NODES, Members, Node, Position, Set, Term};
 use super::world::{Id, Process, World};
-use super::{Design, Group, Rule, Scope};
+use super::{Design, Faults, Group, Rule, Scope};
 
 /// One leader's time in office. It outlasts the leader if its messages may be late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -137,6 +137,7 @@ impl World {
         self[id].blank &= scope.obeys(Rule::BlankLastsUntilAdmission);
         let Some(at) = self.admitted_by(id) else { return };
         self[id].blank = false;
+        self[id].has_kept_running = scope.faults == Faults::EmptyBesideOld;
         let node = usize::from(self[id].node);
         // A former leader's late message does not bring a twin up to date once the group has recovered without it.
         let is_overtaken = |entry: &Entry| entry.kind == Kind::AdmitsVoters && entry.at > at;
@@ -235,6 +236,19 @@ impl World {
         }
     }
 
+    pub fn may_end_admission(&self, leader: Id, node: Node) -> bool {
+        self.serving(leader).is_some_and(|reign| {
+            !self.has_pending_change(reign)
+                && node != reign.node
+                && self.tree[reign.last].admitted[usize::from(node)].is_some()
+        })
+    }
+
+    pub fn end_admission(&mut self, leader: Id, node: Node) {
+        self.propose(leader, Kind::Admits).admitted[usize::from(node)] = None;
+        self.reign_mut(leader).expect("it leads").matched[usize::from(node)] = 0;
+    }
+
     /// The move that is under way, if any, and the voters that it wants.
     pub fn wanted(scope: &Scope, members: Members) -> Option<(u8, Set)> {
         let mut moves = (0..).zip(scope.moves.iter().copied()).skip(usize::from(members.moves_done));
@@ -261,7 +275,6 @@ impl World {
             members.learners = members.learners.with(leaver);
         } else if let Some(unwanted) = members.learners.minus(wanted).iter().next() {
             members.learners = members.learners.without(unwanted);
-            members.dismissed = members.dismissed.without(unwanted);
             members.removed = members.removed.with(unwanted);
         } else if let Some(new) = wanted.minus(members.all()).iter().next() {
             if !self.have_joined || self.waits_for_notes(scope, members) {
@@ -270,6 +283,9 @@ impl World {
             members.learners = members.learners.with(new);
         } else if members.learners != Set::default() {
             let ready = members.learners.iter().find(is_ready)?;
+            if self.waits_for_half_the_notes(scope, members) {
+                return None;
+            }
             members.learners = members.learners.without(ready);
             let seats = members.voters.len();
             let leaver = members.voters.minus(wanted).iter().min_by_key(|&node| node == reign.node);
@@ -292,8 +308,7 @@ impl World {
             members.voters = members.voters.without(leaver);
             members.learners = members.learners.with(leaver);
         }
-        let keeps_quorum = members.has_quorum_without(members.dismissed) || !scope.obeys(Rule::QuorumRemains);
-        (keeps_quorum && self.bears_faults_with(scope, members.voters)).then_some(members)
+        self.bears_faults_with(scope, members.voters).then_some(members)
     }
 
     fn waits_for_notes(&self, scope: &Scope, members: Members) -> bool {
@@ -307,6 +322,17 @@ impl World {
             && scope.obeys(Rule::LoneVoterWaitsForNotes)
             && members.all().len() == 1
             && !scope.founders.union(members.removed).minus(members.voters).iter().all(has_noted)
+    }
+
+    fn waits_for_half_the_notes(&self, scope: &Scope, members: Members) -> bool {
+        let has_noted =
+            |&node: &Node| self.processes.iter().any(|it| it.node == node && it.heard >= Some(members.at));
+        let others = Set::first(scope.nodes).minus(members.voters);
+        scope.design == Design::Admissions
+            && scope.group == Group::Root
+            && scope.obeys(Rule::PromotionWaitsForNotes)
+            && members.voters.len() > 1
+            && 2 * others.iter().filter(has_noted).count() < others.len() as usize
     }
 
     pub fn reconfigure(&mut self, scope: &Scope, leader: Id) {

@@ -6,7 +6,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use stateright::{Checker, Chooser, HasDiscoveries, Model};
+use stateright::{Checker, Chooser, Expectation, HasDiscoveries, Model};
 
 use super::Scope;
 use super::log::Set;
@@ -27,7 +27,7 @@ struct Spell {
     rng: StdRng,
     steps_left: u32,
     cut_off: Set,
-    /// For elections, recoveries, writes, admissions, changes, news, restarts, twins, late messages and dismissals.
+    /// For elections, recoveries, writes, admissions, changes, news, restarts, twins, late messages and absentees.
     weights: [f64; 10],
 }
 
@@ -42,7 +42,7 @@ impl Spell {
     }
 
     fn weight(&self, world: &World, step: Step) -> f64 {
-        let [elections, recoveries, writes, admissions, changes, news, restarts, twins, late, dismissals] =
+        let [elections, recoveries, writes, admissions, changes, news, restarts, twins, late, words] =
             self.weights;
         let reach = |id| if self.cut_off.has(id) { 1e-4 } else { 1.0 };
         match step {
@@ -57,8 +57,9 @@ impl Spell {
             Step::Commit { .. } | Step::Confirm { .. } | Step::Publish | Step::Join => 1.0,
             Step::Write { .. } => writes * 0.1,
             Step::Admit { id, .. } => reach(id) * admissions.sqrt(),
-            Step::Dismiss { node, .. } => dismissals * if self.cut_off.has(node) { 1.0 } else { 0.02 },
-            Step::GiveUp { .. } => dismissals * 0.003,
+            Step::EndAdmission { node, .. } => words * if self.cut_off.has(node) { 1.0 } else { 0.02 },
+            Step::GiveUp { id } => words * if self.cut_off.has(id) { 0.1 } else { 0.003 },
+            Step::WriteOff { .. } => words * 0.1,
             Step::Reconfigure { .. } => changes.sqrt(),
             Step::Hear { id } => reach(id) * news,
             Step::Restart { .. } => restarts * 0.003,
@@ -87,4 +88,35 @@ impl Chooser<Scope> for Spells {
         let weighted: Vec<_> = steps.iter().map(|&step| spell.weight(world, step)).enumerate().collect();
         weighted.choose_weighted(&mut spell.rng, |it| it.1).expect("every weight is positive").0
     }
+}
+
+/// Leaves out steps of a counterexample for as long as it stays one. A walk's own is too long to read.
+pub fn shrink(scope: Scope, mut steps: Vec<Step>) -> Vec<Step> {
+    let start = scope.init_states().remove(0);
+    let properties = scope.properties();
+    let is_breach = |world: &World| {
+        properties.iter().any(|it| it.expectation == Expectation::Always && !(it.condition)(&scope, world))
+    };
+    // The steps that can still be taken, up to the breach.
+    let replay = |steps: &[Step]| {
+        let mut world = start.clone();
+        let mut taken = Vec::new();
+        for &step in steps {
+            let mut offered = Vec::new();
+            scope.actions(&world, &mut offered);
+            if offered.contains(&step) {
+                world = scope.next_state(&world, step)?;
+                taken.push(step);
+                if is_breach(&world) {
+                    return Some(taken);
+                }
+            }
+        }
+        None
+    };
+    let without = |steps: &[Step], nth| replay(&[&steps[..nth], &steps[nth + 1..]].concat());
+    while let Some(fewer) = (0..steps.len()).find_map(|nth| without(&steps, nth)) {
+        steps = fewer;
+    }
+    steps
 }

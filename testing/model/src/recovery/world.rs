@@ -68,8 +68,8 @@ pub enum Step {
         /// The member's machine.
         id: Id,
     },
-    /// A leader logs that nobody is admitted for a member.
-    Dismiss {
+    /// A leader logs that nobody is admitted for a member. That excuses no vote.
+    EndAdmission {
         /// The leader's machine.
         leader: Id,
         /// The member, which may be alive and well.
@@ -78,6 +78,11 @@ pub enum Step {
     /// The operator says that a node is gone for good, rightly or not.
     GiveUp {
         /// The node's machine.
+        id: Id,
+    },
+    /// The operator says that the former disk of a process that runs empty is gone for good.
+    WriteOff {
+        /// Its machine.
         id: Id,
     },
     /// A leader logs the next change on the way to the wanted voters.
@@ -131,6 +136,9 @@ pub struct Process {
     /// The last change that it knows to be committed.
     pub applied: Position,
     pub blank: bool,
+    /// It has been admitted since it started. Kept only where an empty disk may be doubted.
+    pub has_kept_running: bool,
+    pub is_written_off: bool,
     /// It was removed from a home, and has no replica.
     pub dropped: bool,
     /// The last change of members by its view, or by its note of the root.
@@ -272,7 +280,8 @@ impl World {
             Step::Write { leader } => self.may_write(scope, leader),
             Step::Confirm { at } => self.may_confirm(at),
             Step::Admit { leader, id } => self.may_admit(scope, leader, id),
-            Step::Dismiss { leader, node } => self.may_dismiss(scope, leader, node),
+            Step::WriteOff { id } => self.may_write_off(scope, id),
+            Step::EndAdmission { leader, node } => self.may_end_admission(leader, node),
             Step::GiveUp { id } => self.may_give_up(scope, id),
             Step::Reconfigure { leader } => self.next_members(scope, leader).is_some(),
             Step::Publish => self.may_publish(scope),
@@ -294,7 +303,8 @@ impl World {
             Step::Write { leader } => _ = self.propose(leader, Kind::Write),
             Step::Confirm { at } => self.confirm(at),
             Step::Admit { leader, id } => self.admit(scope, leader, id),
-            Step::Dismiss { leader, node } => self.dismiss(leader, node),
+            Step::WriteOff { id } => self.write_off(id),
+            Step::EndAdmission { leader, node } => self.end_admission(leader, node),
             Step::GiveUp { id } => self.give_up(scope, id),
             Step::Reconfigure { leader } => self.reconfigure(scope, leader),
             Step::Publish => self.view = self.tree[self.committed].members.at,
@@ -324,6 +334,7 @@ impl World {
         for id in self.ids() {
             offer(Step::Hear { id });
             offer(Step::GiveUp { id });
+            offer(Step::WriteOff { id });
             for term in self[id].term + 1..=self.highest_term() + 1 {
                 offer(Step::Stand { id, term });
                 offer(Step::StandForRecovery { id, term });
@@ -343,7 +354,7 @@ impl World {
                 offer(Step::Commit { leader: id });
                 offer(Step::Write { leader: id });
                 offer(Step::Reconfigure { leader: id });
-                (0..scope.nodes).for_each(|node| offer(Step::Dismiss { leader: id, node }));
+                (0..scope.nodes).for_each(|node| offer(Step::EndAdmission { leader: id, node }));
                 self.ids().for_each(|other| offer(Step::Admit { leader: id, id: other }));
             }
             for disk in self.disks(id) {
@@ -367,9 +378,9 @@ impl Budget {
             Step::StandForRecovery { .. } => &mut self.recoveries,
             Step::Write { .. } => &mut self.writes,
             Step::Admit { .. } => &mut self.admissions,
+            Step::EndAdmission { .. } => &mut self.endings,
             Step::Reconfigure { .. } => &mut self.changes,
-            Step::Dismiss { .. } => &mut self.dismissals,
-            Step::GiveUp { .. } => &mut self.words,
+            Step::GiveUp { .. } | Step::WriteOff { .. } => &mut self.words,
             Step::Restart { disk: Disk::Intact | Disk::Unflushed, .. } => &mut self.restarts,
             Step::Restart { .. } => &mut self.spoilings,
             Step::Twin { .. } => &mut self.twins,
@@ -435,12 +446,13 @@ impl Model for Scope {
                 },
             ));
         }
-        if recoveries > 0 && self.budget.dismissals + self.budget.words > 0 {
+        if recoveries > 0 && self.budget.words > 0 {
             properties.push(Property::sometimes(
                 "a recovery election leaves a member out, and the others commit",
                 |_, world: &World| {
                     let entry = &world.tree[world.committed];
-                    entry.kind == Kind::AdmitsVoters && entry.members.dismissed != Set::default()
+                    let is_left_out = |node: Node| entry.admitted[usize::from(node)].is_none();
+                    entry.kind == Kind::AdmitsVoters && entry.members.voters.iter().any(is_left_out)
                 },
             ));
         }

@@ -2,10 +2,13 @@
 
 use std::time::Instant;
 
+use holdfast_known::known_issue;
 use holdfast_model::recovery::{
     Budget, Design, Disk, Faults, Group, NOTHING_LOST, Position, RECOVERS, Rule, STAMPS_ARE_FRESH, Scene,
-    Scope, Set, Step, sample,
+    Scope, Set, Step, sample, shrink,
 };
+
+use stateright::Model;
 
 use crate::{assert_story, fails, holds};
 
@@ -14,8 +17,8 @@ const NONE: Budget = Budget {
     recoveries: 0,
     writes: 0,
     admissions: 0,
+    endings: 0,
     changes: 0,
-    dismissals: 0,
     words: 0,
     restarts: 0,
     spoilings: 0,
@@ -64,7 +67,10 @@ fn survives(scope: Scope, steps: usize, threads: usize) {
     let began = Instant::now();
     let verdict = sample(scope, steps, threads);
     println!("{} random steps in {:.0?}: {scope:?}", verdict.states, began.elapsed());
-    assert!(verdict.counterexample.is_none() && verdict.never_seen.is_empty(), "{scope:?}: {verdict:?}");
+    if let Some(found) = verdict.counterexample {
+        panic!("{scope:?}: not so that {}: {:?}", found.property, shrink(scope, found.steps));
+    }
+    assert!(verdict.never_seen.is_empty(), "{scope:?}: never seen: {:?}", verdict.never_seen);
 }
 
 const TWIN: Scope = home(3, Budget { elections: 1, writes: 1, admissions: 1, twins: 1, ..NONE });
@@ -182,9 +188,7 @@ fn a_founding_that_is_cut_short_can_be_repeated() {
     let budget = Budget { recoveries: 1, elections: 1, spoilings: 1, ..NONE };
     let scope = Scope { opening: &[], liveness: true, ..root(3, budget) };
     holds(scope, 2);
-    for rule in
-        [Rule::ServingMeansCommitting, Rule::WinnerTalksToItsVoters, Rule::MemberMaySayThatItIsAdmitted]
-    {
+    for rule in [Rule::WinnerTalksToItsVoters, Rule::MemberMaySayThatItIsAdmitted] {
         assert_eq!(fails(Scope { without: Some(rule), ..scope }).property, RECOVERS);
     }
 }
@@ -220,7 +224,7 @@ fn the_root_shrinks_to_one_voter_and_grows_again() {
     let opening = const { &[FOUNDED, Scene::Step(Step::Join)] };
     let moves = const { &[Set::of(&[0]), Set::of(&[0, 2])] };
     let budget = Budget { changes: 4, restarts: 0, ..GROWTH };
-    needs(Scope { nodes: 3, moves, opening, ..root(2, budget) }, &[Rule::NotesShowTheLoneVoter]);
+    needs(Scope { nodes: 5, moves, opening, ..root(2, budget) }, &[Rule::NotesShowTheLoneVoter]);
 }
 
 /// Node 0 stands just as it is removed. The only vote that it lacks is that of node 1, whose replaced twin is asleep.
@@ -302,11 +306,22 @@ fn a_home_bears_a_woken_twin_beside_an_old_disk() {
     needs(REPLACED, &[Rule::ViewRefusesReplacedVoters]);
 }
 
-/// The root has no view to ask. So a twin that votes in its recovery election is the one old disk that it can bear.
 #[test]
-fn the_root_cannot_bear_a_woken_twin_beside_an_old_disk() {
-    assert_eq!(fails(Scope { group: Group::Root, ..REPLACED }).property, NOTHING_LOST);
+fn the_root_bears_a_woken_twin_as_its_one_old_disk() {
     holds(Scope { group: Group::Root, faults: Faults::Assumed, registry: false, ..REPLACED }, 2);
+}
+
+/// The root has no view to ask, and no log in reach has the successor.
+#[test]
+fn the_root_bears_a_woken_twin_beside_an_old_disk() {
+    known_issue("twin-beside-old-disks", NOTHING_LOST, || holds(Scope { group: Group::Root, ..REPLACED }, 1));
+}
+
+/// The twin has kept running, and so has node 2, which voted beside its successor.
+#[test]
+fn the_root_bears_a_woken_twin_beside_an_empty_disk() {
+    let scope = Scope { group: Group::Root, faults: Faults::EmptyBesideOld, ..REPLACED };
+    needs(scope, &[Rule::VoteEndsTheEvidence]);
 }
 
 #[test]
@@ -324,73 +339,110 @@ fn two_woken_twins_do_not_recover_with_a_replica_that_knows_their_successors() {
     needs(Scope { opening, budget, ..REPLACED }, &[Rule::LogRefusesReplacedVoters]);
 }
 
+/// Any two of three may go back, since the election waits for the third.
 #[test]
-fn two_recover_without_a_member_whose_dismissal_is_committed() {
-    let budget = Budget { dismissals: 1, recoveries: 1, writes: 1, spoilings: 1, ..NONE };
-    needs(Scope { liveness: true, ..root(3, budget) }, &[Rule::OnlyACommittedDismissalExcuses]);
+fn two_old_disks_do_not_recover_without_the_last_copy() {
+    let budget = Budget { admissions: 1, recoveries: 1, restarts: 1, spoilings: 2, ..NONE };
+    needs(Scope { faults: Faults::OneCopyLeft, ..root(3, budget) }, &[Rule::EveryVoterVotes]);
 }
 
+/// Node 3 has taken the place of node 2, which has heard nothing of that.
 #[test]
-fn no_dismissal_costs_the_quorum() {
-    let scope = Scope { liveness: true, ..root(3, Budget { dismissals: 2, ..NONE }) };
+fn the_roots_former_members_do_not_recover_by_themselves() {
+    let scope = Scope {
+        nodes: 4,
+        founders: Set::first(4),
+        moves: const { &[Set::of(&[0, 1, 3])] },
+        opening: const { &[FOUNDED, calm(&[0, 1, 3], 4)] },
+        faults: Faults::OneCopyLeft,
+        ..root(3, Budget { recoveries: 1, spoilings: 2, ..NONE })
+    };
+    needs(scope, &[Rule::RootAsksOutsiders]);
+}
+
+/// The same among six nodes, where the former members need not ask node 3.
+#[test]
+fn a_node_that_they_ask_has_noted_the_newcomer() {
+    let scope = Scope {
+        nodes: 6,
+        founders: Set::first(6),
+        moves: const { &[Set::of(&[0, 1, 3])] },
+        opening: const { &[FOUNDED, calm(&[0, 1, 3, 4], 2)] },
+        faults: Faults::OneCopyLeft,
+        ..root(3, Budget { recoveries: 1, spoilings: 2, ..NONE })
+    };
     holds(scope, 2);
-    assert_eq!(fails(Scope { without: Some(Rule::QuorumRemains), ..scope }).property, RECOVERS);
-}
-
-/// Node 0 leads, and both it and node 1 know that node 2 is dismissed.
-const DISMISSED: &[Scene] = &[FOUNDED, Scene::Step(Step::Dismiss { leader: 0, node: 2 }), calm(&[0, 1], 0)];
-
-#[test]
-fn a_member_that_returns_is_needed_again() {
-    let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 1, ..NONE };
-    needs(Scope { opening: DISMISSED, ..root(3, budget) }, &[Rule::LoggedReturnEndsTheExcuse]);
+    // Nodes 4 and 5 hear nothing. The rule then lets no promotion happen, and without it they let the former members by.
+    let unheard = Scope { opening: const { &[FOUNDED, calm(&[0, 1, 3], 2)] }, ..scope };
+    assert!(std::panic::catch_unwind(|| unheard.init_states()).is_err());
+    fails(Scope { without: Some(Rule::PromotionWaitsForNotes), ..unheard });
 }
 
 #[test]
-fn a_recovery_election_brings_no_dismissed_member_back() {
-    let budget = Budget { admissions: 1, recoveries: 2, spoilings: 1, ..NONE };
-    needs(Scope { opening: DISMISSED, ..root(3, budget) }, &[Rule::WinnerKeepsDismissals]);
+fn an_empty_voter_does_not_help_an_old_disk_to_win() {
+    let budget = Budget { recoveries: 1, writes: 1, words: 1, spoilings: 2, ..NONE };
+    for scope in [home(3, budget), root(3, budget), root(2, Budget { words: 0, ..budget })] {
+        needs(
+            Scope { faults: Faults::EmptyBesideOld, liveness: true, ..scope },
+            &[Rule::EmptyVoterIsNoEvidence],
+        );
+    }
 }
 
 #[test]
-fn empty_disks_are_noticed_beside_a_dismissed_member() {
+fn a_founder_that_missed_the_first_entry_needs_no_operator() {
+    let budget = Budget { recoveries: 1, restarts: 1, ..NONE };
+    let scope = Scope { opening: &[], faults: Faults::EmptyBesideOld, liveness: true, ..root(3, budget) };
+    holds(scope, 2);
+    assert_eq!(fails(Scope { without: Some(Rule::FounderIsWhole), ..scope }).property, RECOVERS);
+}
+
+/// Node 0 leads, and both it and node 1 know that node 2 is not admitted.
+const UNADMITTED: &[Scene] =
+    &[FOUNDED, Scene::Step(Step::EndAdmission { leader: 0, node: 2 }), calm(&[0, 1], 0)];
+
+#[test]
+fn an_ended_admission_lets_no_empty_voter_help_an_old_disk() {
     let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 2, ..NONE };
-    let scope = Scope { opening: DISMISSED, faults: Faults::AnyNumberEmpty, ..home(3, budget) };
-    needs(Scope { late_messages: true, ..scope }, &[Rule::EnoughDisksAreWhole]);
+    let scope = Scope { opening: UNADMITTED, faults: Faults::EmptyBesideOld, ..root(3, budget) };
+    needs(scope, &[Rule::EmptyVoterIsNoEvidence]);
 }
 
+/// Machine 3 replaces node 0. A recovery election admits it and node 2, in an entry that node 1 never gets.
 #[test]
-fn a_twin_does_no_harm_beside_a_dismissed_member() {
-    let budget = Budget { admissions: 1, elections: 1, recoveries: 1, twins: 1, ..NONE };
-    holds(Scope { opening: DISMISSED, ..root(3, budget) }, 2);
-}
-
-#[test]
-fn a_lone_voter_asks_its_dismissed_learner() {
-    let opening = const { &[FOUNDED, calm(&[0, 1], 1)] };
-    let budget = Budget { dismissals: 1, changes: 1, restarts: 0, ..GROWTH };
-    let scope = Scope { nodes: 2, moves: const { &[Set::first(2)] }, opening, ..home(1, budget) };
-    let found = fails(Scope { without: Some(Rule::LoneVoterExcusesNobody), ..scope });
-    assert_eq!(found.property, NOTHING_LOST);
-    holds(scope, 2);
-}
-
-/// Nodes 3 and 4 are dismissed, and node 1 is given up. If the recall were committed without node 2, one old disk could undo it.
-#[test]
-fn a_recall_is_not_committed_behind_the_back_of_a_voter() {
+fn nor_a_woken_twin() {
     let opening = const {
         &[
-            FOUNDED,
-            Scene::Step(Step::Dismiss { leader: 0, node: 4 }),
-            calm(&[0, 1, 2, 3], 0),
-            Scene::Step(Step::Dismiss { leader: 0, node: 3 }),
-            calm(&[0, 1, 2], 0),
-            Scene::Step(Step::GiveUp { id: 1 }),
-            Scene::Step(Step::StandForRecovery { id: 0, term: 2 }),
+            UNADMITTED[0],
+            UNADMITTED[1],
+            UNADMITTED[2],
+            Scene::Step(Step::Twin { id: 0, disk: Disk::Intact }),
+            Scene::Step(Step::StandForRecovery { id: 3, term: 2 }),
+            Scene::Step(Step::Vote { id: 1, candidate: 3 }),
+            Scene::Step(Step::Vote { id: 2, candidate: 3 }),
+            calm(&[3, 2], 0),
         ]
     };
-    let budget = Budget { recoveries: 1, spoilings: 1, ..NONE };
-    needs(Scope { opening, ..root(5, budget) }, &[Rule::RecallIsLeast]);
+    let scope = Scope { opening, group: Group::Root, faults: Faults::EmptyBesideOld, ..REPLACED };
+    needs(scope, &[Rule::LaterTermMayHaveAdmitted]);
+}
+
+#[test]
+fn an_ended_admission_never_keeps_the_group_from_recovering() {
+    let budget = Budget { endings: 2, recoveries: 1, restarts: 1, ..NONE };
+    holds(Scope { liveness: true, ..root(3, budget) }, 2);
+}
+
+#[test]
+fn two_recover_on_the_operators_word() {
+    let budget = Budget { words: 1, admissions: 1, recoveries: 1, writes: 1, restarts: 1, ..NONE };
+    holds(Scope { liveness: true, ..root(3, budget) }, 2);
+}
+
+#[test]
+fn five_bear_two_words_or_an_old_disk_beside_one() {
+    let opening = const { &[FOUNDED, Scene::Step(Step::GiveUp { id: 4 })] };
+    holds(Scope { opening, ..root(5, Budget { words: 1, recoveries: 1, spoilings: 1, ..NONE }) }, 2);
 }
 
 /// The node comes back after all, and catches up. Then another comes back with an old disk.
@@ -423,16 +475,6 @@ fn nor_does_it_outlast_the_election_for_which_it_was_given() {
     needs(Scope { opening, ..root(3, budget) }, &[Rule::WordEndsWithAnAdmission]);
 }
 
-#[test]
-fn a_dismissed_member_stands_in_for_one_that_is_given_up() {
-    let budget = Budget { words: 1, admissions: 1, recoveries: 1, writes: 1, restarts: 1, ..NONE };
-    let scope = Scope { opening: DISMISSED, liveness: true, ..root(3, budget) };
-    holds(scope, 2);
-    for rule in [Rule::WordRecallsTheDismissed, Rule::RecallOutlastsTheWord] {
-        assert_eq!(fails(Scope { without: Some(rule), ..scope }).property, RECOVERS);
-    }
-}
-
 /// Node 3 takes node 2's place.
 #[test]
 fn a_voter_and_its_heir_share_a_seat() {
@@ -457,8 +499,8 @@ fn storms() -> Vec<Scope> {
         recoveries: 5,
         writes: 4,
         admissions: 12,
+        endings: 0,
         changes: 24,
-        dismissals: 0,
         words: 0,
         restarts: 3,
         spoilings: 5,
@@ -487,6 +529,10 @@ fn storms() -> Vec<Scope> {
         ),
         emptied(home(5, budget)),
         emptied(Scope { nodes: 4, founders: Set::first(4), ..root(3, budget) }),
+        emptied(moving(home(1, budget), 5, const { &[Set::of(&[1, 2]), Set::of(&[1, 2, 3, 4])] })),
+        emptied(moving(home(3, budget), 5, home_moves)),
+        emptied(moving(root(3, budget), 5, const { &[Set::first(5), Set::first(1), Set::of(&[0, 3, 4])] })),
+        emptied(small_root),
         free(home(3, Budget { recoveries: 0, ..budget })),
         free(Scope { registry: true, ..home(3, budget) }),
     ];
@@ -503,25 +549,58 @@ fn random_walks_find_nothing() {
     storms().into_iter().for_each(|scope| survives(scope, 40_000, 1));
 }
 
-/// The same, while leaders dismiss members and the operator gives nodes up.
-fn storms_with_absentees() -> Vec<Scope> {
-    let can_spare_one = |scope: &Scope| scope.nodes > 2 && scope.budget.recoveries > 0;
-    let with_absentees = |scope: Scope| {
-        let words = u8::from(scope.faults == Faults::Assumed);
-        Scope { budget: Budget { dismissals: 4, words, ..scope.budget }, ..scope }
+/// The same, while the operator gives nodes up, and with any number of empty disks beside the old ones.
+fn storms_with_words() -> Vec<Scope> {
+    let can_spare_one = |scope: &Scope| scope.nodes > 2 && scope.faults == Faults::Assumed;
+    let with_words =
+        |scope: Scope| Scope { budget: Budget { words: 2, endings: 3, ..scope.budget }, ..scope };
+    let with_empty_disks = |scope: Scope| Scope {
+        faults: Faults::EmptyBesideOld,
+        budget: Budget { twins: 0, ..scope.budget },
+        liveness: false,
+        ..scope
     };
-    storms().into_iter().filter(can_spare_one).map(with_absentees).collect()
+    let scopes = storms().into_iter().filter(can_spare_one).map(with_words);
+    let twins = with_words(Scope {
+        faults: Faults::EmptyBesideOld,
+        registry: true,
+        liveness: false,
+        opening: &[FOUNDED],
+        ..storms()[1]
+    });
+    scopes
+        .flat_map(|scope| [scope, with_empty_disks(scope)])
+        .chain([twins, Scope { group: Group::Home, ..twins }])
+        .collect()
+}
+
+/// Two of three voters elect a leader while the third has applied their change, and are emptied. Its term is then used again.
+#[test]
+fn a_term_that_is_forgotten_with_its_voters_disks_does_no_harm() {
+    let budget = Budget { recoveries: 1, writes: 1, spoilings: 2, ..NONE };
+    let moves = const { &[Set::first(2)] };
+    let opening = const {
+        &[
+            FOUNDED,
+            Scene::Step(Step::Reconfigure { leader: 0 }),
+            Scene::Step(Step::Append { id: 1, term: 1, upto: Position { term: 1, index: 2 } }),
+            Scene::Step(Step::Commit { leader: 0 }),
+            Scene::Step(Step::Stand { id: 1, term: 2 }),
+            Scene::Step(Step::Vote { id: 2, candidate: 1 }),
+        ]
+    };
+    holds(Scope { moves, opening, faults: Faults::AnyNumberEmpty, ..home(3, budget) }, 2);
 }
 
 #[test]
-fn random_walks_with_absentees_find_nothing() {
-    storms_with_absentees().into_iter().for_each(|scope| survives(scope, 40_000, 1));
+fn random_walks_with_words_find_nothing() {
+    storms_with_words().into_iter().for_each(|scope| survives(scope, 40_000, 1));
 }
 
 #[test]
 #[ignore = "takes minutes; run with --release"]
-fn long_walks_with_absentees_find_nothing() {
-    storms_with_absentees().into_iter().for_each(|scope| survives(scope, 3_000_000, 4));
+fn long_walks_with_words_find_nothing() {
+    storms_with_words().into_iter().for_each(|scope| survives(scope, 3_000_000, 4));
 }
 
 /// These rules serve the Raft library, or spare the group some waiting. No failure is known without them.
@@ -531,6 +610,7 @@ fn long_walks_find_nothing_without_the_spare_rules() {
     for rule in [
         Rule::AdmissionWaitsForPendingChanges,
         Rule::LeaverWaitsForThoseWhoStay,
+        Rule::ServingMeansCommitting,
         Rule::OutsiderVotesAsAnEmptyDisk,
     ] {
         let moving = storms().into_iter().filter(|scope| !scope.moves.is_empty());

@@ -1,0 +1,13 @@
+# two-empty-disks-two-leaders: the model found two leaders in one term
+
+**How it showed.** A random walk of the model emptied two of three disks during a change of members, and found two leaders in one term. The walks with unlimited empty disks were then made to keep their members fixed.
+
+**Cause.** The walks are back, and found it again. A leader applies a change that leaves fewer voters. The other two have not applied it, and elect one of themselves. Both are emptied. The first recovers with them, and may use the same term.
+The forgotten leader cannot have confirmed a write, since it takes none before it has applied the change, and then it needs the disk that is left. All that it can commit is its own first entry, which is empty.
+
+**Fix.** The code needed none: the model's property was too wide. It counted a term that no process can ever meet again. With unlimited empty disks, the winner of a recovery election now takes a term out of the model's tree if its leader is gone, it committed
+nothing but an empty entry, no log has any of its entries, and no late message of it would be taken by anybody. Every other second leader, and every other lost entry, still fails the check.
+
+**Test.** In `testing/model/tests/models/recovery.rs`: `a_term_that_is_forgotten_with_its_voters_disks_does_no_harm`, and four scopes of `random_walks_find_nothing` that move with unlimited empty disks. This is shown of the model, and was not staged on the code.
+
+**Cost.** None.
