@@ -5,7 +5,7 @@
 **Cause.** Nothing that the three had told of node 3, so no rule about whom to ask could help.
 
 **Fix.** The [marker](bug-all-empty.md) is a copy of the note: the added nodes, and the root's last members. A node that starts goes by the later of the two, so an old directory knows that its log is behind, and votes for no such log.
-If the markers go back too, with the whole machines, nothing is left to tell.
+If the markers go back too, with the whole machines, nothing is left to tell: see [machines-from-before-a-growth](bug-machines-from-before-a-growth.md).
 
 **Test.** `old_directories_do_not_go_on_without_a_node_that_was_added_since`, in `crates/cli/tests/commands/founding.rs`.
 

@@ -6,7 +6,8 @@
 
 **Fix.** Each node keeps a marker outside its directory, beside the cluster file, from the moment that it learns of the founding and before it sends anything more. A node that has a
 marker, or could not write one, or whose file lists added or removed nodes, says that the root has served. The empty disks then elect nobody, and `status` says why. The systemd unit
-gets its cluster file in a folder that is read-only and does not last, so it names another with `--marker-dir`. Machines that lose their markers too cannot be told from new ones.
+gets its cluster file in a folder that is read-only and does not last, so it names another with `--marker-dir`. Machines that lose their markers too cannot be told from new ones:
+see [refound-from-first-file](bug-refound-from-first-file.md).
 
 **Test.** In `crates/cli/tests/commands/founding.rs`: `nodes_whose_volumes_did_not_mount_found_nothing`, `a_damaged_marker_still_forbids_a_founding`, `a_founding_that_could_not_be_recorded_takes_the_operators_word`,
 `up_refuses_a_folder_whose_nodes_were_emptied` and `the_systemd_unit_keeps_the_marker_where_it_lasts`. The last runs the unit's line, but not under systemd.

@@ -103,6 +103,7 @@ fn warnings(layout: &Layout) -> anyhow::Result<Vec<String>> {
     if replicas < 3 {
         warnings.push(format!("with --replicas {replicas}, a home stops when any one of its nodes does"));
     }
+    warnings.extend(what_goes_unnoticed(layout.replicas).map(String::from));
     let addresses = layout.nodes.iter().map(|node| split_address(&node.address));
     let mut addresses = addresses.collect::<Result<Vec<_>, _>>()?;
     addresses.sort_unstable();
@@ -114,6 +115,21 @@ fn warnings(layout: &Layout) -> anyhow::Result<Vec<String>> {
         ));
     }
     Ok(warnings)
+}
+
+/// The faults that no rule can tell from a plain restart, with so few replicas.
+pub fn what_goes_unnoticed(replicas: u32) -> Option<&'static str> {
+    match replicas {
+        1 => Some(
+            "with a single replica, a node that comes back with an old copy of its directory loses the commits since, and \
+             nothing can notice. Never start a node from a snapshot or a backup of its disk",
+        ),
+        2 => Some(
+            "with two replicas, a replaced machine that wakes up beside an empty or old disk loses commits, and nothing can \
+             notice. Make sure that a machine is off for good before another takes its address",
+        ),
+        _ => None,
+    }
 }
 
 /// The old file may be the only key to a cluster's data.

@@ -90,6 +90,11 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
     for node in joining {
         holdfast_transport::split_address(&node.address)?;
     }
+    if let Some(warning) =
+        crate::init::what_goes_unnoticed(file.layout.replicas).filter(|_| !leaving.is_empty())
+    {
+        eprintln!("warning: {warning}");
+    }
     let mut operator = Operator::new(&file)?;
     let (awaited, survey) = operator.find_awaited(leaving)?;
     if !awaited.is_empty() {

@@ -31,6 +31,19 @@ fn warns_of_too_few_machines() {
 }
 
 #[test]
+fn init_and_remove_say_what_few_replicas_cannot_notice() {
+    for (replicas, words) in [(1, "an old copy of its directory"), (2, "a replaced machine that wakes up")] {
+        let cluster = holdfast_testbed::Cluster::start_with(3, 1, |layout| layout.replicas = replicas);
+        let init = THREE_MACHINES.replace("cluster.toml", "other.toml");
+        assert_contains(&exits(0, cluster.folder(), &format!("{init} --replicas {replicas}")).1, words);
+        assert_contains(
+            &exits(0, cluster.folder(), "remove --cluster cluster.toml --id 2 --no-wait").1,
+            words,
+        );
+    }
+}
+
+#[test]
 fn never_destroys_a_secret() {
     let folder = tempfile::tempdir().unwrap();
     let id_in = |name| ClusterFile::load(folder.path().join(name)).unwrap().id;

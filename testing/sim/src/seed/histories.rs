@@ -151,10 +151,10 @@ impl Script<'_> {
             return;
         }
         let Some((node, disk, note)) = self.snapshots.choose(&mut self.world.rng) else { return };
-        let (node, disk, note) = (*node, disk.copy(), note.clone());
-        // With no other node in its cluster file, nothing could tell it that the cluster has grown.
+        let (node, disk, mut note) = (*node, disk.copy(), note.clone());
+        // With no other node in its cluster file, only its marker can tell it that the cluster has grown. The others do without.
         if self.world.setup.layout.nodes.len() == 1 {
-            return;
+            note.learn_from(self.world.note(node));
         }
         disk.crash();
         self.put_disk(node, disk, note);

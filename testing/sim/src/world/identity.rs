@@ -95,8 +95,23 @@ impl World {
         let (machine, twin) =
             (&mut self.machines[node as usize], self.twins.get_mut(&node).expect("it has one"));
         std::mem::swap(machine, twin);
+        let former = twin.drive.incarnation;
+        self.go_on_in_place_of(node, former);
+    }
+
+    /// The node's machine, with its memory, changes places with that of another world. If that is the same run at an earlier moment,
+    /// the machine is put back to a snapshot.
+    pub fn swap_machines(&mut self, node: NodeId, other: &mut World) {
+        self.say(format_args!("*** n{node} gets another machine's disk and memory"));
+        let theirs = &mut other.machines[node as usize];
+        std::mem::swap(&mut self.machines[node as usize], theirs);
+        self.go_on_in_place_of(node, theirs.drive.incarnation);
+    }
+
+    fn go_on_in_place_of(&mut self, node: NodeId, former_incarnation: u64) {
+        let machine = &mut self.machines[node as usize];
         // What was scheduled for either is void.
-        machine.drive.incarnation = machine.drive.incarnation.max(twin.drive.incarnation) + 1;
+        machine.drive.incarnation = machine.drive.incarnation.max(former_incarnation) + 1;
         machine.process.round_at = Micros::MAX;
         if machine.node.is_some() {
             machine.drive.chores().into_iter().for_each(|chore: Chore| self.begin_chore(node, chore));

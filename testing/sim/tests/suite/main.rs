@@ -18,6 +18,7 @@ mod hung;
 mod identity;
 mod large;
 mod leaders;
+mod limits;
 mod limping;
 mod lines;
 mod members;

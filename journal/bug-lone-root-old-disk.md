@@ -1,0 +1,14 @@
+# lone-root-old-disk: an old disk in a group of one (open)
+
+**How it shows.** With `--replicas 1`, a node comes back with an old copy of its directory. Its homes serve the past. On one or two nodes the root has a single voter too, and gives out epochs and stamps a second time, unless the other node has kept running.
+
+**Cause.** The only copy has gone back.
+
+**Why no fix can exist.** Take a second run, in which the cluster loses power when the copy is made. The node starts with the same bytes, and no other node took part in its commits. It must then go on.
+On two nodes the *root* could be given a second replica. That was weighed, and not built: the same disk takes the node's homes back, so the write is lost all the same, and either node's death would then stop the whole cluster.
+
+**What was done.** `init`, `remove` and `replace` say so for a single replica, and say what a pair cannot notice. The [marker](bug-all-empty.md) stops a directory from before the root last changed its members.
+
+**Test.** In `testing/sim/tests/suite/limits.rs`: `a_single_replicas_old_disk_loses_no_write`, marked as expected to fail, and `a_single_replica_goes_on_after_a_power_loss`. `init_and_remove_say_what_few_replicas_cannot_notice` checks the warnings.
+
+**How to avoid it.** Run three replicas, or never start a node from a snapshot of its disk.
