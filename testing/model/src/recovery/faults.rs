@@ -220,7 +220,9 @@ impl World {
     }
 
     pub fn may_twin(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
-        disk != Disk::Unflushed && self.may_spoil(scope, id, disk)
+        // A second process is a fault of its own, whatever its disk.
+        let is_borne = scope.faults != Faults::EmptyBesideOld || self.bears(Set::of(&[self[id].node]));
+        disk != Disk::Unflushed && is_borne && self.may_spoil(scope, id, disk)
     }
 
     pub fn twin(&mut self, scope: &Scope, id: Id, disk: Disk) {
@@ -243,7 +245,9 @@ impl World {
         self[id] = match disk {
             Disk::Intact | Disk::Unflushed => self.as_flushed(scope, id),
             // An old disk may have voted, so it counts until its node has caught up.
-            Disk::Empty if scope.faults == Faults::EmptyBesideOld && !before.condition.counts() => {
+            Disk::Empty
+                if scope.faults == Faults::EmptyBesideOld && before.condition != Condition::Spoiled =>
+            {
                 Process { blank: true, condition: Condition::Emptied, ..spoiled }
             }
             Disk::Empty => Process { blank: true, ..spoiled },
