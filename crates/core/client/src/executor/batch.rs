@@ -11,6 +11,7 @@ use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashSet;
 
+use super::mixing::Homes;
 use super::sessions::Sessions;
 use super::store::{LINES_PER_PAGE, Line, LineNo, RunNo, Store, Ticket, as_lines, line_at};
 use super::workspace::{Log, Workspace};
@@ -25,6 +26,8 @@ pub struct Open {
     pub tickets: Vec<Ticket>,
     pub returns: Vec<Return>,
     pub result_bytes: usize,
+    /// Those of its first call.
+    pub homes: Option<Homes>,
 }
 
 /// A batch that takes no more calls.

@@ -14,13 +14,14 @@
 //! decided. A line that arrives stays invisible until the executor's time has reached its last change. A call does not run until that
 //! time has passed its start (`starts`).
 //!
-//! The parts: `queue` orders the calls, `workspace` is what a run sees and can be undone, `batch` packs the runs for
-//! the coordinator, `supply` and `crawl` keep the `store` filled, and `driver` connects all that to a port.
+//! The parts: `queue` orders the calls, `workspace` is what a run sees and can be undone, `mixing` says which
+//! runs go together, `batch` packs them for the coordinator, `supply` and `crawl` keep the `store` filled, and `driver` connects all that to a port.
 
 mod batch;
 mod crawl;
 mod driver;
 mod index;
+mod mixing;
 mod queue;
 mod sessions;
 mod starts;
@@ -42,6 +43,7 @@ use holdfast_wire::time::{Now, Time};
 use self::batch::{Open, Sealed};
 pub use self::crawl::Geometry;
 pub use self::driver::execute;
+use self::mixing::{Mixing, PassedOver};
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
 use self::starts::Starts;
@@ -120,6 +122,7 @@ struct Executor {
     supply: Supply,
     queue: Queue,
     starts: Starts,
+    mixing: Mixing,
     open: Open,
     sealed: Option<Sealed>,
     /// When a batch's loss was last counted against its calls.
@@ -159,6 +162,7 @@ impl Executor {
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(shared.timers.failover, shared.slow_log),
             starts: Starts::default(),
+            mixing: Mixing::new(shared.timers),
             open: Open::default(),
             sealed: None,
             blamed_at: None,
@@ -329,6 +333,7 @@ impl Executor {
 
     fn undo_open(&mut self) {
         self.workspace.undo_open_batch();
+        self.queue.wake(Awaited::Batch);
         std::mem::take(&mut self.open).tickets.into_iter().for_each(|ticket| self.queue.put_back(ticket));
     }
 
@@ -473,6 +478,14 @@ impl Executor {
                 self.lose_home(home);
             }
             self.sessions.review_reach(self.now);
+            self.queue.release_bystanders();
+            // In its caller a call may do without the home, as a small allocation does.
+            for home in self.sessions.lost_homes(self.now) {
+                self.queue
+                    .take_parked(Awaited::Home(home))
+                    .into_iter()
+                    .for_each(|ticket| self.decline(ticket));
+            }
         }
     }
 
@@ -504,6 +517,12 @@ impl Executor {
         if !self.sessions.has_vouched(witness) {
             return self.queue.park(ticket, Awaited::Home(witness));
         }
+        if let Some(passed_over) = &queued.passed_over {
+            self.mixing.note_wait(passed_over, self.now);
+            if !self.mixing.allows(&passed_over.homes, self.open.homes.as_ref(), self.now) {
+                return self.queue.park(ticket, Awaited::Batch);
+            }
+        }
         self.workspace.begin_run();
         let ran = procedures.run(&queued.call, &mut self.workspace);
         let (succeeded, result) = match (self.workspace.stopped(), ran) {
@@ -512,6 +531,11 @@ impl Executor {
             (stop, _) => return self.set_aside(ticket, stop),
         };
         let id = queued.call.id;
+        self.workspace.homes.insert(witness);
+        if !self.mixing.allows(&self.workspace.homes, self.open.homes.as_ref(), self.now) {
+            return self.pass_over(ticket);
+        }
+        self.open.homes.get_or_insert_with(|| self.workspace.homes.clone());
         self.queue.note_in_batch(ticket);
         if succeeded {
             self.supply.note_writes_of_run(&self.workspace);
@@ -522,6 +546,17 @@ impl Executor {
         self.open.tickets.push(ticket);
         self.open.returns.push(Return { call: id, succeeded, result });
         self.follow_hints();
+    }
+
+    /// Undoes a run that needs other homes than the open batch does.
+    fn pass_over(&mut self, ticket: Ticket) {
+        let gathered = Vec::from_iter(self.workspace.reads_of_run());
+        self.workspace.undo_run();
+        self.keep_for(ticket, &gathered);
+        let queued = self.queue.get_mut(ticket).expect("it has just run");
+        let since = queued.passed_over.as_ref().map_or(self.now, |earlier| earlier.since);
+        queued.passed_over = Some(PassedOver { homes: self.workspace.homes.clone(), since });
+        self.queue.park(ticket, Awaited::Batch);
     }
 
     /// Undoes a run that did not end, and has its call wait for what it lacked.
@@ -606,6 +641,7 @@ impl Executor {
         let age = self.queue.get_mut(oldest).expect("a batch ends with a call that is removed").age;
         let caller = Caller { age, ..self.new_caller() };
         let open = std::mem::take(&mut self.open);
+        self.queue.wake(Awaited::Batch);
         let sealed = Sealed::new(open, caller, &mut self.workspace, &mut self.sessions, self.now);
         // This asks for its stamp, after the last of its calls has arrived.
         self.notes.push(Note(News::Named(caller, sealed.id)));

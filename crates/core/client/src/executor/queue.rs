@@ -12,6 +12,7 @@ use holdfast_wire::time::Now;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::mixing::PassedOver;
 use super::store::{LineNo, Ticket};
 use super::workspace::Stop;
 use crate::SlowLog;
@@ -28,6 +29,8 @@ pub enum Awaited {
     Line(LineNo),
     Home(HomeId),
     Moment,
+    /// An open batch that has no calls of another kind.
+    Batch,
 }
 
 pub struct Queued {
@@ -49,6 +52,7 @@ pub struct Queued {
     /// every miss is slow.
     patience: Duration,
     pub is_in_batch: bool,
+    pub passed_over: Option<PassedOver>,
     /// If the process has a slow log.
     trace: Option<Box<Trace>>,
 }
@@ -82,8 +86,10 @@ struct Miss {
     line: LineNo,
     /// The call that has missed it. An older one is run all the same, so that it keeps its lines and its place.
     by: Ticket,
-    /// A second call has missed it too. The rest probably would, so they wait without being run.
+    /// A second call has missed it too. The rest probably would, so they wait without being run, but only while the line can be expected.
     is_common: bool,
+    /// When the first of those calls missed it.
+    since: Now,
 }
 
 /// A ticket in `arrivals`, `ready` or `parked` may belong to a call that has been removed since.
@@ -167,6 +173,7 @@ impl Queue {
                 losses: 0,
                 first_postponed_at: None,
                 is_in_batch: false,
+                passed_over: None,
                 trace,
             },
         );
@@ -264,7 +271,7 @@ impl Queue {
             let Reverse(ticket) = self.ready.pop()?;
             let Some(queued) = self.calls.get(&ticket) else { continue };
             match self.misses.get(&queued.call.about) {
-                Some(&Miss { line, by, is_common: true }) if by < ticket => {
+                Some(&Miss { line, by, is_common: true, .. }) if by < ticket => {
                     self.park(ticket, Awaited::Line(line))
                 }
                 _ => return Some(ticket),
@@ -276,6 +283,7 @@ impl Queue {
     pub fn note_in_batch(&mut self, ticket: Ticket) {
         if let Some(queued) = self.calls.get_mut(&ticket) {
             queued.is_in_batch = true;
+            queued.passed_over = None;
             queued.last_stop = None;
             queued.begin(Step::Batch, self.now);
         }
@@ -296,6 +304,7 @@ impl Queue {
                 Awaited::Line(line) => Step::Line(line * LINE_BYTES as u64),
                 Awaited::Home(home) => Step::Session(home),
                 Awaited::Moment => Step::Heap,
+                Awaited::Batch => Step::Turn,
             };
             queued.begin(step, self.now);
         }
@@ -305,10 +314,26 @@ impl Queue {
     /// Parks a call that has missed the line. Returns whether that now holds up all calls about its address.
     pub fn park_on_miss(&mut self, ticket: Ticket, about: u64, line: LineNo) -> bool {
         self.park(ticket, Awaited::Line(line));
-        let is_common = self.misses.get(&about).is_some_and(|last| last.line == line);
+        let since = self.misses.get(&about).filter(|last| last.line == line).map(|last| last.since);
+        let is_common = since.is_some_and(|since| self.now < since + self.patience);
         self.missed_by.entry(line).or_default().push(about);
-        self.misses.insert(about, Miss { line, by: ticket, is_common });
+        self.misses.insert(about, Miss { line, by: ticket, is_common, since: since.unwrap_or(self.now) });
         is_common
+    }
+
+    /// A line that has not come by now may be locked for as long as some home is lost. So each call that waits for it finds out
+    /// for itself whether it needs it.
+    pub fn release_bystanders(&mut self) {
+        for miss in self.misses.values_mut().filter(|miss| self.now >= miss.since + self.patience) {
+            if std::mem::take(&mut miss.is_common) {
+                let parked = self.parked.get_mut(&Awaited::Line(miss.line)).into_iter();
+                self.ready.extend(parked.flat_map(|tickets| tickets.drain(..)).map(Reverse));
+            }
+        }
+    }
+
+    pub fn take_parked(&mut self, awaited: Awaited) -> Vec<Ticket> {
+        self.parked.remove(&awaited).unwrap_or_default()
     }
 
     pub fn wake(&mut self, awaited: Awaited) {

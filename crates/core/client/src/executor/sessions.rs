@@ -232,6 +232,14 @@ impl Sessions {
             Phase::Opening { attempt: self.shared.new_try(), ask_at: Now::ZERO, away_since };
     }
 
+    /// The homes that have been away for longer than a failover takes, and than the witnesses need to find another executor.
+    pub fn lost_homes(&self, now: Now) -> Vec<HomeId> {
+        let limit = self.shared.timers.outage + self.shared.timers.failover;
+        let is_lost =
+            |phase: &Phase| matches!(*phase, Phase::Opening { away_since, .. } if now > away_since + limit);
+        (0..).zip(&self.homes).filter(|(_, phase)| is_lost(phase)).map(|(home, _)| home).collect()
+    }
+
     /// Tells the homes if the executor has lost part of the cluster or limps, and when that is over.
     pub fn review_reach(&mut self, now: Now) {
         let homes_away_since = self.homes.iter().filter_map(|phase| match phase {

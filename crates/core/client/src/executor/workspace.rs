@@ -11,6 +11,7 @@ use holdfast_wire::ids::HomeId;
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, PAGES_PER_RUN, PageNo, pointee};
 use rustc_hash::FxHashMap;
 
+use super::mixing::Homes;
 use super::store::{
     CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, Store, UNREACHED, Usage, line_at,
 };
@@ -103,6 +104,8 @@ pub struct Workspace {
     stop: Option<Stop>,
     /// The lines that the run needed and could not use.
     pub(super) missing: Vec<LineNo>,
+    /// The homes of all that it has read or changed.
+    pub(super) homes: Homes,
     /// The lines that it asked to have fetched.
     pub(super) hinted: Vec<LineNo>,
     /// How many [unused neighbours](Line::is_unused_neighbour) runs have read.
@@ -160,7 +163,7 @@ impl Workspace {
                 Some(line) if matches!(line.state, State::Ready | State::Shared) => {
                     self.neighbours_used += u64::from(std::mem::take(&mut line.is_unused_neighbour));
                     let is_cold = line.touched_by < self.log.first_run;
-                    touch(line, self.run, &mut self.log);
+                    touch(line, self.run, &mut self.log, &mut self.homes);
                     into[in_range].copy_from_slice(&line.bytes[in_line]);
                     if is_cold {
                         line.words().filter_map(pointee).for_each(|it| self.store.warm_index(line_at(it)));
@@ -258,6 +261,7 @@ impl Workspace {
 
     fn connected_home(&mut self, line: LineNo) -> Result<HomeId, Failure> {
         let home = self.home_of(line);
+        self.homes.insert(home);
         if self.is_connected[home as usize] { Ok(home) } else { Err(self.stop(Stop::Away(home))) }
     }
 
@@ -284,7 +288,7 @@ impl Workspace {
         if whole.is_some_and(|bytes| line.touched_by != self.run || bytes == [0; LINE_BYTES]) {
             line.distance = UNREACHED;
         }
-        touch(line, self.run, &mut self.log);
+        touch(line, self.run, &mut self.log, &mut self.homes);
         if line.written_by != self.run {
             self.log.writes.push(Undo {
                 line: number,
@@ -300,7 +304,10 @@ impl Workspace {
 }
 
 #[inline]
-fn touch(line: &mut Line, run: RunNo, log: &mut Log) {
+fn touch(line: &mut Line, run: RunNo, log: &mut Log, homes: &mut Homes) {
+    if line.touched_by != run {
+        homes.insert(line.home);
+    }
     if line.touched_by < log.first_run {
         log.reads.push((line.number, line.home, line.touched_by));
         if line.touched_by != 0 && line.usage == Usage::Unknown {
@@ -341,6 +348,7 @@ impl Workspace {
         self.accesses = 0;
         self.stop = None;
         self.missing.clear();
+        self.homes.clear();
     }
 
     /// How many accesses the run has made.

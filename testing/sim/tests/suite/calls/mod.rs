@@ -6,6 +6,7 @@
 mod aftermath;
 mod busy;
 mod gathering;
+mod lost_homes;
 mod reruns;
 pub mod sharing;
 mod steps;
@@ -44,6 +45,8 @@ const ALLOCATE: ProcedureId = ProcedureId(7);
 const VISIT: ProcedureId = ProcedureId(8);
 /// Only reads [`Y`].
 const LOOK: ProcedureId = ProcedureId(9);
+/// Raises the words that its input names, and returns the last.
+const RAISE: ProcedureId = ProcedureId(20);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -99,7 +102,7 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT, LOOK]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT, LOOK, RAISE]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -122,7 +125,11 @@ impl Procedures for Bumper {
             LOOK => sharing::look,
             _ => bump,
         };
-        let Ok(value) = procedure(workspace) else {
+        let result = match call.procedure {
+            RAISE => lost_homes::raise(&call.input, workspace),
+            _ => procedure(workspace),
+        };
+        let Ok(value) = result else {
             self.stops.set(self.stops.get() + 1);
             return Ran::Failed(Bytes::new());
         };

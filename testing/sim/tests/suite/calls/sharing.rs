@@ -38,7 +38,8 @@ pub fn a_procedure_sees_a_commit_that_its_executor_has_not_heard_of() {
     for _ in 0..3 {
         let call = send_about_x(&mut world, other, LOOK);
         assert_eq!(world.finish(call), Ok(Some(0)));
-        open_and_get(&mut world, other, Mode::Writing, Y);
+        // That recalls the line, whatever the cache has.
+        world.perform(other, async |program| program.begin(Mode::Writing).prefetch(&[(Y, 8)]).await).unwrap();
     }
     world.intercept(|envelope| matches!(envelope.message, Message::FromHome(1, HomeReply::Executor(_))));
     let (began, runs) = (world.now(), bumper.runs.get());
