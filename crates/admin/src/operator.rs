@@ -75,7 +75,7 @@ impl Operator {
         Ok((survey, status))
     }
 
-    /// Those of `leaving` that are down, and that some group cannot go on without. It takes a while to be sure, if there are any.
+    /// Those of `leaving` that some group waits for. It takes a while to be sure, if there are any.
     /// Also returns the last look.
     pub fn find_awaited(&mut self, leaving: &[NodeId]) -> Result<(Vec<NodeId>, Survey), OrderError> {
         let began = Instant::now();
@@ -105,24 +105,57 @@ impl Operator {
         }
     }
 
-    /// Lets the groups elect leaders without these nodes, trusting the disks of those that answered in `survey`. The next
-    /// [order](Operator::order) tells them so.
+    /// Lets the groups elect leaders without these nodes' disks, trusting the disks of those that answered in `survey`. The next
+    /// [order](Operator::order) tells them so, or [`Operator::deliver_word`].
     pub fn give_up(&mut self, nodes: &[NodeId], survey: &Survey) {
+        let dark = nodes.iter().filter(|&&node| survey.status_of(node).is_none());
         let step = |&node: &NodeId| Some((node, survey.view.step_to_give_up(node)?));
         self.word = Some(GivenWord {
             to_root: Word::new(nodes.to_vec(), survey.statuses()),
-            to_homes: nodes.iter().filter_map(step).collect(),
+            to_homes: dark.filter_map(step).collect(),
             given_at: Instant::now(),
         });
     }
 
-    fn repeat_word(&mut self, survey: &Survey) {
-        let Some(word) = &self.word else { return };
-        let message = Message::GiveUp(Box::new(word.to_root.clone()));
-        for status in
-            survey.statuses().filter(|it| it.replicas.iter().any(|replica| replica.group == GroupId::Root))
-        {
-            self.surveyor.tell(status.node, &message);
+    /// Tells the given-up nodes that run, and the root's replicas if they have no leader.
+    fn repeat_word(&mut self, survey: &Survey, status: &Status) {
+        let Some(GivenWord { to_root: word, .. }) = &self.word else { return };
+        let message = Message::GiveUp(Box::new(word.clone()));
+        for it in survey.statuses() {
+            let has_root = it.replicas.iter().any(|replica| replica.group == GroupId::Root);
+            if word.writes_off(it.node, it.process) || has_root && status.root.leader.is_none() {
+                self.surveyor.tell(it.node, &message);
+            }
+        }
+    }
+
+    /// Tells the groups of the nodes that were [given up](Operator::give_up). Returns how the cluster looks once none waits for
+    /// those, or the root waits for others too. Its replicas keep the word meanwhile.
+    pub fn deliver_word(&mut self) -> Result<Status, OrderError> {
+        let gone = self.word.as_ref().map_or(Vec::new(), |word| word.to_root.gone.clone());
+        let longest_election = self.layout.timing.timers().probation;
+        let began = Instant::now();
+        let mut is_ordered = false;
+        loop {
+            let (survey, status) = self.look()?;
+            self.repeat_word(&survey, &status);
+            let is_done = match status.root.leader {
+                Some(_) if !is_ordered => {
+                    self.order(|_, _| Ok(Vec::new()))?;
+                    is_ordered = true;
+                    continue;
+                }
+                Some(_) => !status.awaited.iter().any(|node| gone.contains(node)),
+                None => false,
+            };
+            let awaits_others = status.awaited.iter().any(|node| !gone.contains(node));
+            if is_done || awaits_others && began.elapsed() > longest_election {
+                return Ok(status);
+            }
+            if began.elapsed() > ORDER_TIMEOUT {
+                return Err(OrderError::Unconfirmed(status.into()));
+            }
+            std::thread::sleep(ORDER_INTERVAL);
         }
     }
 
@@ -140,9 +173,7 @@ impl Operator {
         let mut first_seen = None;
         loop {
             let (survey, status) = self.look()?;
-            if status.root.leader.is_none() {
-                self.repeat_word(&survey);
-            }
+            self.repeat_word(&survey, &status);
             let view = survey.view;
             if view.last_ticket == ticket {
                 return Ok(view);

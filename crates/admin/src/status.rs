@@ -41,8 +41,16 @@ pub struct Status {
     pub emptied: bool,
     /// The nodes run on throwaway copies, for `holdfast force`, and serve only a backup.
     pub salvage: bool,
-    /// The nodes that are down, and that a group without a leader waits for although a majority of it answers.
+    /// The nodes that a group without a leader waits for, and could go on without after `holdfast give-up`. They are down, or have
+    /// lost their disks.
     pub awaited: Vec<NodeId>,
+    /// Those that some group cannot go on without.
+    pub missing: Vec<NodeId>,
+    /// The nodes that are down, and so many that the root takes no new voter.
+    pub delaying: Vec<NodeId>,
+    /// How the advice names the cluster file.
+    #[serde(skip)]
+    pub file_name: String,
     /// Those that were removed are left out.
     pub nodes: Vec<Node>,
     /// The group that issues stamps and keeps the view.
@@ -220,6 +228,7 @@ impl Status {
         let homes: Vec<Home> = homes.collect();
         let groups = || homes.iter().map(|home| &home.group).chain(Some(&root));
         let infos = survey.view.node_ids().map(|id| &survey.view.nodes[id as usize]);
+        let waits = survey.view.waits(survey.statuses());
         Status {
             healthy: groups().all(|group| group.state == GroupState::Healthy)
                 && survey.statuses().all(|status| status.scrub.unhealed == 0)
@@ -234,7 +243,10 @@ impl Status {
             awaiting_homes: survey.view.forcing.is_in_census,
             emptied: is_emptied(survey),
             restoring: survey.view.restoring.is_some(),
-            awaited: survey.view.awaited(survey.statuses()).into_iter().collect(),
+            awaited: waits.awaited.into_iter().collect(),
+            missing: waits.missing.into_iter().collect(),
+            delaying: waits.delaying.into_iter().collect(),
+            file_name: "FILE".into(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
             holdups: Holdup::all(survey),
             root,

@@ -41,6 +41,7 @@ impl Scene {
                     applied: 0,
                     members: Members { voters: members.clone(), ..Members::default() },
                     electors: members.clone(),
+                    needs: Default::default(),
                     in_step: if leads { members.clone() } else { Vec::new() },
                     pages: 1024,
                     pages_received: 0,

@@ -78,23 +78,47 @@ impl Status {
     }
 
     fn write_advice(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        if self.awaited.is_empty() {
-            return Ok(());
+        let file = &self.file_name;
+        let most = if f.alternate() { usize::MAX } else { MAX_ROWS };
+        let ids = |nodes: &[u32]| {
+            let named = Vec::from_iter(nodes.iter().take(most).map(u32::to_string)).join(",");
+            if nodes.len() > most { named + ",..." } else { named }
+        };
+        let start = |nodes: &[u32]| {
+            let id = if nodes.len() == 1 { ids(nodes) } else { "N".into() };
+            format!("holdfast node --cluster {file} --id {id} --dir DIR")
+        };
+        if !self.awaited.is_empty() {
+            let (nodes, ids) = (plural(self.awaited.len(), "node"), ids(&self.awaited));
+            writeln!(f, "  If this lasts, the groups without a leader are waiting for {nodes} {ids}.")?;
+            writeln!(
+                f,
+                "  Bring the machine back first, with its own disk, if you can. That loses nothing:"
+            )?;
+            writeln!(f, "      {}", start(&self.awaited))?;
+            writeln!(
+                f,
+                "  If that disk is gone for good, this goes on without it, and trusts the remaining disks:"
+            )?;
+            writeln!(f, "      holdfast give-up --cluster {file} --id {ids} --accept-loss\n")?;
         }
-        let nodes = plural(self.awaited.len(), "node");
-        let mut ids = self.awaited.iter().take(MAX_ROWS).map(u32::to_string).collect::<Vec<_>>().join(",");
-        if self.awaited.len() > MAX_ROWS {
-            ids += ",...";
+        if !self.delaying.is_empty() {
+            let (nodes, ids) = (plural(self.delaying.len(), "node"), ids(&self.delaying));
+            writeln!(
+                f,
+                "  The root takes no new voter without word from {nodes} {ids}. Start each, or if it is gone for good:"
+            )?;
+            writeln!(f, "      holdfast give-up --cluster {file} --id {ids} --accept-loss\n")?;
         }
-        writeln!(f, "  If this lasts, the groups without a leader are waiting for {nodes} {ids}.")?;
-        writeln!(
-            f,
-            "  Bring the machine back first, if you can: that loses nothing. If it is gone for good,"
-        )?;
-        writeln!(
-            f,
-            "  `holdfast replace --id {ids}` or `remove` goes on without it, and trusts the remaining disks.\n"
-        )
+        if !self.missing.is_empty() {
+            let (nodes, ids) = (plural(self.missing.len(), "node"), ids(&self.missing));
+            writeln!(
+                f,
+                "  needed   {nodes} {ids}, with its own disk if at all possible: {}",
+                start(&self.missing)
+            )?;
+        }
+        Ok(())
     }
 
     fn write_summary(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -8,6 +8,7 @@ mod bench;
 mod conflicts;
 mod down;
 mod force;
+mod give_up;
 mod init;
 mod inspect;
 mod logging;
@@ -58,6 +59,7 @@ enum Command {
     Add(resize::AddArgs),
     Remove(resize::RemoveArgs),
     Replace(resize::ReplaceArgs),
+    GiveUp(give_up::Args),
     Restart(restart::Args),
     Backup(backup::BackupArgs),
     Restore(backup::RestoreArgs),
@@ -94,6 +96,7 @@ fn main() -> ExitCode {
         Command::Add(args) => resize::add(args),
         Command::Remove(args) => resize::remove(args),
         Command::Replace(args) => resize::replace(args),
+        Command::GiveUp(args) => give_up::run(args),
         Command::Restart(args) => restart::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),

@@ -28,27 +28,32 @@ pub struct AddArgs {
 
 /// Move every replica off some nodes, running or dead, and remove them from the cluster
 ///
-/// After a power loss, groups wait for every member. If they are waiting for these nodes, this is your word that
-/// they are gone for good: the groups go on from the remaining disks, and trust that none of those is an old copy.
+/// After a power loss, groups wait for every member. If they are waiting for these nodes, it refuses without --accept-loss.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast remove --cluster cluster.toml --id 3")]
 pub struct RemoveArgs {
     /// The nodes' numbers
     #[arg(long = "id", required = true, value_delimiter = ',', value_name = "N,...")]
     ids: Vec<NodeId>,
+    /// If groups wait for these nodes, give their disks up as `holdfast give-up` does. That may lose commits
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     common: Common,
 }
 
 /// Replace nodes, running or dead, by new ones at other addresses: `add` and `remove` in one
 ///
-/// Like `remove`, it lets groups that are waiting for these nodes go on from the remaining disks.
+/// Like `remove`, it needs --accept-loss if groups are waiting for these nodes.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast replace --cluster cluster.toml --id 2 --with db9:7000")]
 pub struct ReplaceArgs {
     /// The numbers of the nodes that go
     #[arg(long = "id", required = true, value_delimiter = ',', value_name = "N,...")]
     ids: Vec<NodeId>,
+    /// If groups wait for these nodes, give their disks up as `holdfast give-up` does. That may lose commits
+    #[arg(long)]
+    accept_loss: bool,
     /// The nodes that come. They get new numbers
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     with: Vec<String>,
@@ -68,18 +73,23 @@ struct Common {
 }
 
 pub fn add(args: AddArgs) -> anyhow::Result<()> {
-    resize(&args.common, &describe_nodes(&args.nodes, args.domains)?, &[])
+    resize(&args.common, &describe_nodes(&args.nodes, args.domains)?, &[], false)
 }
 
 pub fn remove(args: RemoveArgs) -> anyhow::Result<()> {
-    resize(&args.common, &[], &args.ids)
+    resize(&args.common, &[], &args.ids, args.accept_loss)
 }
 
 pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
-    resize(&args.common, &describe_nodes(&args.with, args.domains)?, &args.ids)
+    resize(&args.common, &describe_nodes(&args.with, args.domains)?, &args.ids, args.accept_loss)
 }
 
-fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::Result<()> {
+fn resize(
+    common: &Common,
+    joining: &[NodeInfo],
+    leaving: &[NodeId],
+    accept_loss: bool,
+) -> anyhow::Result<()> {
     let file = common.cluster.load()?;
     let path = &common.cluster.path;
     ensure!(
@@ -100,11 +110,8 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
     if !awaited.is_empty() {
         // Nothing is given up for an order that would be refused. The root's view may know better, if there is a root.
         survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
+        crate::give_up::confirm(&awaited, accept_loss)?;
         operator.give_up(&awaited, &survey);
-        crate::print(&format!(
-            "Some groups are waiting for {awaited:?}, and will now go on from their other replicas. This trusts the remaining \
-             disks: if one of them is an old copy, commits may be lost. Each must answer, undamaged.\n"
-        ))?;
     }
     let view = operator.order(|view, _| view.resize(file.layout.replicas, joining, leaving))?;
     let is_joining =
@@ -166,7 +173,7 @@ fn left_to_do(
         status.awaited.iter().find(|&&node| leaving.contains(&node) && !view.is_given_up(node))
     {
         return Ok(Some(format!(
-            "some groups wait for node {node}. If that lasts and it is gone for good, run this again"
+            "some groups wait for node {node}. If that lasts and its disk is gone for good, run: holdfast give-up --id {node} --accept-loss"
         )));
     }
     let absent: Vec<_> = newcomers.iter().filter(|&&node| survey.status_of(node).is_none()).collect();

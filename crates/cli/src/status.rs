@@ -34,10 +34,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut surveyor = Surveyor::new(&args.cluster.load()?)?;
-    let status = match args.wait {
+    let mut status = match args.wait {
         Some(seconds) => surveyor.wait_open(Duration::from_secs(seconds))?,
         None => surveyor.status()?,
     };
+    status.file_name = args.cluster.path.display().to_string();
     crate::print(&match (args.json, args.all) {
         (true, _) => serde_json::to_string(&status)? + "\n",
         (false, true) => format!("{status:#}"),

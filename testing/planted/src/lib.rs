@@ -40,6 +40,10 @@ bugs! {
     LaterMembersIgnored,
     /// A root with a single voter recovers without asking the other nodes.
     LoneVoterAsksNobody,
+    /// So does a root with more.
+    RootAsksOnlyMembers,
+    /// An empty disk's vote counts as evidence that the restarted ones have everything.
+    EmptyVoterTrusted,
     /// A replica keeps its incarnation after voting in a recovery election.
     VoterStaysAdmitted,
     /// A recovery election is won however many of the voters' disks are blank.

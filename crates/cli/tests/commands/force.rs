@@ -176,6 +176,9 @@ fn a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do() {
     let replicas = cluster.status().homes[0].replicas.clone();
     let _old = lose_disks(&mut cluster, replicas[0], &replicas[1..]);
     replicas.iter().for_each(|&node| cluster.start_node(node));
+    cluster.wait_for("the root to wait for its members", |it| it.awaited == replicas[1..]);
+    let ids = format!("{},{}", replicas[1], replicas[2]);
+    succeeds(cluster.folder(), &format!("give-up --cluster cluster.toml --id {ids} --accept-loss"));
     cluster.wait_for("a lost home", |it| it.root.leader.is_some() && it.homes[0].state == GroupState::Lost);
     fails(cluster.folder(), "force --cluster cluster.toml --homes 0 --accept-loss", "never forced on");
 

@@ -204,6 +204,10 @@ fn a_directory_from_before_a_restore_stays_out_and_status_names_its_node() {
     cluster.wait_for("no leaders", |status| status.groups().all(|(_, group)| group.leader.is_none()));
     cluster.wipe(2);
     [0, 2].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_for("the groups to wait", |it| {
+        it.awaited == [2] && it.nodes.iter().all(|it| it.state == holdfast_admin::NodeState::Up)
+    });
+    succeeds(folder, "give-up --cluster cluster.toml --id 2 --accept-loss");
     cluster.wait_healthy();
     assert_eq!(get(&attach(folder)), Ok(3));
 }

@@ -6,6 +6,7 @@ mod bad_input;
 mod fleet;
 mod force;
 mod founding;
+mod give_up;
 mod identity;
 mod init;
 mod load;
@@ -114,7 +115,7 @@ fn every_command_has_help_and_completes() {
     let script = succeeds(here, "completions bash");
     for name in [
         "init", "node", "up", "down", "status", "watch", "force", "add", "remove", "replace", "restart",
-        "backup", "restore",
+        "backup", "restore", "give-up",
     ] {
         assert_contains(&succeeds(here, &format!("{name} --help")), "Example");
         assert_contains(&script, &format!("holdfast,{name})"));

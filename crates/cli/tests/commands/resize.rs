@@ -102,7 +102,14 @@ fn a_machine_that_stays_dark_after_a_power_loss_is_replaced_without_force() {
     assert_eq!(cluster.status().root.leader, None);
 
     let replace = format!("replace --cluster cluster.toml --id 0 --with {}", addresses(1));
-    assert_contains(&succeeds(&folder, &format!("{replace} --no-wait")), "trusts the remaining disks");
+    // Nor without the operator's word, since another disk may be old.
+    let file = fs::read(folder.join("cluster.toml")).unwrap();
+    fails(&folder, &format!("{replace} --no-wait"), "add --accept-loss");
+    assert_eq!((cluster.status().root.leader, fs::read(folder.join("cluster.toml")).unwrap()), (None, file));
+    assert_contains(
+        &succeeds(&folder, &format!("{replace} --no-wait --accept-loss")),
+        "trusts the remaining disks",
+    );
     cluster.reload();
     cluster.start_node(3);
     assert_contains(&succeeds(&folder, &format!("{replace} --timeout 120")), "HEALTHY");

@@ -57,8 +57,8 @@ pub trait StateMachine: Sized {
     /// Since when some reader has relied on what only this leader has.
     fn read_since(&self) -> Option<Now>;
 
-    /// Whether a group with a single voter may take `second` as its next.
-    fn may_take_second_voter(&self, second: NodeId) -> bool;
+    /// For a leader: whether the learner may join these voters, as far as the machine is concerned.
+    fn may_promote(&self, learner: NodeId, voters: &[NodeId]) -> bool;
 
     /// Begins a walk over the state, which may go on changing.
     fn open_stream(&mut self, stream: StreamId);

@@ -131,8 +131,8 @@ impl StateMachine for Machine {
     }
 
     /// A root's second voter is the first disk that could go on without its first, so the nodes must know of it by then.
-    fn may_take_second_voter(&self, second: NodeId) -> bool {
-        if let Machine::Root(root) = self { root.may_promote(second) } else { true }
+    fn may_promote(&self, learner: NodeId, voters: &[NodeId]) -> bool {
+        if let Machine::Root(root) = self { root.may_promote(learner, voters) } else { true }
     }
 
     fn pages(&self) -> u64 {

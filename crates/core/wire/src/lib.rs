@@ -18,7 +18,7 @@
 #![deny(missing_docs)]
 
 pub mod activity;
-mod awaited;
+pub mod awaited;
 pub mod ceiling;
 pub mod channel;
 pub mod chunk;

@@ -12,6 +12,19 @@ use crate::room::Fullness;
 use crate::time::Time;
 use crate::view::View;
 
+/// What a replica's recovery election needs besides its members' votes, as far as it has heard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// The nodes that the root asks although they are no members.
+    pub outsiders: Vec<NodeId>,
+    /// How many of those may be silent.
+    pub spare: usize,
+    /// The members that answer, and whose disks are not whole.
+    pub blank: Vec<NodeId>,
+    /// Those of them that may have held a commit which all the others lack.
+    pub doubted: Vec<NodeId>,
+}
+
 /// A node's answer to [`Message::AskStatus`](crate::Message::AskStatus).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -94,6 +107,8 @@ pub struct ReplicaStatus {
     pub members: Members,
     /// The members whose votes it would need in a recovery election. Changes that are not applied count too.
     pub electors: Vec<NodeId>,
+    /// What else such an election would wait for. Empty unless it needs one.
+    pub needs: Needs,
     /// From a leader: the voters that it hears from and that keep up with its log, itself included.
     pub in_step: Vec<NodeId>,
     /// Pages held, and pages received so far of a copy that is on its way.

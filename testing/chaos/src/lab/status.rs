@@ -5,6 +5,8 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
     pub healthy: bool,
+    /// The nodes on which the operator's word would end a wait.
+    pub awaited: Vec<usize>,
     /// Those that were removed are left out.
     pub nodes: Vec<Node>,
     pub root: Group,
@@ -21,6 +23,7 @@ pub struct Holdup {
 #[derive(Clone, Debug, Deserialize)]
 pub struct Node {
     pub id: usize,
+    pub state: String,
     pub problem: Option<String>,
     #[serde(default)]
     pub limps: bool,

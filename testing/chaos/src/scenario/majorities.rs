@@ -69,7 +69,8 @@ impl Trial<'_, '_> {
             forget(&trial.lab.disk(forgetful))?;
             trial.restart(&[forgetful, behind])?;
             trial.hold_blocked(blocked)?;
-            trial.restart(&[newest])
+            trial.restart(&[newest])?;
+            trial.give_up_if_awaited(forgetful)
         })
     }
 

@@ -74,7 +74,7 @@ impl Trial<'_, '_> {
             self.hold(gap)?;
         }
         self.say(format_args!("{faults} faults"));
-        Ok(())
+        if disk_is_sound { Ok(()) } else { self.give_up_if_awaited(unlucky) }
     }
 
     fn harm(&mut self, host: Host, harm: Harm, hurt: &Hurt) -> Result<()> {

@@ -21,7 +21,7 @@ impl Trial<'_, '_> {
     pub(super) fn dead_and_restart(&mut self) -> Result<()> {
         let replicas = self.replicas_of_a_home();
         let dead = Host::Node(replicas[0]);
-        for &survivor in &replicas[1..] {
+        for (&survivor, is_given_up) in replicas[1..].iter().zip([false, true]) {
             self.say(format_args!("{dead} dead, node{survivor} restarted"));
             self.lab.kill(&[dead])?;
             self.hold(A_FEW_SECONDS)?;
@@ -31,9 +31,36 @@ impl Trial<'_, '_> {
                 trial.lab.kill(&hosts(&[survivor]))?;
                 trial.restart(&hosts(&[survivor]))?;
                 trial.hold_blocked(blocked)?;
+                trial
+                    .lab
+                    .await_status("waiting for the dead node", |status| status.awaited == replicas[..1])?;
+                if is_given_up {
+                    trial.give_up(dead)?;
+                    trial.lab.await_status("served by the survivors", is_led)?;
+                    trial.hold(A_WHILE)?;
+                }
                 trial.restart(&[dead])?;
                 trial.lab.await_whole(|_| true).map(drop)
             })?;
+        }
+        Ok(())
+    }
+
+    fn give_up(&mut self, node: Host) -> Result<()> {
+        self.say(format_args!("{node} given up"));
+        self.lab.operate(&["give-up", "--id", &number(node), "--accept-loss"])
+    }
+
+    /// With every node back, and only this one's disk lost, groups may wait for the operator's word on it and on no other.
+    pub(super) fn give_up_if_awaited(&mut self, node: Host) -> Result<()> {
+        let is_awaited =
+            |it: &Status| hosts(&it.awaited) == [node] && it.nodes.iter().all(|it| it.state == "up");
+        if !self
+            .lab
+            .await_status("whole, or waiting for one disk", |it| it.healthy || is_awaited(it))?
+            .healthy
+        {
+            self.give_up(node)?;
         }
         Ok(())
     }
@@ -49,7 +76,8 @@ impl Trial<'_, '_> {
             trial.restart(&lit)?;
             trial.hold(A_WHILE)?;
             trial.lab.await_status("waiting for the dark machine", |status| !is_led(status))?;
-            let order = ["replace", "--id", &number(dark), "--with", &Lab::address(newcomer)];
+            let order =
+                ["replace", "--id", &number(dark), "--with", &Lab::address(newcomer), "--accept-loss"];
             trial.carry_out(&order, Some(newcomer), None)?;
             trial.lab.retire(dark)
         })

@@ -177,7 +177,8 @@ impl Script<'_> {
         }
         let limit = 4 * RECOVERY_LIMIT;
         assert!(
-            self.world.run_until(limit, World::is_whole),
+            // It may be from before the node had some of its replicas.
+            self.world.await_whole_giving_up(limit, |it| it == node),
             "no progress after an old disk\n{}",
             self.world.describe()
         );

@@ -291,7 +291,9 @@ impl<'a> Runner<'a> {
     }
 
     fn demand_whole(&mut self) {
-        let whole = self.world.run_until(RECOVERY_LIMIT, World::is_whole);
+        // One fault at a time never needs the operator.
+        let may_give_up = |node| self.regime != Regime::OneAtATime && self.nemesis.may_give_up(node);
+        let whole = self.world.await_whole_giving_up(RECOVERY_LIMIT, may_give_up);
         assert!(whole, "no progress: the cluster is not whole\n{}", self.world.describe());
     }
 
@@ -357,7 +359,7 @@ impl<'a> Runner<'a> {
             // A respite lets a spoiled disk catch up, so that another can be spoiled.
             if self.world.rng.random_ratio(1, 8) {
                 self.nemesis.lift_all(self.world);
-                self.world.run_until(2 * SECOND, World::is_whole);
+                self.world.await_whole_giving_up(2 * SECOND, |node| self.nemesis.may_give_up(node));
                 self.nemesis.look_at_health(self.world);
             }
         }
@@ -373,7 +375,12 @@ impl<'a> Runner<'a> {
         let is_lost =
             |world: &World| world.replicas().values().flatten().any(|(_, it)| it.standing == Standing::Lost);
         if self.regime == Regime::Reckless {
-            self.world.run_until(RECOVERY_LIMIT, |world| world.is_whole() || is_lost(world));
+            let deadline = self.world.now() + RECOVERY_LIMIT;
+            while !self.world.run_until(2 * SECOND, |world| world.is_whole() || is_lost(world))
+                && self.world.now() < deadline
+            {
+                self.world.give_up_lost_disks(|node| self.nemesis.may_give_up(node));
+            }
         }
         if self.regime == Regime::Reckless && is_lost(self.world) {
             // Programs get some more time to be told something wrong.

@@ -103,7 +103,8 @@ impl Script<'_> {
     }
 
     fn give_the_word(&mut self) {
-        let awaited = self.world.awaited();
+        let waits = self.world.waits();
+        let awaited = Vec::from_iter(&waits.awaited | &waits.delaying);
         if !awaited.is_empty() {
             self.world.give_up(&awaited, 3 * SECOND);
         }

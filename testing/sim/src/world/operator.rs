@@ -3,6 +3,7 @@
 //! No cluster file is updated unless it must be, save that a new node's lists the nodes up to itself.
 
 use holdfast_server::node::{Config, Node};
+use holdfast_wire::awaited::Waits;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::message::RootRequest;
 use holdfast_wire::note::Note;
@@ -15,9 +16,11 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{Death, Envelope, Machine, World};
-use crate::{MILLI, Micros, Seen};
+use crate::{MILLI, Micros, SECOND, Seen};
 
 const MAX_ADDED: usize = 6;
+/// How long the operator lets a group wait before looking at why.
+const PATIENCE: Micros = 2 * SECOND;
 
 /// With chance of its own, so that a run without one is not changed by there being such a thing.
 pub struct Operator(SmallRng);
@@ -66,9 +69,14 @@ impl World {
         }
     }
 
-    /// The nodes that `holdfast status` would name as awaited.
+    /// Whom `holdfast status` would say that the groups are waiting for.
+    pub fn waits(&self) -> Waits {
+        self.view().map_or(Waits::default(), |view| view.waits(self.statuses().iter()))
+    }
+
+    /// Those of them on which the word would give some group a leader.
     pub fn awaited(&self) -> Vec<NodeId> {
-        self.view().map_or(Vec::new(), |view| view.awaited(self.statuses().iter()).into_iter().collect())
+        self.waits().awaited.into_iter().collect()
     }
 
     fn statuses(&self) -> Vec<NodeStatus> {
@@ -87,22 +95,48 @@ impl World {
         self.tell_all(&Message::GiveUp(Box::new(word.clone())));
     }
 
-    /// What `holdfast remove` does first if groups wait for these nodes. Returns false if the root has not taken the order in time.
+    /// What `holdfast give-up` does. Returns false if the root has not taken the order in time.
     pub fn give_up(&mut self, gone: &[NodeId], limit: Micros) -> bool {
         let word = self.word_on(gone);
         let deadline = self.now() + limit;
         while self.now() < deadline {
             let Some(view) = self.view().cloned() else { break };
-            if self.leader(GroupId::Root).is_none_or(|leader| gone.contains(&leader)) {
+            let is_dark = |node: &NodeId| !word.shown.contains_key(node);
+            let dark = Vec::from_iter(gone.iter().copied().filter(is_dark));
+            let is_led = self.leader(GroupId::Root).is_some_and(|leader| !dark.contains(&leader));
+            if !is_led || dark.len() < gone.len() {
                 self.tell_word(&word);
-            } else if gone.iter().all(|&node| view.is_given_up(node)) {
+            }
+            if is_led && dark.iter().all(|&node| view.is_given_up(node)) {
                 return true;
-            } else {
-                self.order(&view, gone.iter().filter_map(|&node| view.step_to_give_up(node)).collect());
+            } else if is_led {
+                self.order(&view, dark.iter().filter_map(|&node| view.step_to_give_up(node)).collect());
             }
             self.run_for(100 * MILLI);
         }
         false
+    }
+
+    /// Runs until the cluster is whole. Meanwhile, whenever groups have waited for some time for running nodes that `is_lost`
+    /// allows, the operator gives those nodes' former disks up. Returns whether it is whole in time.
+    pub fn await_whole_giving_up(&mut self, limit: Micros, is_lost: impl Fn(NodeId) -> bool) -> bool {
+        let deadline = self.now() + limit;
+        while !self.run_until(PATIENCE.min(deadline.saturating_sub(self.now())), World::is_whole) {
+            self.give_up_lost_disks(&is_lost);
+            if self.now() >= deadline {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Gives the word on those of the running nodes that `status` names and `is_lost` allows.
+    pub fn give_up_lost_disks(&mut self, is_lost: impl Fn(NodeId) -> bool) {
+        let mut word = self.word_on(&self.awaited());
+        word.gone.retain(|&node| word.shown.contains_key(&node) && is_lost(node));
+        if !word.gone.is_empty() {
+            self.tell_word(&word);
+        }
     }
 
     /// As many take their place: nodes that were removed before, or new ones.
@@ -153,7 +187,8 @@ impl World {
     }
 
     fn tell_all(&mut self, message: &Message) {
-        let Some(&from) = self.computes().first() else { return };
+        // A command needs no program beside it.
+        let from = self.computes().first().copied().unwrap_or(Peer::Compute(0));
         for node in self.nodes().filter(|&node| self.is_up(Peer::Node(node))).collect::<Vec<_>>() {
             self.deliver(&Envelope { from, to: Peer::Node(node), message: message.clone() });
         }

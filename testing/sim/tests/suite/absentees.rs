@@ -1,5 +1,6 @@
 //! A group that has lost a majority of its incarnations waits for a member that stays away, until that returns or is given up.
 
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk};
@@ -96,6 +97,9 @@ fn a_survivor_with_an_old_or_empty_disk_catches_up_once_the_third_is_back() {
         world.start(0);
         assert_blocked(&mut world);
         world.start(2);
+        if is_empty {
+            give_the_word(&mut world, &[0]);
+        }
         assert_serves(&mut world, 2);
     }
 }
@@ -155,6 +159,7 @@ fn a_woken_twin_and_an_empty_or_old_disk_wait_for_the_third() {
         let disk = if is_empty { MemoryDisk::new(1) } else { world.drive(1).disk.copy() };
         world.replace_hung(0, MemoryDisk::new(1));
         start_all(&mut world, [0, 2]);
+        give_the_word(&mut world, &[0]);
         await_whole(&mut world);
         write(&mut world, a, X, 2);
         world.run_for(SECOND);
@@ -166,6 +171,9 @@ fn a_woken_twin_and_an_empty_or_old_disk_wait_for_the_third() {
         assert_blocked(&mut world);
         world.swap_twins(0);
         world.start(2);
+        if is_empty {
+            give_the_word(&mut world, &[1]);
+        }
         assert_serves(&mut world, 2);
     }
 }
@@ -256,6 +264,7 @@ fn nor_does_it_beside_a_disk_that_may_hide_the_return() {
     start_all(&mut world, [0, 1]);
     assert_blocked(&mut world);
     world.start(2);
+    give_the_word(&mut world, &[1]);
     assert_serves(&mut world, 2);
 }
 
@@ -280,6 +289,7 @@ fn a_node_that_was_given_up_makes_no_second_root_with_an_empty_one() {
     start_all(&mut world, [0, 1]);
     assert_blocked(&mut world);
     start_all(&mut world, [2, 3]);
+    give_the_word(&mut world, &[1]);
     assert_serves(&mut world, 2);
 }
 
@@ -305,8 +315,10 @@ fn five_voters_bear_two_old_disks_beside_a_lost_one() {
         }
         start_all(&mut world, 0..4);
         assert_blocked(&mut world);
-        assert_eq!(world.awaited(), [4]);
+        // A damaged replica says nothing while a peer that might mend it is away.
+        assert_eq!(world.awaited(), if is_empty { &[2, 4][..] } else { &[4] });
         world.start(4);
+        give_the_word(&mut world, &[2]);
         assert_serves(&mut world, 2);
     }
 }
@@ -324,6 +336,7 @@ fn a_majority_of_restarted_disks_goes_on_beside_a_lost_one_once_all_answer() {
     assert_blocked(&mut world);
     put_disk(&mut world, 4, MemoryDisk::new(1));
     world.start(4);
+    give_the_word(&mut world, &[3, 4]);
     assert_serves(&mut world, 2);
 }
 
@@ -338,6 +351,7 @@ fn two_of_five_that_kept_running_go_on_beside_an_empty_disk_once_all_answer() {
     world.start(0);
     assert_blocked(&mut world);
     world.start(4);
+    give_the_word(&mut world, &[0]);
     assert_serves(&mut world, 2);
 }
 
@@ -351,6 +365,7 @@ fn a_woken_twin_excuses_nobody_beside_a_disk_that_may_hide_the_return() {
     world.start(0);
     assert_blocked(&mut world);
     world.start(2);
+    give_the_word(&mut world, &[0]);
     assert_serves(&mut world, 1);
     await_whole(&mut world);
     write(&mut world, a, X, 2);
@@ -377,6 +392,7 @@ fn a_member_that_was_behind_and_is_mended_makes_up_the_whole_disks() {
     disk.tamper(&checkpoint, |bytes| bytes.fill(7));
     put_disk(&mut world, 1, MemoryDisk::new(1));
     start_all(&mut world, 0..3);
+    give_the_word(&mut world, &[1]);
     assert_serves(&mut world, 1);
 }
 
@@ -519,7 +535,7 @@ fn the_operator_is_told_of_a_node_whose_return_was_cut_short() {
 }
 
 #[test]
-fn the_word_needs_every_other_disk_whole() {
+fn the_word_on_one_node_does_not_cover_another_that_is_empty() {
     let (mut world, ..) = stage_with(Setup::new(5, 2, 5));
     lose_all_power(&mut world);
     put_disk(&mut world, 3, MemoryDisk::new(1));
@@ -528,6 +544,7 @@ fn the_word_needs_every_other_disk_whole() {
     assert!(!world.give_up(&[4], 5 * SECOND));
     assert_blocked(&mut world);
     world.start(4);
+    give_the_word(&mut world, &[3]);
     await_whole(&mut world);
 }
 
@@ -716,4 +733,433 @@ fn lose_the_last_write_but_on_node_2(world: &mut World) {
     lose_all_power(world);
     put_disk(world, 0, old);
     start_all(world, [0, 1]);
+}
+
+/// X is 2 on nodes 0 and 2. All lose power, and node 0 comes back with a disk from before if `is_old`. Returns node 2's disk.
+fn stage_a_write_that_node_1_lacks(is_old: bool) -> (World, MemoryDisk) {
+    let (mut world, a) = stage_three();
+    let old = world.drive(0).disk.copy();
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    write(&mut world, a, X, 2);
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    if is_old {
+        put_disk(&mut world, 0, old);
+    }
+    let real = world.drive(2).disk.copy();
+    (world, real)
+}
+
+#[test]
+pub fn an_old_disk_and_one_that_was_behind_do_not_go_on_beside_a_lost_one() {
+    for is_empty in [true, false] {
+        let (mut world, real) = stage_a_write_that_node_1_lacks(true);
+        match is_empty {
+            true => put_disk(&mut world, 2, MemoryDisk::new(1)),
+            false => make_unreadable(&mut world, 2),
+        }
+        start_all(&mut world, 0..3);
+        assert_blocked(&mut world);
+        assert_eq!(world.awaited(), [2]);
+        put_disk(&mut world, 2, real);
+        world.start(2);
+        assert_serves(&mut world, 2);
+    }
+}
+
+/// They cannot tell this from the case above.
+#[test]
+fn two_good_disks_go_on_beside_an_empty_one_on_the_operators_word() {
+    let (mut world, _) = stage_a_write_that_node_1_lacks(false);
+    put_disk(&mut world, 2, MemoryDisk::new(1));
+    start_all(&mut world, 0..3);
+    assert_waits_for_the_word(&mut world, &[2]);
+    assert_serves(&mut world, 2);
+    await_whole(&mut world);
+}
+
+/// Node 2 is away, and then node 0 comes back empty. Node 1 has kept running, but it vouches for the other two only if it knows that
+/// node 2's process was dead. One that was only silent may have gone on with node 0.
+#[test]
+fn a_replica_that_kept_running_vouches_beside_an_empty_disk_if_the_third_process_was_plainly_dead() {
+    for death in [Death::Killed, Death::PowerLoss] {
+        let (mut world, a) = stage_three();
+        world.kill(Peer::Node(2), death);
+        world.run_for(A_FEW_SECONDS);
+        write(&mut world, a, X, 2);
+        world.run_for(SECOND);
+        put_disk(&mut world, 0, MemoryDisk::new(1));
+        world.start(0);
+        assert_blocked(&mut world);
+        world.start(2);
+        if death == Death::PowerLoss {
+            assert_waits_for_the_word(&mut world, &[0]);
+        }
+        assert_serves(&mut world, 2);
+    }
+}
+
+/// Node 1 keeps running, cut off. The other two acknowledge a write, and then one comes back empty and one with an old disk.
+#[test]
+fn a_replica_that_was_cut_off_vouches_for_nothing() {
+    let (mut world, a) = stage_three();
+    let old = world.drive(2).disk.copy();
+    let links = world.isolate(&[Peer::Node(1)]);
+    world.run_for(A_FEW_SECONDS);
+    write(&mut world, a, X, 2);
+    let real = world.drive(0).disk.copy();
+    put_disk(&mut world, 0, MemoryDisk::new(1));
+    put_disk(&mut world, 2, old);
+    start_all(&mut world, [0, 2]);
+    world.mend(&links);
+    assert_blocked(&mut world);
+    put_disk(&mut world, 0, real);
+    world.start(0);
+    assert_serves(&mut world, 2);
+}
+
+/// Node 2's volume did not mount, twice. The word about the first time is held up until the second.
+#[test]
+fn the_word_on_a_running_node_names_one_process() {
+    let (mut world, real) = stage_a_write_that_node_1_lacks(true);
+    put_disk(&mut world, 2, MemoryDisk::new(1));
+    start_all(&mut world, 0..3);
+    world.run_for(SECOND);
+    let word = world.word_on(&[2]);
+    restart(&mut world, 2);
+    world.tell_word(&word);
+    assert_blocked(&mut world);
+    put_disk(&mut world, 2, real);
+    world.start(2);
+    assert_serves(&mut world, 2);
+}
+
+#[test]
+fn a_pair_goes_on_from_one_restarted_disk_only_on_the_operators_word() {
+    let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
+    write(&mut world, a, X, 1);
+    lose_all_power(&mut world);
+    world.start(0);
+    assert_blocked(&mut world);
+    assert_eq!((world.awaited(), world.waits().missing), (vec![], [1].into()));
+    put_disk(&mut world, 1, MemoryDisk::new(1));
+    world.start(1);
+    assert_waits_for_the_word(&mut world, &[1]);
+    assert_serves(&mut world, 1);
+}
+
+/// Node 2 votes at each founding, and hears of no entry before the power fails. No disk has lost anything.
+#[test]
+fn a_founder_that_missed_the_first_entry_is_no_empty_disk() {
+    let mut world = World::new(Setup::new(3, 2, 3), 1);
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(2)
+            && matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Raft(_)))
+    });
+    assert!(world.run_until(20 * SECOND, is_led), "{}", world.describe());
+    let peer = world.attach();
+    write(&mut world, peer, X, 1);
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    start_all(&mut world, 0..3);
+    assert_serves(&mut world, 1);
+}
+
+/// The root is on nodes 0, 1 and 2 of four. X is 1.
+fn stage_four() -> (World, Peer) {
+    let mut setup = Setup::new(4, 2, 3);
+    setup.layout.timing.repair_ms = 2000;
+    let (mut world, a, _) = stage_with(setup);
+    assert_eq!(world.view().unwrap().root.members, [0, 1, 2]);
+    write(&mut world, a, X, 1);
+    world.run_for(SECOND);
+    (world, a)
+}
+
+fn await_rebuilt_without(world: &mut World, dead: NodeId) {
+    let is_rebuilt = |world: &World| {
+        world.is_whole() && world.view().unwrap().groups().all(|(_, it)| !it.members.contains(&dead))
+    };
+    assert!(world.run_until(60 * SECOND, is_rebuilt), "{}", world.describe());
+}
+
+/// Node 2 dies, and its replicas are rebuilt on node 3. Then the former three return, two of them with disks from before.
+#[test]
+pub fn former_members_with_old_disks_wait_for_the_other_nodes() {
+    let (mut world, a) = stage_four();
+    let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    await_rebuilt_without(&mut world, 2);
+    write(&mut world, a, X, 2);
+    write(&mut world, a, Y, 2);
+    world.run_for(SECOND);
+
+    lose_all_power(&mut world);
+    old.into_iter().for_each(|(node, disk)| put_disk(&mut world, node, disk));
+    start_all(&mut world, 0..3);
+    assert_blocked(&mut world);
+    assert_eq!(world.awaited(), [3]);
+    world.start(3);
+    // Home 1 has had two bad disks, and stays blocked.
+    let peer = world.attach();
+    assert_eq!(read(&mut world, peer, [X]), Ok([2]));
+    assert_ne!(read(&mut world, peer, [Y]), Ok([0]));
+}
+
+/// They cannot tell this from the case above.
+#[test]
+fn the_root_goes_on_without_half_of_the_other_nodes_on_the_operators_word() {
+    let (mut world, _) = stage_four();
+    world.kill(Peer::Node(3), Death::PowerLoss);
+    await_rebuilt_without(&mut world, 3);
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    assert_waits_for_the_word(&mut world, &[3]);
+    assert_serves(&mut world, 1);
+}
+
+#[test]
+fn the_root_needs_no_word_while_most_of_the_other_nodes_answer() {
+    let (mut world, a, _) = stage_with(Setup::new(8, 2, 3));
+    write(&mut world, a, X, 1);
+    assert!(world.view().unwrap().groups().all(|(_, it)| !it.members.contains(&7)));
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..7);
+    assert_serves(&mut world, 1);
+}
+
+/// A vote would end their admissions, and the election could not be won without node 3.
+#[test]
+fn members_that_kept_running_outlast_an_outage_beside_a_dead_node_that_is_no_member() {
+    let (mut world, _) = stage_four();
+    world.kill(Peer::Node(3), Death::PowerLoss);
+    await_rebuilt_without(&mut world, 3);
+    let links = [0, 1].map(|node| world.isolate(&[Peer::Node(node)]));
+    restart(&mut world, 2);
+    world.run_for(12 * SECOND);
+    // The two that count are the last to meet.
+    let (between, rest): (Vec<_>, Vec<_>) =
+        links.concat().into_iter().partition(|&(from, to)| from != Peer::Node(2) && to != Peer::Node(2));
+    world.mend(&rest);
+    world.run_for(SECOND);
+    world.mend(&between);
+    assert_serves(&mut world, 1);
+}
+
+#[test]
+fn words_on_two_nodes_add_up() {
+    let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+    write(&mut world, a, X, 1);
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    world.run_for(SECOND);
+    assert!(!world.give_up(&[3], 3 * SECOND));
+    assert!(world.give_up(&[4], 5 * SECOND));
+    world.run_for(SECOND);
+    // The homes could not be told without the root.
+    assert!(world.awaited().contains(&3));
+    assert!(world.give_up(&[3], 5 * SECOND));
+    assert_serves(&mut world, 1);
+}
+
+/// Of eight nodes, the three that are no members of the root cannot write their notes.
+#[test]
+fn the_root_promotes_a_learner_only_once_half_of_the_other_nodes_have_noted_it() {
+    let mut setup = Setup::new(8, 2, 3);
+    setup.layout.timing.repair_ms = 2000;
+    let (mut world, ..) = stage_with(setup);
+    let voters = |world: &World| world.replicas()[&GroupId::Root][0].1.members.voters.clone();
+    let first = voters(&world);
+    let others = Vec::from_iter(world.nodes().filter(|node| !first.contains(node)));
+    others.iter().for_each(|&node| world.set_note_stuck(node, true));
+    world.kill(Peer::Node(first[4]), Death::PowerLoss);
+    for &node in &others[..2] {
+        world.run_for(10 * SECOND);
+        assert_eq!(voters(&world), first);
+        world.set_note_stuck(node, false);
+    }
+    await_rebuilt_without(&mut world, first[4]);
+}
+
+#[test]
+fn the_operator_is_told_of_dead_nodes_that_keep_the_root_from_being_rebuilt() {
+    let mut setup = Setup::new(8, 2, 3);
+    setup.layout.timing.repair_ms = 2000;
+    let (mut world, ..) = stage_with(setup);
+    assert_eq!(world.view().unwrap().root.members, [0, 1, 2, 3, 4]);
+    [0, 6, 7].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(20 * SECOND);
+    assert!(!world.whole_groups().contains(&GroupId::Root));
+    assert_eq!(world.waits().delaying, [6, 7].into());
+    assert!(world.give_up(&[6, 7], 5 * SECOND));
+    await_rebuilt_without(&mut world, 0);
+}
+
+/// The cluster shrinks to nodes 2 and 3. Node 3, which the cluster file does not name for the root, then loses its disk.
+#[test]
+fn a_partner_that_has_lost_its_replica_is_probed() {
+    let (mut world, a, _) = stage_with(Setup::new(4, 2, 2));
+    write(&mut world, a, X, 1);
+    resize(&mut world, 0, &[0, 1]);
+    await_removal(&mut world, &[0, 1]);
+    await_whole(&mut world);
+    (0..2).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(2 * SECOND);
+    put_disk(&mut world, 3, MemoryDisk::new(1));
+    world.run_for(2 * SECOND);
+    world.start(3);
+    await_whole(&mut world);
+    assert_serves(&mut world, 1);
+}
+
+/// Only the root's log knows that node 0 was given up, since all the others have restarted again.
+#[test]
+fn a_process_that_was_given_up_ends_though_the_root_has_no_leader() {
+    let (mut world, _) = stage_three();
+    world.pause(Peer::Node(0));
+    (1..3).for_each(|node| restart(&mut world, node));
+    world.run_for(SECOND);
+    assert!(world.give_up(&[0], 5 * SECOND));
+    world.run_for(SECOND);
+    (1..3).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    start_all(&mut world, 1..3);
+    world.run_for(SECOND);
+    world.resume(Peer::Node(0));
+    assert!(world.run_until(5 * SECOND, |world| !world.is_up(Peer::Node(0))), "{}", world.describe());
+    assert_waits_for_the_word(&mut world, &[0]);
+    assert_serves(&mut world, 1);
+}
+
+/// Node 0 is only cut off when it is given up and replaced. Then node 1 loses its disk, and finds itself beside node 0.
+#[test]
+fn a_node_that_was_given_up_and_never_stopped_makes_no_second_root_with_an_empty_one() {
+    let (mut world, a) = stage_three();
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(A_FEW_SECONDS);
+    world.pause(Peer::Node(0));
+    let _ = world.isolate(&[Peer::Node(0)]);
+    world.start(2);
+    world.run_for(SECOND);
+    assert!(world.give_up(&[0], 5 * SECOND));
+    world.run_for(SECOND);
+    write(&mut world, a, X, 2);
+
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    put_disk(&mut world, 1, MemoryDisk::new(1));
+    world.start(1);
+    world.mend(&[(Peer::Node(0), Peer::Node(1)), (Peer::Node(1), Peer::Node(0))]);
+    world.resume(Peer::Node(0));
+    assert_blocked(&mut world);
+}
+
+/// Node 0 hangs, and is replaced. It wakes when node 1 has lost its disk, and neither can reach the successor. To these two it is as
+/// if node 0 had only paused, and [`a_partner_that_has_lost_its_replica_is_probed`] demands that they go on then.
+#[test]
+fn a_woken_twin_and_an_empty_disk_in_a_pair_give_no_stale_answer() {
+    known_issue("twin-in-a-pair", "a stale read", || {
+        let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
+        write(&mut world, a, X, 1);
+        world.replace_hung(0, MemoryDisk::new(1));
+        world.start(0);
+        await_whole(&mut world);
+        write(&mut world, a, X, 2);
+        put_disk(&mut world, 1, MemoryDisk::new(1));
+        wake_the_twin_and_read(world, &[1]);
+    });
+}
+
+/// Node 2 votes for the election that admits node 0's successor, and dies before it has the entry. Later the twin wakes beside
+/// it and an old disk. To these three it is as if node 0 had only paused, beside the one old disk that they must bear.
+#[test]
+fn a_woken_twin_an_old_disk_and_one_that_was_behind_give_no_stale_answer() {
+    known_issue("twin-beside-old-disks", "a stale read", || {
+        let (mut world, a) = stage_three();
+        world.run_for(SECOND);
+        let old = world.drive(1).disk.copy();
+        let copy = world.drive(0).disk.copy();
+        world.replace_hung(0, copy);
+        world.intercept(|envelope| {
+            envelope.to == Peer::Node(2)
+                && matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Raft(_)))
+        });
+        restart(&mut world, 1);
+        world.start(0);
+        world.run_for(3 * SECOND);
+        write(&mut world, a, X, 2);
+        world.kill(Peer::Node(2), Death::PowerLoss);
+        world.stop_intercepting();
+        put_disk(&mut world, 1, old);
+        wake_the_twin_and_read(world, &[1, 2]);
+    });
+}
+
+/// The same beside an empty disk, if node 2 has kept running. Its vote has let the others go on without it.
+#[test]
+fn a_replica_that_has_voted_among_other_processes_does_not_vouch_beside_an_empty_disk() {
+    let (mut world, a) = stage_three();
+    let copy = world.drive(0).disk.copy();
+    world.replace_hung(0, copy);
+    let is_of_raft = |envelope: &Envelope| matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Raft(_)));
+    let is_from_root = |envelope: &Envelope| matches!(envelope.message, Message::FromRoot(_));
+    world.intercept(move |it| it.to == Peer::Node(2) && (is_of_raft(it) || is_from_root(it)));
+    restart(&mut world, 1);
+    world.start(0);
+    world.run_for(3 * SECOND);
+    world.perform(a, async |program| holdfast_sim::load::join(&program).await);
+    let term = world.replicas()[&GroupId::Root][1].1.term;
+    assert!(world.leader(GroupId::Root).is_some_and(|leader| leader != 2), "{}", world.describe());
+
+    world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
+    put_disk(&mut world, 1, MemoryDisk::new(1));
+    world.swap_twins(0);
+    world.stop_intercepting();
+    world.start(1);
+    let is_led_anew =
+        |world: &World| world.replicas()[&GroupId::Root].iter().any(|(_, it)| it.last.term > term);
+    assert!(!world.run_until(10 * SECOND, is_led_anew), "{}", world.describe());
+    assert_eq!(world.awaited(), [1]);
+}
+
+/// The twin's log shows that node 2's process is dead. Node 2 has come back since, by an election of which only node 1's term tells.
+#[test]
+fn a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_log_shows() {
+    let (mut world, a) = stage_three();
+    world.kill(Peer::Node(2), Death::Killed);
+    world.run_for(A_FEW_SECONDS);
+    world.kill(Peer::Node(1), Death::Killed);
+    let copy = world.drive(0).disk.copy();
+    world.replace_hung(0, copy);
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(1)
+            && match &envelope.message {
+                Message::Replica(it) => matches!(it.body, ReplicaBody::Raft(_)),
+                message => matches!(message, Message::FromRoot(_)),
+            }
+    });
+    start_all(&mut world, 0..3);
+    world.run_for(3 * SECOND);
+    world.perform(a, async |program| holdfast_sim::load::join(&program).await);
+    let term = world.replicas()[&GroupId::Root][2].1.term;
+    assert!(world.leader(GroupId::Root).is_some_and(|leader| leader != 1), "{}", world.describe());
+
+    world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
+    put_disk(&mut world, 2, MemoryDisk::new(1));
+    world.swap_twins(0);
+    world.stop_intercepting();
+    world.start(2);
+    let is_led_anew =
+        |world: &World| world.replicas()[&GroupId::Root].iter().any(|(_, it)| it.last.term > term);
+    assert!(!world.run_until(10 * SECOND, is_led_anew), "{}", world.describe());
+    assert_eq!(world.awaited(), [2]);
+}
+
+/// X is 2 at node 0's successor, which nobody reaches from now on.
+fn wake_the_twin_and_read(mut world: World, others: &[NodeId]) {
+    world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
+    world.forget_the_past();
+    world.swap_twins(0);
+    start_all(&mut world, others.iter().copied());
+    world.run_for(A_FEW_SECONDS);
+    let peer = world.attach();
+    assert_ne!(read(&mut world, peer, [X]), Ok([1]), "a stale read");
 }

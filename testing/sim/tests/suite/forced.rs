@@ -959,6 +959,7 @@ fn a_survivor_that_never_served_displaces_no_replica_once_the_root_has_forgotten
         world.drive(2).disk = old_disk;
         force_root_from_node_2(&mut world, 9);
         force_home_0(&mut world);
+        give_the_word(&mut world, &[5]);
         assert_eq!(fresh_read(&mut world, Y), 20, "knows of the order: {knows_of_the_order}");
         await_whole(&mut world);
     }
@@ -979,6 +980,7 @@ fn a_forced_root_does_not_believe_a_survivor_that_has_yet_to_hear_of_it() {
     tell_root(&mut world, report.from, request);
     start_all(&mut world, 3..9);
     force_home_0(&mut world);
+    give_the_word(&mut world, &[5]);
     assert_eq!(fresh_read(&mut world, Y), 20);
 }
 
@@ -1056,6 +1058,7 @@ fn a_forced_root_takes_a_homes_members_from_the_side_that_answers_its_census() {
 
     lose_all_power(&mut world);
     start_all(&mut world, 0..9);
+    give_the_word(&mut world, &[5]);
     await_whole(&mut world);
     assert_eq!(fresh_read(&mut world, Y), 20);
 }
@@ -1139,6 +1142,7 @@ fn a_survivor_that_never_served_gives_way_to_a_replica_that_needs_its_vote() {
     start_all(&mut world, 0..5);
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
+    give_the_word(&mut world, &[survivor]);
     world.run_for(5 * SECOND);
     assert!(world.leader(GroupId::Home(1)).is_some(), "{}", world.describe());
     force_home_0(&mut world);

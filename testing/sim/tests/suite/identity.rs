@@ -172,6 +172,7 @@ pub fn a_voter_in_a_recovery_election_leaves_its_former_quorums() {
     world.intercept(|envelope| {
         envelope.to == Peer::Node(1) && (is_raft(envelope, "append") || is_raft(envelope, "ping"))
     });
+    give_the_word(&mut world, &[2]);
     fresh_write(&mut world, X, 2);
 
     world.intercept(|envelope| is_of_home_with(envelope, 0) || is_from_root_to(envelope, 2));
@@ -331,6 +332,7 @@ fn a_disk_of_another_history_stays_out() {
     kill(&mut world, [2]);
     wipe(&mut world, [2]);
     world.start(2);
+    give_the_word(&mut world, &[2]);
     assert_eq!(fresh_read(&mut world, X), Ok(2));
 }
 
@@ -552,6 +554,7 @@ fn a_pair_recovers_with_an_emptied_member_that_a_forced_root_has_forgotten() {
     world.run_for(2 * SECOND);
 
     start_all(&mut world, 6..9);
+    give_the_word(&mut world, &[2]);
     assert_eq!(fresh_read(&mut world, Y), Ok(7), "{}", world.describe());
 }
 
@@ -614,6 +617,7 @@ fn a_force_that_failed_does_not_displace_the_replicas_that_went_on() {
             world.start(6);
             world.run_for(2 * SECOND);
             world.stop_intercepting();
+            give_the_word(&mut world, &[5]);
         }
         world.run_for(2 * SECOND);
         await_whole(&mut world);
@@ -1004,6 +1008,7 @@ fn three_of_four_voters_do_not_recover_without_the_last() {
     start_all(&mut world, [6, 7]);
     assert!(matches!(fresh_read(&mut world, Y), Err(Failure::Unavailable(_))));
     world.start(5);
+    give_the_word(&mut world, &[7]);
     await_whole(&mut world);
     assert_eq!(fresh_read(&mut world, Y), Ok(2));
 }
@@ -1016,6 +1021,9 @@ fn four_voters_bear_two_empty_disks_and_are_lost_with_three() {
         wipe(&mut world, 5..5 + emptied);
         world.stop_intercepting();
         start_all(&mut world, 5..9);
+        if emptied == 2 {
+            give_the_word(&mut world, &[5, 6]);
+        }
         assert_eq!(fresh_read(&mut world, Y).ok(), (emptied == 2).then_some(2));
         assert_eq!(standing(&world, FOUR, 8) == Some(Standing::Lost), emptied == 3);
     }
@@ -1287,6 +1295,9 @@ fn two_nodes_that_both_hold_each_home_bear_an_old_or_empty_disk() {
         lose_all_power(&mut world);
         give_disk(&mut world, node, if is_empty { MemoryDisk::new(1) } else { old });
         start_all(&mut world, [0, 1]);
+        if is_empty {
+            give_the_word(&mut world, &[node]);
+        }
         await_whole(&mut world);
         assert!(world.view().unwrap().next_epoch >= next_epoch, "epochs will be given out twice");
         assert_eq!(fresh_read(&mut world, Y), Ok(3));

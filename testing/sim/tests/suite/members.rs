@@ -68,6 +68,9 @@ fn revive_the_former_root(meanwhile: impl FnOnce(&mut World, MemoryDisk)) {
     lose_all_power(&mut world);
     restart_with(&mut world, 0, old_0);
     start_all(&mut world, [1, 2]);
+    // Not even the operator's word on all that they wait for may revive them, since node 1 knows of later members.
+    world.run_for(SECOND);
+    world.tell_word(&world.word_on(&[1, 3, 4, 5]));
     blocks_until(&mut world, |world| start_all(world, 3..6));
 }
 

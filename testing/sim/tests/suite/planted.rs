@@ -52,6 +52,10 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::IgnoredFence => trap_08_the_receiver_checks_the_epoch,
         Bug::OldDiskVotes => trap_09_an_old_disk_does_not_vote,
         Bug::MajorityRecovers => trap_09_after_a_restart_of_all_every_replica_must_be_present,
+        Bug::RootAsksOnlyMembers => crate::absentees::former_members_with_old_disks_wait_for_the_other_nodes,
+        Bug::EmptyVoterTrusted => {
+            crate::absentees::an_old_disk_and_one_that_was_behind_do_not_go_on_beside_a_lost_one
+        }
         Bug::LateWordHolds => crate::absentees::a_late_word_trusts_no_disk_that_it_was_not_shown,
         Bug::FormerIncarnationCounts => a_twin_that_wakes_up_makes_no_majority,
         Bug::NewcomerAdmitsItself => a_deposed_leader_and_a_newcomer_make_no_majority,

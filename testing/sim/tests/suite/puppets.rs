@@ -117,7 +117,7 @@ impl Puppets {
 
     /// Whether the subject tells node 2 that it has voted for it.
     fn votes_for(&mut self, term: Term, last: Position) -> bool {
-        let sent = self.say(2, probe(Some(Candidacy { term, last })));
+        let sent = self.say(2, probe(Some(Candidacy { term, last, among: 0 })));
         accounts_in(&sent).any(|account| account.voted_in == Some(term))
     }
 
@@ -673,8 +673,11 @@ fn a_voter_probes_once_it_knows_that_too_few_are_left_to_elect_it() {
     it.hear_of_restart(2);
     assert!(it.probes_within(100 * MILLI));
 
-    // Silence is no reason, since the election would need every vote.
-    assert!(!Puppets::around(1).probes_within(10 * SECOND));
+    // Silence is a reason only after several elections, since it may come from a node that has lost its replica.
+    let mut it = Puppets::around(1);
+    assert!(!it.probes_within(SECOND));
+    assert!(it.probes_within(10 * SECOND));
+    assert_eq!(it.status().term, it.term);
 }
 
 /// The word `LOST` tells the operator to give up data.
@@ -968,7 +971,7 @@ fn what_a_replica_had_yet_to_send_when_it_voted_is_the_former_incarnations() {
     let former = it.incarnation;
     let sent = it.in_one_round(|it| {
         it.deliver(0, it.message(0, ReplicaBody::Raft(raft("ask-vote", it.term + 1, it.last))));
-        it.deliver(2, it.message(2, probe(Some(Candidacy { term: it.term + 2, last: it.last }))));
+        it.deliver(2, it.message(2, probe(Some(Candidacy { term: it.term + 2, last: it.last, among: 0 }))));
     });
     let is_vote = |body: &ReplicaBody| matches!(body, ReplicaBody::Raft(raft) if raft_kind(raft) == "vote");
     assert_eq!(sent.iter().find(|(_, message)| is_vote(&message.body)).unwrap().1.from, former);
@@ -1141,6 +1144,7 @@ fn a_disk_from_before_a_force_is_no_whole_disk() {
         it.listen(SECOND);
         it.say(0, append(first_term_of(1), Position::default(), None));
         it.listen(SECOND);
+        it.world.tell_word(&it.world.word_on(&[1]));
         let account = Account { term, last: Position { term: 1, index: 1 }, ..Account::default() };
         assert_eq!(it.stands_among(|_| Some(account.clone())), stands);
     }
@@ -1199,7 +1203,7 @@ fn a_node_that_is_asked_as_an_outsider_votes_only_for_a_log_with_the_last_change
     });
     it.listen(MILLI);
     for (last, voted_in) in [(it.last, None), (changed_at, Some(9))] {
-        let candidacy = Some(Candidacy { term: 9, last });
+        let candidacy = Some(Candidacy { term: 9, last, among: 0 });
         let sent = it.say(2, ReplicaBody::Probe { round: 1, candidacy, to_member: false });
         assert!(!it.incarnation.is_a_replica());
         assert_eq!(accounts_in(&sent).next().unwrap().voted_in, voted_in);
@@ -1280,7 +1284,7 @@ fn a_replica_that_has_just_been_voided_gives_no_vote() {
                     it.deliver(0, it.message(0, ping(first_term_of(1))));
                 }
                 let ask = match is_recovery {
-                    true => probe(Some(Candidacy { term, last })),
+                    true => probe(Some(Candidacy { term, last, among: 0 })),
                     false => ReplicaBody::Raft(raft("ask-vote", term, last)),
                 };
                 it.deliver(2, it.message(2, ask));
@@ -1401,6 +1405,21 @@ fn a_candidate_does_not_win_without_a_commit_that_a_damaged_disk_shows() {
     assert!(!Puppets::around_restarted(0).elect(|_, account| account.unsalvaged_commit = after(last)));
 }
 
+/// The other disks may be old, and that entry committed.
+#[test]
+fn a_voter_that_names_an_entry_which_no_log_has_is_waited_for_until_it_is_given_up() {
+    let last = Puppets::around(0).last;
+    let wins = |entry, is_written_off| {
+        Puppets::around_restarted(0).elect_spoiling(&[1], |_, account| {
+            account.unsalvaged_entry = entry;
+            account.is_written_off = is_written_off;
+        })
+    };
+    assert!(wins(last, false));
+    assert!(!wins(after(last), false));
+    assert!(wins(after(last), true));
+}
+
 /// Each disk that has acknowledged an entry says so, however damaged. So the group goes on only while such disks are no quorum.
 #[test]
 fn a_candidate_does_not_win_if_a_quorum_of_damaged_disks_shows_an_entry_that_no_log_has() {
@@ -1409,6 +1428,7 @@ fn a_candidate_does_not_win_if_a_quorum_of_damaged_disks_shows_an_entry_that_no_
         Puppets::around_restarted(0).elect_spoiling(damaged, |_, account| {
             account.blank = true;
             account.unsalvaged_entry = after(last);
+            account.is_written_off = true;
         })
     };
     assert!(wins(&[]));

@@ -262,6 +262,7 @@ fn a_replica_with_a_damaged_log_has_not_caught_up_until_its_disk_can_be_read_aga
         lose_all_power(&mut world);
         world.drive(1).disk = MemoryDisk::new(1);
         start_all(&mut world, 0..3);
+        give_the_word(&mut world, &[1]);
         assert!(world.run_until(60 * SECOND, World::is_whole), "{}", world.describe());
         assert_eq!(read(&mut world, a, [4088]), Ok([40]));
     }

@@ -40,6 +40,14 @@ pub fn await_whole(world: &mut World) {
     assert!(world.run_until(20 * SECOND, World::is_whole), "{}", world.describe());
 }
 
+/// Some group waits for these nodes' disks, and keeps waiting. Then the operator gives them up.
+#[track_caller]
+pub fn give_the_word(world: &mut World, nodes: &[NodeId]) {
+    world.run_for(3 * SECOND);
+    assert_eq!(world.awaited(), nodes, "{}", world.describe());
+    assert!(world.give_up(nodes, 5 * SECOND), "{}", world.describe());
+}
+
 /// Kills the home's leader, waits for the next, and brings the old one back.
 pub fn fail_over(world: &mut World, home: HomeId) {
     let old = world.leader(GroupId::Home(home)).expect("the home has a leader");

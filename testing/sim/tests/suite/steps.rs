@@ -398,10 +398,12 @@ fn a_change_of_members_names_the_present_history() {
 }
 
 #[test]
-fn a_root_of_several_voters_recovers_without_the_other_nodes() {
+fn a_root_of_several_voters_recovers_with_most_of_the_other_nodes_and_no_fewer() {
     let (mut world, ..) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     lose_all_power(&mut world);
-    start_all(&mut world, 0..3);
+    start_all(&mut world, 0..4);
+    assert!(!world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+    world.start(4);
     assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
 }
 
@@ -495,7 +497,7 @@ fn a_root_is_not_lost_by_a_view_that_the_end_of_its_log_leads_to() {
     assert!(world.run_until(SECOND, |world| world.view().unwrap().version > before));
     let view = Box::new(world.view().unwrap().clone());
     lose_all_power(&mut world);
-    start_all(&mut world, 0..3);
+    start_all(&mut world, 0..5);
     let message = Message::FromRoot(RootReply::Hearsay(view));
     world.deliver(&Envelope { from: Peer::Node(4), to: Peer::Node(0), message });
     assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));

@@ -23,6 +23,8 @@ pub struct Identity {
     pub last_registered_at: Option<u64>,
     /// What the node keeps on its disk besides its replicas.
     pub note: Note,
+    /// The operator has told this process that whatever its disk lacks is gone for good.
+    pub is_written_off: bool,
     /// Once set, the driver must stop the node.
     pub ending: Option<Ending>,
     incarnations: u64,
@@ -35,6 +37,7 @@ impl Identity {
             registered_at: None,
             last_registered_at: None,
             note,
+            is_written_off: false,
             ending: None,
             incarnations: 0,
         }

@@ -65,6 +65,11 @@ impl Durability {
         self.blank
     }
 
+    /// It votes in its group's founding, so there is nothing that it could have lost.
+    pub fn note_founding(&mut self) {
+        self.blank &= self.needs_base;
+    }
+
     /// The disk does not hold this replica's state, and nothing is logged before a new base.
     pub fn needs_base(&self) -> bool {
         self.needs_base

@@ -171,9 +171,11 @@ impl Root {
         version
     }
 
-    /// Whether this replica leads, and the nodes have noted enough for it to take `second` as its second voter.
-    pub fn may_promote(&self, second: NodeId) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.supervisor.is_noted_before(second, &self.state.view))
+    /// Whether this replica leads, and the nodes have noted enough for the learner to join these voters.
+    pub fn may_promote(&self, learner: NodeId, voters: &[NodeId]) -> bool {
+        self.leader
+            .as_ref()
+            .is_some_and(|leader| leader.supervisor.is_noted_before(learner, voters, &self.state.view))
     }
 
     /// Whether this replica leads, and does not hear from the node.

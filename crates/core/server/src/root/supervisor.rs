@@ -124,9 +124,12 @@ impl Supervisor {
         self.nodes.get(&node).is_some_and(|it| it.noted_version >= version)
     }
 
-    /// Whether all nodes, draining or not, have noted the root's present members and the last order. A lone voter that comes back with
-    /// an older disk is then refused by whichever it asks. It cannot know a node after `newcomer` that has never run.
-    pub fn is_noted_before(&self, newcomer: NodeId, view: &View) -> bool {
+    /// Whether enough nodes have noted the root's present members and the last order for `newcomer` to join `voters`. Former
+    /// members that come back with older disks are then refused by a node that they must ask.
+    ///
+    /// They ask more than half of the nodes that are no members, so half will do. A lone voter needs all, draining or not. But it cannot
+    /// know a node after `newcomer` that has never run.
+    pub fn is_noted_before(&self, newcomer: NodeId, voters: &[NodeId], view: &View) -> bool {
         let (changed_at, version) = self.root_changed;
         let has_noted = |node| self.has_noted(node, version.max(view.ordered_at));
         let is_later = |node| node > newcomer && view.registered_at(node).is_none();
@@ -134,8 +137,14 @@ impl Supervisor {
         // That holds only for the leader that `force` made. A later one has yet to hear from nodes that were never gone.
         let is_forced_on = view.root.leader.is_some_and(|(_, term)| is_won_by_force(term));
         let is_given_up = |node| is_forced_on && !self.nodes.contains_key(&node);
-        changed_at == view.root.changed_at
-            && view.node_ids().all(|node| has_noted(node) || is_later(node) || is_given_up(node))
+        if changed_at != view.root.changed_at {
+            return false;
+        }
+        if voters.len() == 1 {
+            return view.node_ids().all(|node| has_noted(node) || is_later(node) || is_given_up(node));
+        }
+        let asked = || view.asked_before_promotion(voters).filter(|&node| !is_given_up(node));
+        2 * asked().filter(|&node| has_noted(node)).count() >= asked().count()
     }
 
     pub fn next_change(&mut self, view: &View, cx: &Host) -> Option<Change> {

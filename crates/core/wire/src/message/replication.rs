@@ -137,6 +137,8 @@ pub struct Candidacy {
     pub term: Term,
     /// The last entry of its log, which must be as up to date as the voter's.
     pub last: Position,
+    /// A digest of the members' processes that it asks, its own among them.
+    pub among: u64,
 }
 
 /// The answer to a probe.
@@ -152,12 +154,18 @@ pub struct Account {
     pub admitted_at: Option<Position>,
     /// It has caught up since it started, even if it has voted since and is a new incarnation. So its log is no old one.
     pub has_been_admitted: bool,
+    /// The [`Candidacy::among`] of its first vote since it was last admitted, if it has voted.
+    pub voted_among: Option<u64>,
     /// The voters as the sender counts them, each with the entry that admits it. Empty if the sender cannot stand.
     pub voters: Vec<(NodeId, Option<Position>)>,
     /// It has stood in several ordinary elections since it last had a leader.
     pub stands_in_vain: bool,
     /// Its disk was empty or damaged, and it has not caught up since.
     pub blank: bool,
+    /// It is blank, and nothing tells what it may have held.
+    pub is_empty: bool,
+    /// The operator has said that what its disk has lost is gone for good.
+    pub is_written_off: bool,
     /// A commit that its damaged disk shows, and cannot supply. The group is lost unless another log has it.
     pub unsalvaged_commit: Position,
     /// The last entry that its damaged disk may have held, if it cannot supply the log up to there. It may have been committed.

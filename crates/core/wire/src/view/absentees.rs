@@ -1,11 +1,11 @@
-//! The operator's word that a node is gone for good, so that recovery elections need not wait for it.
+//! The operator's word that a node's disk is gone for good, so that recovery elections need not wait for it.
 //!
-//! It does what starting that node with an empty directory does: the node's last process is replaced, and its vote is that of an
-//! empty disk. So it trusts the other disks, and must not outlive the moment for which it was given. If the node came back and
+//! The word trusts the other disks, and must not outlive the moment for which it was given. If the node came back and
 //! acknowledged a write, a later election without it could lose that write to one old disk.
 //!
-//! For the homes, the word is a registration of nobody as the node's process, which the node's next start replaces. The root may be
-//! the group that waits, so its replicas are told directly, by a [`Word`].
+//! For the homes, the word on a dark node is a registration of nobody as its process, which the node's next start replaces. The root may be
+//! the group that waits, so its replicas are told directly, by a [`Word`]. So is a node that runs without its disk: the process that
+//! the word names tells its groups.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use super::orders::Step;
 use crate::identity::{ProcessId, Registration};
 use crate::ids::{NodeId, Position};
 
-/// The word as the root's replicas get it.
+/// The word as the root's replicas get it, and those of the given-up nodes that run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Word {
     /// The nodes that are given up.
@@ -27,10 +27,22 @@ pub struct Word {
     pub last: Position,
 }
 
+impl Word {
+    /// Whether it gives up the former disk of this very process.
+    pub fn writes_off(&self, node: NodeId, process: ProcessId) -> bool {
+        self.gone.contains(&node) && self.shown.get(&node) == Some(&process)
+    }
+}
+
 impl View {
     /// Whether the operator has given the node up, and it has not started since.
     pub fn is_given_up(&self, node: NodeId) -> bool {
         self.processes.get(&node).is_some_and(|it| it.process == ProcessId::default())
+    }
+
+    /// The nodes of which half must have noted the root's members, before a learner joins these voters.
+    pub fn asked_before_promotion(&self, voters: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        self.staying().filter(move |&node| !voters.contains(&node) && !self.is_given_up(node))
     }
 
     /// The step that gives the node up, unless it is already.

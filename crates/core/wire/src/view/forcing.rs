@@ -260,6 +260,7 @@ mod tests {
             applied: last.index,
             members: Members { voters: voters.to_vec(), changed_at: last, ..Members::default() },
             electors: voters.to_vec(),
+            needs: Default::default(),
             in_step: Vec::new(),
             pages: 0,
             pages_received: 0,

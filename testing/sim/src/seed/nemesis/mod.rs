@@ -201,6 +201,12 @@ impl Nemesis {
         }
     }
 
+    /// Whether the operator may give the node's former disk up, and every write must still be there. That is so for the one
+    /// disk that is bad, and in a reckless run, where none is old. A group that waits for another node has failed.
+    pub fn may_give_up(&self, node: NodeId) -> bool {
+        self.spoiled == Some(node) || self.reckless
+    }
+
     /// Copies a disk as it is now, for an [`Fault::OldDisk`] later.
     pub fn copy_a_disk(&mut self, world: &mut World) {
         if self.old_disks.len() >= MAX_OLD_DISKS {

@@ -200,6 +200,7 @@ impl Nemesis {
                 after[node as usize] = was;
             }
         }
+        self.spoiled = world.nodes().find(|&node| after[node as usize].end_is_unknown);
         let reports: Vec<_> = world.nodes().map(|node| inspect(world.disk(node).copy())).collect();
         let is_damaged = |group: GroupId, node: NodeId| {
             let mut groups = reports[node as usize].iter().flat_map(|report| &report.groups);

@@ -29,7 +29,7 @@ impl Nemesis {
     pub(super) fn upheaval(&mut self, world: &mut World) {
         if world.rng.random_ratio(3, 4) {
             self.lift_all(world);
-            world.run_until(3 * SECOND, World::is_whole);
+            world.await_whole_giving_up(3 * SECOND, |node| self.may_give_up(node));
         }
         self.look_at_health(world);
         let group = pick_group(world);

@@ -156,6 +156,11 @@ impl Scene {
         }
     }
 
+    /// The operator's word on a node whose log has an unknown end, without letting any time pass.
+    fn write_off(&mut self, node: NodeId) {
+        self.world.tell_word(&self.world.word_on(&[node]));
+    }
+
     fn restart_all(&mut self) {
         let nodes = self.world.nodes();
         start_all(&mut self.world, nodes);
@@ -469,6 +474,7 @@ fn a_replica_that_logs_nothing_helps_to_commit_nothing() {
     scene.kill_all_in_a_lull();
     scene.hide_log_end(1);
     scene.restart_all();
+    scene.write_off(1);
     scene.world.stall_checkpoints(1);
     let has_joined = |world: &World| {
         let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
@@ -498,6 +504,7 @@ fn a_replica_that_logs_again_helps_to_commit_nothing_before_its_base_is_flushed(
     scene.kill_all_in_a_lull();
     scene.hide_log_end(1);
     scene.restart_all();
+    scene.write_off(1);
     // Healing takes a dozen ops of this disk. If each took up to twice as long, chance would decide whether they end in time.
     scene.world.setup.jitter = false;
     scene.world.drive(1).latency = 300 * MILLI;
@@ -556,6 +563,7 @@ fn a_pair_goes_on_once_its_damaged_replica_logs_again() {
         is_large && large == 2
     });
     scene.restart_all();
+    give_the_word(&mut scene.world, &[1]);
     scene.assert_all_served();
     assert_eq!(scene.world.stop_intercepting().len(), 1);
 }
@@ -566,6 +574,7 @@ fn commits_that_only_a_log_with_an_unreadable_end_has_are_kept() {
     scene.leave_commits_to_node_0();
     scene.hide_log_end(0);
     scene.restart_all();
+    give_the_word(&mut scene.world, &[0]);
     scene.assert_all_served();
 }
 
@@ -687,6 +696,7 @@ fn files_of_different_times_in_one_directory_lose_nothing() {
             }
         }
         scene.restart_all();
+        scene.world.await_whole_giving_up(5 * SECOND, |node| node == 0);
         scene.assert_all_served();
     }
 }
@@ -1031,6 +1041,7 @@ fn last_frames_with_different_bad_entries_mend_each_other() {
 fn loose_entries_are_given_up_once_a_later_term_begins() {
     let mut scene = Scene::with_three_loose_commits(0);
     scene.restart_all();
+    scene.write_off(0);
     let repair_in = |envelope: &Envelope| match &envelope.message {
         Message::Replica(it) if it.group == HOME => match &it.body {
             ReplicaBody::Repair(repair) => Some(repair.clone()),
@@ -1096,6 +1107,7 @@ fn loose_entries_outlast_checkpoints_and_restarts() {
     };
     for _ in 0..3 {
         scene.restart_all();
+        scene.write_off(0);
         let is_saved = |world: &World| replica_of(world, 0).repair.is_none();
         assert!(scene.world.run_until(5 * SECOND, is_saved), "{}", scene.world.describe());
         scene.checkpoint(0);
@@ -1335,6 +1347,7 @@ fn a_replica_that_logs_nothing_does_not_offer_to_stand() {
     scene.kill_all_in_a_lull();
     scene.hide_log_end(1);
     scene.restart_all();
+    scene.write_off(1);
     scene.world.stall_checkpoints(1);
     let has_joined = |world: &World| {
         let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
@@ -1482,6 +1495,7 @@ fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
             }
         }
         scene.restart_all();
+        scene.write_off(0);
         scene.assert_all_served();
     }
 }
@@ -1494,6 +1508,7 @@ fn intact_entries_behind_a_hole_that_no_catalogue_follows_mend_another_last_fram
     (0..2).for_each(|from_end| scene.flip_catalogue(0, from_end));
     scene.hide_log_end(0);
     scene.restart_all();
+    scene.write_off(0);
     scene.assert_all_served();
 }
 
@@ -1593,6 +1608,7 @@ fn a_draft_that_lacks_an_uncommitted_entry_still_takes_its_lost_pages() {
     scene.flip(0, "log", uncommitted[1]);
     scene.flip(0, "checkpoint", first + 3);
     scene.restart_all();
+    give_the_word(&mut scene.world, &[0]);
     await_whole(&mut scene.world);
     for page in 1..PAGES {
         assert_eq!(scene.has_page(page), Ok(true), "page {page}");
@@ -1612,6 +1628,9 @@ fn a_replica_that_has_caught_up_is_in_doubt_no_longer() {
     };
     for is_in_doubt in [true, false] {
         scene.restart_all();
+        if is_in_doubt {
+            scene.write_off(0);
+        }
         let account =
             scene.world.run_until_sent(5 * SECOND, move |it| unsalvaged_entry(it).is_some()).unwrap();
         assert_eq!(unsalvaged_entry(&account) > Some(0), is_in_doubt);
@@ -1641,6 +1660,7 @@ fn a_draft_that_has_what_a_damaged_frame_held_leaves_no_doubt() {
         scene.hide_log_end(0);
         scene.flip_in_the_last_frame(1, first + bad);
         scene.restart_all();
+        give_the_word(&mut scene.world, &[0]);
         scene.assert_all_served();
     }
 }
@@ -1710,6 +1730,9 @@ fn an_earlier_log_does_not_pass_for_the_last_while_the_disk_refuses_that() {
         scene.world.run_for(5 * SECOND);
         assert_ne!(scene.has_page(2), Ok(false));
         scene.world.disk(0).read_well();
+        if is_emptied {
+            give_the_word(&mut scene.world, &[1]);
+        }
         scene.assert_all_served();
     }
 }

@@ -319,7 +319,10 @@ impl Survey {
 
 fn restart(mut scene: Scene, may_block: &BTreeSet<GroupId>) -> Result<(), &'static str> {
     scene.restart_all();
-    let is_whole = scene.world.run_until(10 * SECOND, World::is_whole);
+    // A group waits for the word on a disk that has lost the record of its end.
+    let has_unknown_end = |node| inspect(scene.world.disk(node).copy()).unwrap().end_is_unknown;
+    let may_give_up = [0, 1, 2].map(has_unknown_end);
+    let is_whole = scene.world.await_whole_giving_up(10 * SECOND, |node| may_give_up[node as usize]);
     // No home is served without the root.
     let blocked = GROUPS.into_iter().find(|&group| scene.world.leader(group).is_none());
     match blocked {

@@ -69,13 +69,15 @@ pub(super) struct Repair<M> {
     damage: Option<Damage<M>>,
     /// The batch with the base that ended its last damage.
     healed_batch: u64,
+    /// The last entry that damaged files may have held beyond the log, if this replica has given them up to catch up as a blank one.
+    former_end: Option<Position>,
     lender: Lender,
 }
 
 /// What the damage means for the rest of the replica.
 impl<M: StateMachine> Repair<M> {
     pub fn new(damage: Option<Damage<M>>) -> Repair<M> {
-        Repair { damage, healed_batch: 0, lender: Lender::default() }
+        Repair { damage, healed_batch: 0, former_end: None, lender: Lender::default() }
     }
 
     pub fn has_damage(&self) -> bool {
@@ -128,14 +130,21 @@ impl<M: StateMachine> Repair<M> {
     }
 
     /// The last entry that the damaged files may have held, if the draft does not reach it.
-    pub fn unsalvaged_entry(&self, health: &Health) -> Position {
+    pub fn unsalvaged_entry(&self, durability: &Durability, health: &Health) -> Position {
         match &self.damage {
             Some(Damage::Mending(mending)) if mending.last() < Some(mending.remains.may_have_held) => {
                 mending.remains.may_have_held
             }
             Some(Damage::Unknown) => health.hidden_entry(),
+            None if durability.is_blank() => self.former_end.unwrap_or_default(),
             _ => Position::default(),
         }
+    }
+
+    /// Whether it knows how far the log of its damaged files went.
+    pub fn knows_its_end(&self) -> bool {
+        self.former_end.is_some()
+            || matches!(self.damage, Some(Damage::Mending(_) | Damage::Saving { is_whole: true }))
     }
 
     /// The last entry of a draft with which this replica would [outbid](Self::outbid_with_draft) a shorter log.
@@ -159,8 +168,9 @@ impl<M: StateMachine> Repair<M> {
     pub fn log_while_damaged(&mut self, core: &Core, disk: &mut DiskQueue) {
         if core.admission.has_rejoined() && core.last().index > 0 {
             disk.log(Record::Forfeit { group: core.group, is_wrong: false });
-            if let Some(Damage::Saving { is_whole }) = &mut self.damage {
+            if let Some(Damage::Saving { is_whole: is_whole @ true }) = &mut self.damage {
                 *is_whole = false;
+                self.former_end = Some(Position::default());
             }
         }
     }
@@ -169,6 +179,9 @@ impl<M: StateMachine> Repair<M> {
     pub fn end_damage(&mut self, disk: &DiskQueue) -> bool {
         if self.damage.is_some() {
             self.healed_batch = disk.batch();
+        }
+        if let Some(Damage::Mending(mending)) = &self.damage {
+            self.former_end = Some(mending.remains.may_have_held);
         }
         matches!(self.damage.take(), Some(Damage::Saving { is_whole: true }))
     }

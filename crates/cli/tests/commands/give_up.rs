@@ -1,0 +1,64 @@
+//! The operator's word, and the advice that leads to it.
+
+use std::fs;
+
+use holdfast_testbed::Cluster;
+
+use crate::*;
+
+/// All have lost power, with the counter at 7.
+fn after_a_power_loss(nodes: u32) -> Cluster {
+    let mut cluster = Cluster::start(nodes, 1);
+    assert_eq!(count(&attach(cluster.folder()), 7), 7);
+    cluster.kill_all();
+    cluster
+}
+
+/// The words after `holdfast` in the line that `status` advises.
+fn advised(cluster: &mut Cluster, nodes: &[u32]) -> String {
+    cluster.wait_for("the groups to wait", |status| status.awaited == nodes);
+    let mut line = None;
+    eventually("`status` advises the word", || {
+        let advice = succeeds(cluster.folder(), "status --cluster cluster.toml");
+        line = advice.lines().find_map(|line| line.trim().strip_prefix("holdfast give-up")).map(String::from);
+        line.is_some()
+    });
+    format!("give-up{}", line.unwrap())
+}
+
+#[test]
+fn the_command_that_status_names_ends_the_wait_for_a_dark_or_empty_node() {
+    for is_dark in [true, false] {
+        let mut cluster = after_a_power_loss(3);
+        fs::remove_dir_all(cluster.dir(2)).unwrap();
+        (0..if is_dark { 2 } else { 3 }).for_each(|node| cluster.start_node(node));
+        let line = advised(&mut cluster, &[2]);
+        assert_eq!(line, "give-up --cluster cluster.toml --id 2 --accept-loss");
+
+        fails(cluster.folder(), "give-up --cluster cluster.toml --id 9 --accept-loss", "no node 9");
+        let (warning, error) = exits(1, cluster.folder(), "give-up --cluster cluster.toml --id 2");
+        assert_contains(&warning, "may be lost");
+        assert_contains(&error, "nothing was changed");
+        assert_eq!(cluster.status().root.leader, None);
+
+        succeeds(cluster.folder(), &line);
+        assert_eq!(count(&attach(cluster.folder()), 1), 8);
+        // It was not removed.
+        if is_dark {
+            cluster.start_node(2);
+        }
+        assert_eq!(cluster.wait_healthy().nodes.len(), 3);
+    }
+}
+
+#[test]
+fn status_names_the_nodes_that_a_group_cannot_do_without() {
+    let mut cluster = after_a_power_loss(3);
+    cluster.start_node(0);
+    let status = cluster.wait_for("node 0 to answer", |status| status.missing == [1, 2]);
+    assert!(status.awaited.is_empty());
+    let advice = status.to_string();
+    assert_contains(&advice, "needed   nodes 1,2");
+    assert_contains(&advice, "holdfast node --cluster");
+    assert!(!advice.contains("give-up"), "{advice}");
+}
