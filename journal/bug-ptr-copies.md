@@ -8,4 +8,4 @@
 
 **Test.** `typed_pointers_with_gcc_and_clang`, in its cases `two_pointers_to_one_object_see_each_others_changes` and `copies_that_cannot_be_one_are_refused`.
 
-**Cost.** The first `->` on an object allocates twice its size until the try ends, and each looks up a map. `part->a = 1, whole->b = 2` in one expression is refused, where it used to work.
+**Cost.** The first `->` on an object allocates twice its size until the try ends, and each looks up a map. In one measurement on a busy machine, a first `->` that reads took 205 ns of processor time in place of 52, and a later one that writes 193 in place of 225. `part->a = 1, whole->b = 2` in one expression is refused, where it used to work.

@@ -14,4 +14,4 @@ A watch on all words would need memory, and so the program's allocator: see [own
 
 **Test.** `what_cannot_be_undone_stops_the_program`, in its cases `pure_writes_last` and `pure_writes_in_between`. The open part: `a_pure_function_keeps_nothing_of_a_failed_try`, which is expected to fail.
 
-**Cost.** Each store to the process's memory outside the body's frames looks up a small table. The refusal comes only with a restart. It also meets a pure function that merely fills an older buffer which the section has written to, though undoing that did no harm.
+**Cost.** Each store to the process's memory outside the body's frames looks up a small table: 27 ns of processor time in place of 9, in one measurement on a busy machine. The refusal comes only with a restart. It also meets a pure function that merely fills an older buffer which the section has written to, though undoing that did no harm.

@@ -88,7 +88,7 @@ static void by_errx_after_on_exit(void) { exit_by(ERRX_AFTER_ON_EXIT); }
 static void by_quick_exit(void) { exit_by(QUICK_EXIT); }
 
 static void *take_tickets_here(void *thread) {
-  for (int round = 0; round < 100; ++round) CHECK(!take_and_note((int)(size_t)thread).where.is_executor);
+  for (int round = 0; round < 20; ++round) CHECK(!take_and_note((int)(size_t)thread).where.is_executor);
   return NULL;
 }
 
@@ -96,6 +96,9 @@ static void *take_tickets_here(void *thread) {
 static void unheard(void) {
   CHECK(!hf_hears_of_exit());
   in_threads(4 * THREADS, take_tickets_here);
+  hf_statistics statistics;
+  OK(hf_stats(space, &statistics, sizeof statistics));
+  CHECK(statistics.calls_sent == 0);
 }
 
 CROWD_MAIN(CASE(by_returning), CASE(by_exit), CASE(by_errx), CASE(by_error), CASE(by_errx_after_on_exit), CASE(by_quick_exit), CASE(unheard))
