@@ -10,6 +10,6 @@ Two things were added to the plain design of two slots. A slot that cannot be re
 
 The generator of storage's histories now zeroes blocks and damages the record too. It found three flaws in the first draft: a new log whose record had vanished passed for the old log's spares; a first slot without its second passed for a log that had never begun; and a start vouched for an earlier log's last frame without recording it.
 
-**Test.** In the simulator, `disks::ends::a_commit_that_is_bad_in_every_last_frame_blocks_its_home` and `a_commit_that_is_bad_in_a_last_frame_beside_an_empty_disk_blocks_its_home`. `disks::pairs` no longer excuses any lost entry. In storage, `ends::a_last_frame_that_is_gone_with_its_record_does_not_pass_for_unwritten`.
+**Test.** In the simulator, `disks::ends::a_commit_that_is_bad_in_every_last_frame_blocks_its_home` and `a_commit_that_is_bad_in_a_last_frame_beside_an_empty_disk_blocks_its_home`. `disks::pairs` no longer excuses any lost entry, and `--rot` no longer undoes damage to two logs' ends. In storage, `ends::a_last_frame_that_is_gone_with_its_record_does_not_pass_for_unwritten`.
 
 **Cost.** Each commit waits for two flushes in turn where it waited for one, and each flush writes 8 KiB more, or twice the catalogue on a node with over about 30 replicas. The disk format is 18, and a directory of format 17 is refused: its data is carried over by backup and restore. A replica with a damaged last frame is now repaired like any other, where it went on at once. A disk that loses a whole slot of the record has an unknown end, and counts as one that may have held anything. A node that stopped between the two flushes does not start while its file system has no room even to overwrite a block.

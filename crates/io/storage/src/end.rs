@@ -72,11 +72,16 @@ pub(crate) fn read(
     }
     newest.sort();
     let Some((number, name, body)) = newest.pop() else { return Ok(None) };
-    let (end, catalogue) = postcard::from_bytes(&body).map_err(|_| Error::Undecodable(name.to_string()))?;
+    // A segment's number must fit in its name.
+    let is_a_place = |end: Spot| {
+        (log..10u64.pow(12)).contains(&end.segment) && end.offset.is_multiple_of(directory.block_bytes())
+    };
+    let decoded = postcard::from_bytes(&body).ok().filter(|&(end, _)| is_a_place(end));
+    let (end, catalogue) = decoded.ok_or_else(|| Error::Undecodable(name.to_string()))?;
     Ok(Some(Recorded {
         end,
         catalogue,
-        is_latest: newest.pop().is_some_and(|(other, ..)| other + 1 == number),
+        is_latest: newest.pop().is_some_and(|(other, ..)| other.wrapping_add(1) == number),
         is_intact: intact_copies == 4,
         leftovers,
         recorder: Recorder { log, next: number.wrapping_add(1), slot_bytes },
