@@ -10,7 +10,7 @@ use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::links::Limp;
 use holdfast_wire::room::Fullness;
 use holdfast_wire::space::PAGE_BYTES;
-use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
+use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Setback, Standing};
 use holdfast_wire::view::GroupView;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{Epoch, GroupId, HomeId, Layout, NodeId, Term};
@@ -301,6 +301,22 @@ impl Node {
 /// Early enough to add nodes, and to lose one meanwhile.
 const WARN_AT_PERCENT: u32 = 75;
 
+/// A node with many homes has the same trouble with most of them.
+const MAX_SETBACKS: usize = 3;
+
+fn setback_in_words(&(group, setback, times): &(GroupId, Setback, u32)) -> String {
+    let outrun = "writes outran it, and are held back until one succeeds";
+    let no_room = "it did not fit, so make room on the disk";
+    let (step, why) = match setback {
+        Setback::CheckpointOutrun => (format!("its checkpoint of {group}"), outrun),
+        Setback::CopyOutrun(follower) => (format!("its copy of {group} to node {follower}"), outrun),
+        Setback::CheckpointLacksRoom => (format!("its checkpoint of {group}"), no_room),
+        Setback::CopyLacksRoom => (format!("the copy of {group} that it receives"), no_room),
+    };
+    let times = if times == 1 { "once".into() } else { format!("{times} times") };
+    format!("{step} has failed {times}: {why}")
+}
+
 fn impairments(status: &NodeStatus) -> Option<String> {
     let mut impairments = Vec::new();
     let limp = match status.limp {
@@ -329,6 +345,7 @@ fn impairments(status: &NodeStatus) -> Option<String> {
         impairments
             .push(format!("it has no room for {unhoused_replicas} of its replicas, which stay behind"));
     }
+    impairments.extend(status.setbacks.iter().take(MAX_SETBACKS).map(setback_in_words));
     if status.scrub.unhealed > 0 {
         impairments.push("its disk has damage, which is being written over".into());
     } else if status.scrub.damage_found > 0 {

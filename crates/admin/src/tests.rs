@@ -2,7 +2,7 @@
 
 use holdfast_wire::disk::Members;
 use holdfast_wire::layout::NodeInfo;
-use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
+use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Setback, Standing};
 use holdfast_wire::view::{Change, ComputeView};
 use holdfast_wire::{GroupId, Layout, NodeId, View};
 
@@ -187,4 +187,17 @@ fn damage_and_differences_are_never_called_healthy() {
     node.scrub.unhealed = 1;
     let status = scene.status();
     assert!(status.to_string().contains("its disk has damage") && !status.healthy);
+}
+
+#[test]
+fn a_step_that_keeps_failing_is_named_with_its_cause() {
+    let mut scene = Scene::new(3, 3, 1);
+    let Answer::Status(status) = &mut scene.survey.answers[1] else { panic!("node 1 is down") };
+    status.setbacks = vec![
+        (GroupId::Home(0), Setback::CopyOutrun(2), 3),
+        (GroupId::Home(0), Setback::CheckpointLacksRoom, 1),
+    ];
+    let text = scene.status().to_string();
+    assert!(text.contains("its copy of home 0 to node 2 has failed 3 times: writes outran it"), "{text}");
+    assert!(text.contains("its checkpoint of home 0 has failed once: it did not fit"), "{text}");
 }

@@ -46,9 +46,12 @@ fn name_of(value: &Value) -> String {
     value["name"].as_str().unwrap().to_owned()
 }
 
-/// With the dependencies of tests, which Cargo would allow to close a circle.
+/// With the dependencies of tests, which Cargo would allow to close a circle. But any crate's tests may mark a known issue.
 fn crates() -> Graph {
-    let uses = |package: &Value| package["dependencies"].as_array().unwrap().iter().map(name_of).collect();
+    let counts = |used: &&Value| used["name"] != "holdfast-known" || used["kind"] != "dev";
+    let uses = |package: &Value| {
+        package["dependencies"].as_array().unwrap().iter().filter(counts).map(name_of).collect()
+    };
     packages().iter().map(|package| (name_of(package), uses(package))).collect()
 }
 

@@ -175,6 +175,8 @@ pub struct Leadership {
     pub out_of_room: bool,
     /// The least of the voters that answer. None if each has plenty of room.
     pub quota: Option<Quota>,
+    /// Set while a checkpoint or a copy would not end beside the writes: how many bytes of pages they may change in a second.
+    pub restraint_bytes_per_s: Option<u64>,
 }
 
 impl Leadership {

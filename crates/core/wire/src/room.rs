@@ -79,6 +79,8 @@ pub struct DiskRoom {
     pub log_bytes: i64,
     /// The room in segments that the log has and will not give up.
     pub unwritten_bytes: u64,
+    /// How large a checkpoint could be, if it took all that is free.
+    pub checkpoint_bytes: u64,
     /// The unit of the margins: a thirty-second of the disk, within bounds.
     pub slack_bytes: u64,
     /// A write is waiting, and no checkpoint is going to free more room for it.

@@ -56,6 +56,8 @@ pub struct NodeStatus {
     pub scrub: Scrub,
     /// How often one of its replicas has differed from a majority, since the node started.
     pub replicas_outvoted: u64,
+    /// The checkpoints and copies that have failed since one last succeeded, and how often.
+    pub setbacks: Vec<(GroupId, Setback, u32)>,
     /// The node's copy of the view, if it was asked for.
     pub view: Option<Box<View>>,
     /// From the root's leader: each live epoch's open sections.
@@ -64,6 +66,19 @@ pub struct NodeStatus {
     pub limping_epochs: Vec<Epoch>,
     /// From the root's leader: what the compute nodes have reported since it was elected.
     pub activity: Activity,
+}
+
+/// Which step of a replica's has failed, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setback {
+    /// Its checkpoint fell too far behind the writes, which are now held back for the next.
+    CheckpointOutrun,
+    /// The same for the copy that it sends to this follower, or for that follower's catching up afterwards.
+    CopyOutrun(NodeId),
+    /// Its checkpoint did not fit on the disk.
+    CheckpointLacksRoom,
+    /// The copy that it was sent did not fit on the disk.
+    CopyLacksRoom,
 }
 
 /// What part a replica can play just now.

@@ -115,7 +115,10 @@ impl Forecast {
         let baseless = demand.groups.keys().filter(|&&group| catalogue.get(group).is_none());
         let groups = catalogue.bases.keys().chain(catalogue.aside.keys()).chain(baseless).copied();
         let lasting = |group| demand.groups.get(&group).map_or(stored(group), |size| size.claimed_bytes);
-        let largest = groups.clone().map(lasting).fold(ledger.failed_checkpoint_bytes, u64::max);
+        // A damaged replica may have nothing in memory, and will need a whole checkpoint all the same.
+        let damaged = catalogue.aside.keys().map(|&group| stored(group));
+        let largest =
+            groups.clone().map(lasting).chain(damaged).fold(ledger.failed_checkpoint_bytes, u64::max);
 
         let mut forecast = Forecast::default();
         for group in groups {
@@ -150,7 +153,9 @@ impl Budget {
     ) -> Budget {
         let theirs = |part: fn(&Note) -> u64| neighbours.iter().map(part).sum::<u64>();
         let passing_bytes = ledger.unnamed_checkpoint_bytes();
-        let held_bytes = ledger.log_bytes() + ledger.checkpoint_bytes.values().sum::<u64>() - passing_bytes;
+        // What is kept for a repair is this node's too, and comes back once that has had the room to end.
+        let files_bytes = ledger.checkpoint_bytes.values().chain(ledger.kept.values()).sum::<u64>();
+        let held_bytes = ledger.log_bytes() + files_bytes - passing_bytes;
         let room_bytes = free_bytes + passing_bytes + theirs(|note| note.passing_bytes);
         let capacity = room_bytes + held_bytes + theirs(|note| note.held_bytes);
         let slack_bytes = (capacity / 32).clamp(config.min_segment_bytes, 2 * config.max_segment_bytes);
@@ -265,6 +270,7 @@ impl Budget {
             most_footprint_bytes: self.most_footprint_bytes(capacity_bytes) - unlisted_bytes as i64,
             log_bytes: self.left_bytes(ledger),
             unwritten_bytes: ledger.head_room_bytes() + kept_spares.sum::<u64>(),
+            checkpoint_bytes: self.own_room_bytes,
             slack_bytes: self.slack_bytes,
             is_trimmed: ledger.demand.wanted_bytes > 0 && is_trimmed,
         }

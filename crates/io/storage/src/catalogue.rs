@@ -155,10 +155,6 @@ impl Catalogue {
         self.aside.extend(self.bases.remove_entry(&group));
     }
 
-    pub fn has_damage(&self) -> bool {
-        self.doubt.is_some() || !self.aside.is_empty()
-    }
-
     pub fn get(&self, group: GroupId) -> Option<&Base> {
         self.bases.get(&group).or(self.aside.get(&group))
     }

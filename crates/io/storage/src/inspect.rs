@@ -80,7 +80,7 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
     let mut tally = Tally::default();
     let directory = identity.directory(Arc::new(disk));
     let replayed = replay(&directory, &listing, &mut tally)?;
-    let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && !replayed.catalogue.has_damage();
+    let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && replayed.catalogue.doubt.is_none();
     Ok(Report {
         identity,
         segments: listing.segments.len(),

@@ -138,7 +138,7 @@ impl Ledger {
             }
             Name::Checkpoint(file) => {
                 self.catalogue.aside.values().any(|base| base.file() == Some(file))
-                    || (self.catalogue.has_damage() && self.kept.contains_key(&name))
+                    || (self.catalogue.doubt.is_some() && self.kept.contains_key(&name))
             }
         }
     }

@@ -83,8 +83,10 @@ impl Storage {
         for (&file, &bytes) in &listing.checkpoints {
             if ledger.catalogue.names(file) {
                 ledger.checkpoint_bytes.insert(file, bytes);
-            } else if ledger.catalogue.has_damage() && checkpoint::may_be_finished(&directory, file, bytes)? {
-                // The base that names it may be among what is damaged.
+            } else if ledger.catalogue.doubt.is_some()
+                && checkpoint::may_be_finished(&directory, file, bytes)?
+            {
+                // The base that names it may lie behind the unknown end. A known end has all bases, however damaged the log is.
                 ledger.kept.insert(Name::Checkpoint(file), bytes);
             } else {
                 unnamed.push(Name::Checkpoint(file));

@@ -21,7 +21,7 @@ fn memory_for(pages: u64) -> u64 {
 
 /// Three nodes, whose logs are too long to call for a checkpoint.
 fn cluster(homes: u32, most_pages: u64) -> (World, Peer) {
-    let mut setup = Setup { stream_bytes_per_s: 4 << 20, ..Setup::new(3, homes, 3) };
+    let mut setup = Setup { stream_bytes_per_s: 4 << 20, chunk_bytes: 64 << 10, ..Setup::new(3, homes, 3) };
     setup.memory_budget_bytes = BUDGET_BYTES;
     setup.memory_limit_bytes = memory_for(most_pages);
     setup.storage.log_limit_bytes = Some(64 << 20);

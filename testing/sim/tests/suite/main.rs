@@ -5,6 +5,7 @@ mod backups;
 mod calls;
 mod confused;
 mod copies;
+mod cramped;
 mod deposed;
 mod disks;
 mod doubts;
@@ -25,6 +26,7 @@ mod members;
 mod moves;
 mod open;
 mod orders;
+mod outrun;
 mod overload;
 #[cfg(debug_assertions)]
 mod planted;

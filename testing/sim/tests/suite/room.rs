@@ -247,6 +247,21 @@ fn the_root_chooses_an_heir_that_has_room() {
 }
 
 #[test]
+fn a_voter_that_its_home_has_outgrown_is_replaced_by_a_node_that_has_room() {
+    let mut setup = Setup::new(4, 1, 3);
+    setup.layout.timing.repair_ms = 8_000;
+    let (mut world, a, _) = stage_with(setup);
+    world.kill(Peer::Node(2), Death::Killed);
+    assert_eq!(scatter(&mut world, a, 0..200, 1), Ok(()));
+    restart_with_memory_for(&mut world, 2, 50);
+    world.run_for(2 * SECOND);
+    assert_eq!(fullness_of(&world, 2).unhoused_replicas, 1);
+    await_whole(&mut world);
+    assert_eq!(pages_at(&world, 3), 200);
+    assert_eq!(scatter(&mut world, a, 200..210, 1), Ok(()));
+}
+
+#[test]
 fn a_slot_that_does_not_fit_stays_in_service_where_it_is() {
     let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     restart_with_memory_for(&mut world, 5, PAGES_PER_RUN / 2);
@@ -353,6 +368,37 @@ fn a_backlog_never_takes_the_room_that_trimming_needs() {
         await_whole(&mut world);
         assert_eq!(scatter(&mut world, a, 0..6 * PAGES_PER_RUN, 2), Ok(()));
     }
+}
+
+/// The disks are full and slow, and small sections take each bit of room that a checkpoint frees.
+#[test]
+fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
+    let setup = Setup { stream_bytes_per_s: 100 << 10, ..Setup::new(3, 6, 3) };
+    let (mut world, a, b) = with_disks_of(2 << 20, setup);
+    world.oracle = None;
+    fill(&mut world, a, 0, 8);
+    let spread_out =
+        async |it: &mut Try<Program>| (0..24).try_for_each(|nth| it.write(4 * nth * PAGE, &[2; 512]));
+    assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, spread_out).await), Ok(()));
+    for thread in 0..16 {
+        world.spawn(b, async move |program| {
+            let at = ((6 + thread % 12) * PAGES_PER_RUN + thread / 12) * PAGE;
+            loop {
+                _ = run(&program, Mode::Writing, async |it| it.write(at, &[1; 512])).await;
+            }
+        });
+    }
+    world.run_for(SECOND);
+    // One may be lucky.
+    let large = world.spawn(a, async move |program| {
+        for _ in 0..5 {
+            assert_eq!(run(&program, Mode::Writing, spread_out).await, Ok(()));
+        }
+    });
+    let is_done = world.run_until(30 * SECOND, |_| large.is_done());
+    holdfast_known::known_issue("large-try-loses-on-full-disk", "has not committed", || {
+        assert!(is_done, "it has not committed five times in 30 s")
+    });
 }
 
 /// Programs write and free at random, twice what fits, while nodes restart. No seed may end where an operator is needed.

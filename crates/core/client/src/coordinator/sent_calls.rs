@@ -22,6 +22,8 @@ use crate::port::{CallNews, Done, Failure, NewCall};
 
 /// A witness is polled early once so many calls have ended, so that it need not keep their results.
 const ENDED_CALLS_PER_POLL: usize = 256;
+/// Or once their results come to this. If the process then exits without a word, the witness keeps them for good.
+const RESULT_BYTES_PER_POLL: usize = 32 << 10;
 /// For a call that is to be sent again under the next epoch.
 const WITHDRAWN: CallNews = CallNews::Ended(CallOutcome::Withdrawn);
 
@@ -65,6 +67,8 @@ struct Account<T> {
     ended: Serials,
     /// How many of those no poll has told of.
     untold: usize,
+    /// The size of their results.
+    untold_bytes: usize,
     /// The first poll that told of all the others, until the witness has logged as much.
     unconfirmed: Option<u64>,
     /// Counts the polls.
@@ -161,8 +165,14 @@ impl<T> SentCalls<T> {
             account.ended.insert(id.id.serial);
             account.untold += 1;
         }
+        if let CallOutcome::Returned { result, .. } = &outcome {
+            account.untold_bytes += result.len();
+        }
         // A poll's work grows with the calls that wait, so it must serve about as many.
-        if account.untold >= ENDED_CALLS_PER_POLL.max(account.sent.len() / 2) {
+        if account.untold >= ENDED_CALLS_PER_POLL.max(account.sent.len() / 2)
+            || account.untold_bytes
+                >= RESULT_BYTES_PER_POLL.max(account.sent.len() * size_of::<Outstanding<T>>())
+        {
             account.poll(around.clock, around.router);
         }
         let news = match outcome {
@@ -223,6 +233,7 @@ impl<T> Account<T> {
             next_serial: 0,
             ended: Serials::default(),
             untold: 0,
+            untold_bytes: 0,
             unconfirmed: None,
             round: 0,
             poll_at: Now::ZERO,
@@ -289,6 +300,7 @@ impl<T> Account<T> {
             self.route = (router.generation(self.witness), self.round);
             self.reading = None;
         }
+        self.untold_bytes = 0;
         if std::mem::take(&mut self.untold) > 0 {
             self.unconfirmed = Some(self.round);
         }

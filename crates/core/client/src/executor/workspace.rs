@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, PAGES_PER_RUN, PageNo, pointee};
+use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PageNo, pointee};
 use rustc_hash::FxHashMap;
 
 use super::mixing::Homes;
@@ -221,14 +221,9 @@ impl Workspace {
         self.check_missing()
     }
 
-    /// Zeroes whole pages. Unlike a try, a batch pays for each byte, so it declines a call that zeroes many.
-    pub fn zero(&mut self, first: PageNo, count: u64) -> Result<(), Failure> {
-        if count > PAGES_PER_RUN {
-            return Err(self.decline());
-        }
-        (0..count).try_for_each(|nth| {
-            self.write(first.saturating_add(nth).saturating_mul(PAGE_BYTES as u64), &[0; PAGE_BYTES])
-        })
+    /// Declines a call that zeroes whole pages. A batch could only write zeros to them, and their homes would never get the room back.
+    pub fn zero(&mut self, _first: PageNo, count: u64) -> Result<(), Failure> {
+        if count > 0 { Err(self.decline()) } else { self.check() }
     }
 
     #[cold]

@@ -377,6 +377,17 @@ impl<S> Host<S> {
         }
     }
 
+    /// Whether the disk is too full for this replica to write to it. Damaged files may be what fills it, and they go only once
+    /// their replica has a new checkpoint. So that one may be written whenever it fits.
+    #[inline]
+    pub(crate) fn is_disk_low_for(&self, group: GroupId, is_damaged: bool) -> bool {
+        let fits = |disk: DiskRoom| {
+            self.room.needs.get(&group).map_or(0, Need::disk_bytes) + disk.slack_bytes / 4
+                <= disk.checkpoint_bytes
+        };
+        self.health.disk_low && !(is_damaged && self.room.disk.is_some_and(fits))
+    }
+
     /// The entries that storage's figures do not show yet.
     fn unseen_bytes(&self, disk: &DiskRoom) -> u64 {
         (self.disk.logged_bytes() + self.room.taken_bytes).saturating_sub(disk.logged_bytes)
@@ -448,6 +459,10 @@ impl<S> Host<S> {
         }
         if !can_fit {
             return Err(Shortage::Lasting);
+        }
+        // Its files have the claim's room already, and no trimming can free that. The reserve has the room for their successor.
+        if self.room.needs[&group].bulk.is_damaged {
+            return Ok(());
         }
         // A try needs room for its parts at all homes at once. With room for one part, each retry would log that in vain.
         let parts = if taker == Taker::Writer { 2 * self.room.needs.len() as u64 } else { 1 };

@@ -3,6 +3,8 @@
 //! The machine goes on applying entries while it is walked, and its stream patches what has changed meanwhile. So the file equals the
 //! state as of the entry at which the stream *ends*. The stream is paced, since a burst would delay the log's flushes.
 //!
+//! Writes can outrun it, and it must then start over. The group's leader is told, and holds its writers back for the next one.
+//!
 //! Once the file is sealed, one atomic batch names it as the new base and restates the entries that follow
 //! it. So the group then needs nothing older from the log, even if it has entries that never commit.
 
@@ -10,6 +12,7 @@ use std::time::Duration;
 
 use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members};
 use holdfast_wire::ids::{GroupId, Position};
+use holdfast_wire::status::Setback;
 use holdfast_wire::time::Now;
 
 use super::core::Core;
@@ -90,11 +93,30 @@ pub(super) struct Sealed {
 #[derive(Debug, Default)]
 pub(super) struct Checkpointer {
     running: Option<Checkpoint>,
+    /// Since the last new base: how many were outrun, and how many did not fit.
+    outruns: u32,
+    misfits: u32,
 }
 
 impl Checkpointer {
     pub fn next_wake(&self) -> Option<Now> {
         self.running.as_ref()?.next_wake()
+    }
+
+    /// How often it was outrun before the present stream. One that stands still, as on a disk that hangs, holds nobody back.
+    pub fn outruns<S>(&self, cx: &Host<S>) -> u32 {
+        let goes_on =
+            |it: &Checkpoint| it.end.is_none() && cx.clock.now < it.pace.next_at + cx.timers.give_up;
+        if self.running.as_ref().is_some_and(goes_on) { self.outruns } else { 0 }
+    }
+
+    pub fn setbacks(&self) -> [(Setback, u32); 2] {
+        [(Setback::CheckpointOutrun, self.outruns), (Setback::CheckpointLacksRoom, self.misfits)]
+    }
+
+    pub fn note_base(&mut self) {
+        self.outruns = 0;
+        self.misfits = 0;
     }
 
     /// The entries after this index must stay in memory, to be restated.
@@ -117,7 +139,7 @@ impl Checkpointer {
             let began = (cx.clock.now, cx.disk.logged_bytes());
             Checkpoint { file, chunks_in_flight: 0, pace, is_urgent, began, end: None, sealed: false }
         });
-        checkpoint.is_urgent |= is_urgent;
+        checkpoint.is_urgent |= is_urgent || self.outruns > 0;
     }
 
     pub fn abandon<M: StateMachine>(&mut self, machine: &mut M, disk: &mut DiskQueue) {
@@ -132,7 +154,10 @@ impl Checkpointer {
         match *event {
             DiskEvent::ChunkWritten { file } if file == checkpoint.file => checkpoint.chunks_in_flight -= 1,
             DiskEvent::Sealed { file } if file == checkpoint.file => checkpoint.sealed = true,
-            DiskEvent::FileFailed { file } if file == checkpoint.file => self.abandon(machine, disk),
+            DiskEvent::FileFailed { file } if file == checkpoint.file => {
+                self.misfits += 1;
+                self.abandon(machine, disk)
+            }
             _ => {}
         }
     }
@@ -155,6 +180,8 @@ impl Checkpointer {
                 Streamed::More(chunks) => (chunks, false),
                 Streamed::Last(chunks) => (chunks, true),
                 Streamed::Overrun => {
+                    tracing::warn!(group = %core.group, "writes have outrun a checkpoint, and are held back for the next");
+                    self.outruns += 1;
                     cx.disk.submit(DiskOp::Discard { file });
                     return None;
                 }

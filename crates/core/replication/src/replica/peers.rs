@@ -30,6 +30,7 @@ pub(super) struct PeerState {
     pub probe_after: Now,
     pub disk_low: bool,
     pub room: RoomNote,
+    pub outruns: u32,
     shunned: bool,
     pub fit_since: Option<Now>,
     /// Fit, and not strained either.
@@ -97,6 +98,7 @@ impl Peers {
         peer.batch = peer.batch.max(message.batch);
         peer.disk_low = message.condition.disk_low;
         peer.room = message.condition.room;
+        peer.outruns = message.condition.outruns;
         peer.shunned = message.condition.shunned;
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(now));
         let is_well = message.condition.fit && !message.condition.strained;

@@ -3,6 +3,7 @@
 //! A call that has a record here can never be in another batch. The record goes as soon as the caller has acknowledged it,
 //! since results are large. Its serial then joins the epoch's acknowledged set, which is small and refuses repeats just as well.
 //! A record that is not acknowledged stays for good, because a caller that is cut off cannot be told from a dead one.
+//! So the records are bounded where they come in: past a share of the memory, new calls are declined.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -75,6 +76,10 @@ impl Record {
 impl CallLedger {
     pub fn weight(&self) -> Weight {
         Weight::of(self.by_epoch.len(), 200, 16) + Weight::of(self.record_bytes, 2, 1) + self.spent.weight()
+    }
+
+    pub fn record_bytes(&self) -> usize {
+        self.record_bytes
     }
 
     /// None: the call has neither committed nor been closed.

@@ -59,6 +59,7 @@ impl Home {
     pub fn new(id: HomeId, cx: &Host) -> Home {
         let mut state = State::new(id, cx.shared.config.layout.homes);
         state.pages.graveyard = cx.shared.graveyard.clone();
+        state.pages.fit_streams_to(cx.shared.config.memory_budget_bytes);
         Home { id, state: SharedState::new(state), role: Role::Follower }
     }
 

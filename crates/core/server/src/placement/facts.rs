@@ -66,7 +66,7 @@ pub struct GroupFacts {
     pub is_steady: bool,
     /// Those that do not vote.
     pub learners: Vec<NodeId>,
-    /// Those that it cannot bring up to date: it has not heard them for some seconds, or they are learners without room.
+    /// Those that it cannot bring up to date: it has not heard them for some seconds, or they have no room.
     pub stalled: Vec<NodeId>,
     /// Those that have been stalled for long enough to replace them, whether or not the root hears them.
     pub gone: Vec<NodeId>,

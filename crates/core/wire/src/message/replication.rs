@@ -128,6 +128,8 @@ pub struct Condition {
     pub disk_low: bool,
     /// How far the group needs to grow, or how far the sender's replica can.
     pub room: RoomNote,
+    /// While it writes a checkpoint: how many before that one were outrun by the group's writes.
+    pub outruns: u32,
 }
 
 /// A replica's standing in a recovery election.

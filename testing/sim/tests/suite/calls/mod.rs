@@ -6,6 +6,7 @@
 mod aftermath;
 mod busy;
 mod gathering;
+mod leftovers;
 mod lost_homes;
 mod reruns;
 pub mod sharing;

@@ -142,6 +142,25 @@ mod tests {
         assert!(losses.by_epoch.is_empty() && drawn.by_epoch.keys().eq(&[3]));
     }
 
+    /// Each epoch has 5 million tries in its last minutes.
+    #[test]
+    fn a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits() {
+        let blocks_after = |fences: u32| {
+            let mut tries = RecentTries::default();
+            for nth in 1..=fences {
+                let awake = KEEP_OUTCOMES_FOR * nth;
+                let id = |block| TryId { epoch: nth.into(), witness: 0, serial: block * BLOCK_BITS };
+                (0..10_000).for_each(|block| tries.insert(id(block), awake));
+                tries.expire(None, awake, awake);
+            }
+            tries.by_epoch.values().map(|it| it.blocks.len()).sum::<usize>()
+        };
+        let [few, many] = [30, 90].map(blocks_after);
+        holdfast_known::known_issue("program-bits-uncapped", "they grow", || {
+            assert!(many <= few, "they grow from {few} to {many} blocks")
+        });
+    }
+
     /// The root was away for days, and fenced the program on its return.
     #[test]
     fn an_epoch_is_kept_from_its_end_and_not_from_its_last_try() {

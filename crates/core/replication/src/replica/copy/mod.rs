@@ -6,7 +6,10 @@
 //!
 //! Two large states would take twice the memory. So where the old one is large, the parts go only to the file. Once Raft has taken the
 //! copy, the old state is dropped, and the new one is [`load`]ed from there.
+//!
+//! If writes outrun the follower, they are held back while it [`chase`]s them.
 
+mod chase;
 mod load;
 mod receive;
 mod send;

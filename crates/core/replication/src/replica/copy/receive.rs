@@ -48,11 +48,13 @@ pub(in crate::replica) struct Offer {
 /// Receives one copy at a time.
 pub(in crate::replica) struct CopyReceiver<M> {
     inbound: Option<Inbound<M>>,
+    /// How many copies have not fitted on the disk since the replica last had a new base.
+    pub misfits: u32,
 }
 
 impl<M: StateMachine> CopyReceiver<M> {
     pub fn new() -> CopyReceiver<M> {
-        CopyReceiver { inbound: None }
+        CopyReceiver { inbound: None, misfits: 0 }
     }
 
     pub fn is_receiving(&self) -> bool {
@@ -144,7 +146,10 @@ impl<M: StateMachine> CopyReceiver<M> {
                 core.send(inbound.from, inbound.progress(), cx);
             }
             DiskEvent::Sealed { file } if file == inbound.file => inbound.sealed = true,
-            DiskEvent::FileFailed { file } if file == inbound.file => self.abandon(core, cx),
+            DiskEvent::FileFailed { file } if file == inbound.file => {
+                self.misfits += 1;
+                self.abandon(core, cx)
+            }
             _ => {}
         }
     }

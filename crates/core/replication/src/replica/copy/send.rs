@@ -8,10 +8,12 @@ use holdfast_wire::room::RoomNote;
 use holdfast_wire::time::Now;
 
 use super::Part;
+use super::chase::Chases;
 use crate::host::Host;
 use crate::machine::{StateMachine, Streamed};
 use crate::replica::checkpoint::Pace;
 use crate::replica::core::Core;
+use crate::replica::election::Election;
 
 /// Parts sent and not yet written by the follower. They queue ahead of commits on the same connection.
 const MAX_PARTS_IN_FLIGHT: usize = 8;
@@ -26,6 +28,7 @@ struct Outbound {
     next_number: u64,
     pace: Pace,
     end: Option<Position>,
+    began_at: Now,
     progressed_at: Now,
     resend_at: Now,
 }
@@ -76,6 +79,7 @@ impl Outbound {
 #[derive(Debug, Default)]
 pub(in crate::replica) struct CopySender {
     outbound: BTreeMap<NodeId, Outbound>,
+    chases: Chases,
 }
 
 impl CopySender {
@@ -83,11 +87,23 @@ impl CopySender {
         self.outbound.values().filter_map(Outbound::next_wake).min()
     }
 
-    pub fn advance<M: StateMachine>(&mut self, core: &mut Core, machine: &mut M, cx: &mut Host<M::Shared>) {
+    /// See [`Chases::outruns`].
+    pub fn outruns(&self) -> impl Iterator<Item = (NodeId, u32, bool)> {
+        self.chases.outruns()
+    }
+
+    pub fn advance<M: StateMachine>(
+        &mut self,
+        core: &mut Core,
+        election: &Election,
+        machine: &mut M,
+        cx: &mut Host<M::Shared>,
+    ) {
         // Not only once it leads: its first entry may need this very follower in order to commit.
         if !core.is_leader() {
             return;
         }
+        self.chases.review(core, election, |follower| self.outbound.contains_key(&follower), cx);
         for follower in core.raft.followers_needing_copy() {
             let peer = core.peers.get(follower);
             let answers = peer.is_some_and(|peer| peer.has_answered_within(cx.timers.stall, cx.clock.now));
@@ -99,11 +115,14 @@ impl CopySender {
             }
         }
         for (follower, mut copy) in std::mem::take(&mut self.outbound) {
-            if cx.clock.now < copy.progressed_at + cx.timers.give_up && copy.make_parts(core, machine, cx) {
+            if cx.clock.now >= copy.progressed_at + cx.timers.give_up {
+                machine.close_stream(copy.copy);
+            } else if copy.make_parts(core, machine, cx) {
                 copy.send_parts(core, follower, cx);
                 core.peers.entry(follower).copied_to = copy.end.map(|end| end.index);
                 self.outbound.insert(follower, copy);
             } else {
+                self.chases.note_outrun(follower, core);
                 machine.close_stream(copy.copy);
             }
         }
@@ -124,10 +143,12 @@ impl CopySender {
             next_number: 0,
             pace: Pace { next_at: cx.clock.now },
             end: None,
+            began_at: cx.clock.now,
             progressed_at: cx.clock.now,
             resend_at: cx.clock.now + cx.timers.stall,
         };
         machine.open_stream(copy.copy);
+        self.chases.note_begun(follower, core);
         self.outbound.insert(follower, copy);
     }
 
@@ -151,6 +172,7 @@ impl CopySender {
             copy.resend_at = cx.clock.now + cx.timers.stall;
         }
         if let (Some(end), true) = (copy.end, copy.parts.is_empty()) {
+            self.chases.note_copied(from, end.index, cx.clock.now - copy.began_at, cx);
             self.close(machine, from);
             core.raft.resume_after_copy(from, end.index);
         }
@@ -177,6 +199,7 @@ impl CopySender {
     }
 
     pub fn close_all<M: StateMachine>(&mut self, machine: &mut M) {
+        self.chases = Chases::default();
         while let Some(&follower) = self.outbound.keys().next() {
             self.close(machine, follower);
         }

@@ -103,7 +103,9 @@ impl<M: StateMachine> Repair<M> {
         match &self.damage {
             Some(Damage::Mending(mending)) => !mending.has_done_what_it_can,
             // A full disk could keep the whole group waiting.
-            Some(Damage::Saving { .. }) => !cx.health.disk_low && !core.admission.has_rejoined(),
+            Some(Damage::Saving { .. }) => {
+                !cx.is_disk_low_for(core.group, true) && !core.admission.has_rejoined()
+            }
             Some(Damage::Zeroed { .. }) => true,
             Some(Damage::Unknown) | None => false,
         }

@@ -40,6 +40,10 @@ use crate::host::Host;
 /// Calls beyond these bounds are dropped, and their callers send them again.
 const MAX_WAITING_BYTES: usize = 256 << 20;
 const MAX_CLOSING_CALLS: usize = 1 << 17;
+/// However little memory a node has, a home keeps this much of its calls' results.
+const LEAST_RECORD_BYTES: u64 = 1 << 20;
+/// Otherwise all its homes together keep its budget's worth, or this fraction of what is left for data.
+const RECORDS_ONE_IN: u64 = 16;
 /// About what a waiting call takes besides its input and hints.
 const BYTES_PER_CALL: usize = 256;
 /// A call that has seen this many executors die may be what kills them.
@@ -80,6 +84,7 @@ pub struct Facts<'a> {
     reading: Reading,
     /// A caller that has echoed no younger reading may be dead, and its calls must not commit any more.
     max_echo_age: Now,
+    cx: &'a Host,
 }
 
 impl<'a> Facts<'a> {
@@ -91,7 +96,17 @@ impl<'a> Facts<'a> {
             now: cx.clock.now,
             reading: cx.clock.reading,
             max_echo_age: cx.shared.config.max_echo_age,
+            cx,
         }
+    }
+
+    /// A result that its caller never acknowledges is kept for good. So past this, calls run in their callers, which leaves none.
+    fn has_room_for_results(&self) -> bool {
+        let Host { settings, shared, budget, .. } = self.cx;
+        let nodes_bytes =
+            (settings.data_memory_bytes / RECORDS_ONE_IN).min(shared.config.memory_budget_bytes as u64);
+        self.ledger.record_bytes() as u64
+            <= (nodes_bytes / budget.replica_count as u64).max(LEAST_RECORD_BYTES)
     }
 
     fn is_young(&self, echo: Reading) -> bool {
@@ -211,6 +226,9 @@ impl Calls {
         }
         if !facts.is_young(echo) || self.waiting_bytes + weight(&call) > MAX_WAITING_BYTES {
             return;
+        }
+        if self.callers.get(key).is_none() && !facts.has_room_for_results() {
+            return self.close(Closing { call: call.id, peer, closure: Closure::Declined }, facts);
         }
         let new_caller = Caller { echo, heard: None, calls: BTreeMap::new() };
         let caller = self.callers.0.entry(epoch).or_insert(new_caller);

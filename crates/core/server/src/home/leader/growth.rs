@@ -22,6 +22,9 @@ use crate::host::Host;
 /// Tries in doubt may hold a home's whole share of the disk. Those that can be decided still get this fraction of it besides.
 const SHARE_BESIDE_DOUBT: u64 = 8;
 
+/// About what a stream's patch takes beyond the bytes that it changes.
+const PATCH_HEADER_BYTES: u64 = 24;
+
 /// What a try asks of this home.
 #[derive(Default)]
 pub(super) struct Appetite {
@@ -29,6 +32,8 @@ pub(super) struct Appetite {
     pub new_pages: u64,
     /// It writes something other than a free does, which only clears bytes and lowers counts.
     stores: bool,
+    /// What its writes would add to a stream. A few bytes in each line count as the whole lines.
+    patch_bytes: u64,
 }
 
 impl Appetite {
@@ -36,15 +41,16 @@ impl Appetite {
         let mut appetite = Appetite::default();
         let mut last_page = None;
         for op in ops.iter() {
-            let (page, stores) = match op {
+            let (page, stores, changed_bytes) = match op {
                 Op::Read(_) | Op::Zero { .. } => continue,
-                Op::Write { page, bytes, .. } => (page, appetite.stores || !are_zeroes(bytes)),
-                Op::Scatter { lines, .. } => (lines.page, true),
-                Op::Add { page, delta, .. } => (page, delta > 0),
+                Op::Write { page, bytes, .. } => (page, appetite.stores || !are_zeroes(bytes), bytes.len()),
+                Op::Scatter { lines, .. } => (lines.page, true, lines.len_bytes()),
+                Op::Add { page, delta, .. } => (page, delta > 0, size_of_val(&delta)),
             };
             let is_new = last_page.replace(page) != Some(page) && !pages.get(page).is_held();
             appetite.new_pages += u64::from(is_new);
             appetite.stores |= stores || is_new;
+            appetite.patch_bytes += PATCH_HEADER_BYTES + changed_bytes as u64;
         }
         appetite
     }
@@ -80,6 +86,8 @@ pub(super) struct Growth {
     /// The last one that ran out. If its section comes back, that is slow, and gets twice as long.
     lapsed_wish: Option<Wish>,
     doubt: Doubt,
+    /// While writers are held back: the bytes that they may still change, and as of when.
+    credit: (u64, Now),
 }
 
 impl Growth {
@@ -91,6 +99,7 @@ impl Growth {
             wish: None,
             lapsed_wish: None,
             doubt: Doubt::default(),
+            credit: (0, Now::ZERO),
         }
     }
 
@@ -122,6 +131,15 @@ impl Growth {
                 && !participants.iter().any(|to| self.doubt.awaited.contains(&to.home)))
     }
 
+    /// Whether a try may go on while writers are held back. One that changes more than a second's worth waits until they no longer are.
+    fn take_credit(&mut self, bytes: u64, leadership: &Leadership, now: Now) -> bool {
+        let Some(bytes_per_s) = leadership.restraint_bytes_per_s else { return true };
+        let (left_bytes, since) = self.credit;
+        let earned_bytes = ((now - since).as_secs_f64() * bytes_per_s as f64) as u64;
+        let rest = left_bytes.saturating_add(earned_bytes).min(bytes_per_s).checked_sub(bytes);
+        rest.inspect(|&rest_bytes| self.credit = (rest_bytes, now)).is_some()
+    }
+
     /// Reserves room for a try that is about to get a yes, and is `bytes` long. A try that need only wait is told to try again.
     pub fn admit_try(
         &mut self,
@@ -142,6 +160,9 @@ impl Growth {
         let taken = match appetite.stores {
             true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
             _ if !fits => Err(Shortage::Passing),
+            true if !self.take_credit(appetite.patch_bytes, leadership, cx.clock.now) => {
+                Err(Shortage::Passing)
+            }
             // A program that has just freed memory counts on having it.
             true => self
                 .take(appetite.new_pages, bytes, Some(prepare.age), self.claim(tries, pages), leadership, cx)

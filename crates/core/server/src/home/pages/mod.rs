@@ -82,6 +82,7 @@ pub struct Pages {
     /// Stands for every page that is missing from the table.
     absent: Page,
     streams: Vec<Stream>,
+    most_backlog_bytes: usize,
     /// How far a sweep has come, and the time before which it forgets.
     sweep: Option<(Place, Time)>,
     /// How far the dropping of a former leader's histories has come.
@@ -109,6 +110,7 @@ impl Pages {
             zeroing: Zeroing::default(),
             absent: Page::untouched_since(Time::ZERO),
             streams: Vec::new(),
+            most_backlog_bytes: streams::MOST_BACKLOG_BYTES,
             sweep: None,
             dropping_histories: None,
             last_undo: 0,

@@ -18,8 +18,9 @@ use holdfast_wire::space::{PAGE_BYTES, PageNo, Place, page_at, places_of_slot};
 use super::Pages;
 use super::table::Table;
 
-/// A stream whose reader is this far behind is given up, to be tried again.
-const MAX_BACKLOG_BYTES: usize = 96 << 20;
+/// A stream whose reader is too far behind is given up, to be tried again. That is three eighths of the budget, within these bounds.
+const LEAST_BACKLOG_BYTES: usize = 1 << 20;
+pub(super) const MOST_BACKLOG_BYTES: usize = 96 << 20;
 /// Patches are cut into chunks of about this size.
 const PATCH_CHUNK_BYTES: usize = 256 << 10;
 
@@ -38,6 +39,7 @@ pub struct Stream {
     passed: Place,
     patches: Vec<Vec<u8>>,
     backlog_bytes: usize,
+    most_backlog_bytes: usize,
 }
 
 impl Stream {
@@ -62,7 +64,7 @@ impl Stream {
     pub fn note(&mut self, place: Place, patch: &Piece<'_>) {
         if place < self.passed
             && self.carries(place)
-            && self.backlog_bytes <= MAX_BACKLOG_BYTES
+            && self.backlog_bytes <= self.most_backlog_bytes
             && !planted(Bug::CheckpointMissesWrites)
         {
             if self.patches.last().is_none_or(|chunk| chunk.len() >= PATCH_CHUNK_BYTES) {
@@ -77,6 +79,10 @@ impl Stream {
 }
 
 impl Pages {
+    pub fn fit_streams_to(&mut self, budget_bytes: usize) {
+        self.most_backlog_bytes = (budget_bytes / 8 * 3).clamp(LEAST_BACKLOG_BYTES, MOST_BACKLOG_BYTES);
+    }
+
     pub fn open_stream(&mut self, id: StreamId, only: Option<SlotId>) {
         self.open_selection(id, Selection::Range(only.map_or(0..Place::MAX, places_of_slot)));
     }
@@ -86,7 +92,14 @@ impl Pages {
     }
 
     fn open_selection(&mut self, id: StreamId, selection: Selection) {
-        self.streams.push(Stream { id, selection, passed: 0, patches: Vec::new(), backlog_bytes: 0 });
+        self.streams.push(Stream {
+            id,
+            selection,
+            passed: 0,
+            patches: Vec::new(),
+            backlog_bytes: 0,
+            most_backlog_bytes: self.most_backlog_bytes,
+        });
     }
 
     pub fn close_stream(&mut self, id: StreamId) {
@@ -97,7 +110,7 @@ impl Pages {
     /// the stream has overrun, and is closed.
     pub fn stream(&mut self, id: StreamId, chunk_bytes: usize) -> Option<(Vec<Bytes>, bool)> {
         let stream = self.streams.iter_mut().find(|stream| stream.id == id)?;
-        if std::mem::take(&mut stream.backlog_bytes) > MAX_BACKLOG_BYTES {
+        if std::mem::take(&mut stream.backlog_bytes) > stream.most_backlog_bytes {
             self.close_stream(id);
             return None;
         }

@@ -1,0 +1,137 @@
+//! Checkpoints and copies end, whatever is written meanwhile.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use holdfast_client::{Mode, Try};
+use holdfast_sim::world::{Death, Program};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+use holdfast_storage::{MemoryDisk, inspect};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
+use holdfast_wire::status::Setback;
+use holdfast_wire::{GroupId, NodeId, Peer};
+
+use crate::stage::*;
+
+const HOME: GroupId = GroupId::Home(0);
+const PAGES: u64 = 512;
+const DATA_BYTES: u64 = PAGES * PAGE_BYTES as u64;
+
+/// A stream of the home takes two seconds, and may gather half of its size in patches.
+fn loaded(memory_budget_bytes: usize) -> (World, Peer, Peer) {
+    let mut setup = Setup { memory_budget_bytes, stream_bytes_per_s: 1 << 20, ..Setup::new(3, 1, 3) };
+    setup.storage.log_limit_bytes = Some(1 << 30);
+    let (mut world, a, b) = stage_with(setup);
+    world.oracle = None;
+    (0..PAGES).for_each(|page| write(&mut world, a, page * PAGE_BYTES as u64, 1));
+    (world, a, b)
+}
+
+/// Commits the section again and again. Returns the count of its commits.
+fn repeat(world: &mut World, peer: Peer, rest: Micros, body: fn(&mut Try<Program>)) -> Rc<Cell<u64>> {
+    let commits = Rc::new(Cell::new(0));
+    let counted = commits.clone();
+    world.spawn(peer, async move |program| {
+        loop {
+            let section = async |it: &mut Try<Program>| {
+                body(it);
+                Ok(())
+            };
+            let outcome = run(&program, Mode::Writing, section).await;
+            counted.set(counted.get() + u64::from(outcome.is_ok()));
+            program.sleep(rest).await;
+        }
+    });
+    commits
+}
+
+/// A small entry, whose patches are the whole data.
+fn touch_every_line(attempt: &mut Try<Program>) {
+    (0..DATA_BYTES).step_by(LINE_BYTES).for_each(|at| attempt.write(at, &[2]).unwrap());
+}
+
+fn has_setback(world: &World, node: NodeId, setback: Setback) -> bool {
+    world.node(node).unwrap().status(false).setbacks.iter().any(|it| (it.0, it.1) == (HOME, setback))
+}
+
+/// The large writer goes on once the step has ended, and `status` no longer names it.
+fn assert_released(world: &mut World, commits: &Cell<u64>) {
+    let before = commits.get();
+    assert!(world.run_until(10 * SECOND, |_| commits.get() > before + 2));
+    assert!(world.nodes().all(|node| world.node(node).unwrap().status(false).setbacks.is_empty()));
+}
+
+fn return_with_an_empty_disk(world: &mut World, node: NodeId) {
+    world.kill(Peer::Node(node), Death::Killed);
+    world.drive(node).disk = MemoryDisk::new(1);
+    world.start(node);
+}
+
+#[test]
+fn a_copy_that_large_sections_have_outrun_ends_while_small_ones_go_on() {
+    let (mut world, a, b) = loaded(1 << 20);
+    let large = repeat(&mut world, a, 300 * MILLI, touch_every_line);
+    let small = repeat(&mut world, b, 10 * MILLI, |it| it.add(DATA_BYTES, 1).unwrap());
+    return_with_an_empty_disk(&mut world, 2);
+    assert!(world.run_until(5 * SECOND, |world| has_setback(world, 0, Setback::CopyOutrun(2))));
+    let before = small.get();
+    await_whole(&mut world);
+    assert!(small.get() > before + 100);
+    assert_released(&mut world, &large);
+}
+
+/// Each copy ends, but the entries that follow it are gone before the follower has loaded it.
+#[test]
+fn a_follower_that_the_log_outruns_after_each_copy_catches_up() {
+    let (mut world, a, _) = loaded(64 << 10);
+    world.run_for(SECOND);
+    world.kill(Peer::Node(2), Death::Killed);
+    // The last pages are the last that a stream passes, so these make few patches.
+    let overwrite = |it: &mut Try<Program>| it.write(DATA_BYTES - (16 << 10), &[3; 16 << 10]).unwrap();
+    let commits = repeat(&mut world, a, 5 * MILLI, overwrite);
+    world.run_for(SECOND);
+    world.drive(2).latency = 10 * MILLI;
+    world.start(2);
+    assert!(world.run_until(20 * SECOND, |world| has_setback(world, 0, Setback::CopyOutrun(2))));
+    await_whole(&mut world);
+    world.drive(2).latency = world.setup.disk_latency;
+    assert_released(&mut world, &commits);
+}
+
+#[test]
+fn a_checkpoint_that_large_sections_have_outrun_ends_at_a_leader_and_at_a_follower() {
+    for node in [0, 2] {
+        let (mut world, a, _) = loaded(1 << 20);
+        let large = repeat(&mut world, a, 300 * MILLI, touch_every_line);
+        world.ask_for_checkpoint(node, HOME);
+        assert!(world.run_until(5 * SECOND, |world| has_setback(world, node, Setback::CheckpointOutrun)));
+        world.ask_for_checkpoint(node, HOME);
+        world.run_for(4 * SECOND);
+        let groups = inspect(world.disk(node).copy()).unwrap().groups;
+        assert!(groups.iter().any(|group| group.checkpoint_bytes > DATA_BYTES), "n{node} has no checkpoint");
+        assert_released(&mut world, &large);
+    }
+}
+
+#[test]
+fn a_checkpoint_that_stands_still_holds_nobody_back_for_long() {
+    let (mut world, a, _) = loaded(1 << 20);
+    let large = repeat(&mut world, a, 300 * MILLI, touch_every_line);
+    world.ask_for_checkpoint(2, HOME);
+    assert!(world.run_until(5 * SECOND, |world| has_setback(world, 2, Setback::CheckpointOutrun)));
+    world.stall_checkpoints(2);
+    world.ask_for_checkpoint(2, HOME);
+    let before = large.get();
+    assert!(world.run_until(15 * SECOND, |_| large.get() > before + 2));
+}
+
+#[test]
+fn status_names_a_checkpoint_that_does_not_fit() {
+    let (mut world, ..) = loaded(1 << 20);
+    world.disk(2).set_capacity(world.disk(2).used_bytes() + DATA_BYTES / 2);
+    world.ask_for_checkpoint(2, HOME);
+    assert!(world.run_until(5 * SECOND, |world| has_setback(world, 2, Setback::CheckpointLacksRoom)));
+    world.disk(2).set_capacity(10 * DATA_BYTES);
+    world.ask_for_checkpoint(2, HOME);
+    assert!(world.run_until(5 * SECOND, |world| !has_setback(world, 2, Setback::CheckpointLacksRoom)));
+}
