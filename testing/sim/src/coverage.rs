@@ -34,6 +34,8 @@ pub enum Seen {
     OneWayCut,
     /// A process's clock leapt ahead.
     ClockJump,
+    /// Minutes passed for a compute node, while it was awake, in a moment of true time.
+    QuickMinutes,
     /// A disk became slow, or stalled.
     SlowDisk,
     /// A disk's capacity was lowered.

@@ -439,9 +439,9 @@ impl<'a> Runner<'a> {
         self.world.trace.absorb_encoded(&history);
         let report = checker::check(history, &rules);
         let excused = |anomaly| match anomaly {
-            // These make the two minutes, or the day, pass sooner.
+            // These make the two minutes, or the day, pass sooner. A mere jump of a clock must not.
             Anomaly::ForgottenEarly => {
-                self.world.coverage[Seen::ClockJump] > 0 || self.world.setup.age_step.is_some()
+                self.world.coverage[Seen::QuickMinutes] > 0 || self.world.setup.age_step.is_some()
             }
             // The load itself keeps such sections open, and others wait their turn behind them.
             Anomaly::SlowSection => self.load.dawdling > SECOND,

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Fault, Nemesis, Remedy, draw_death, pick_group};
 use crate::world::{Envelope, raft_kind};
-use crate::{MILLI, Micros, SECOND, World, spread};
+use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
 /// How many values [`topic`] has.
 const TOPICS: u32 = 22;
@@ -199,6 +199,7 @@ impl Nemesis {
 
     /// Minutes pass for a compute node between its sections, so that it lets its witnesses forget.
     pub(super) fn age(&mut self, world: &mut World, compute: Peer) {
+        world.coverage.note(Seen::QuickMinutes);
         for _ in 0..3 {
             // A longer jump would pass for a pause, which does not count.
             for _ in 0..100 {
