@@ -101,6 +101,7 @@ impl Script<'_> {
             self.world.describe()
         );
         self.history = self.world.note(0).history.clone();
+        self.world.has_markers = true;
     }
 
     fn kill_some(&mut self) {
@@ -142,18 +143,19 @@ impl Script<'_> {
         self.snapshots.push((node, self.world.drive(node).disk.copy(), self.world.note(node).clone()));
     }
 
-    /// One old disk, of any history, in a cluster that has copies to spare. Some of the others cannot be reached at first.
+    /// One old disk, of any history. Some of the other nodes cannot be reached at first.
     fn put_a_snapshot_back(&mut self) {
-        let has_spares = |world: &World| {
-            world.view().is_some_and(|view| view.groups().all(|(_, it)| it.members.len() > 1))
-        };
-        if self.up().len() < self.world.nodes().len() || !self.is_settled() || !has_spares(self.world) {
+        if self.up().len() < self.world.nodes().len() || !self.is_settled() {
             return;
         }
         let Some((node, disk, note)) = self.snapshots.choose(&mut self.world.rng) else { return };
         let (node, disk, mut note) = (*node, disk.copy(), note.clone());
+        // The only copy of a group's data would be gone, and nothing could show that.
+        if self.world.view().is_none_or(|view| view.groups().any(|(_, it)| it.members == [node])) {
+            return;
+        }
         // With no other node in its cluster file, only its marker can tell it that the cluster has grown. The others do without.
-        if self.world.setup.layout.nodes.len() == 1 {
+        if self.world.setup.layout.nodes.len() == 1 && self.real.is_none() {
             note.learn_from(self.world.note(node));
         }
         disk.crash();
@@ -199,12 +201,14 @@ impl Script<'_> {
         self.world.run_for(SECOND);
     }
 
-    /// Any number. That may block the cluster, but must not make it wrong. One node that runs remembers that it exists.
+    /// Any number. That may block the cluster, but must not make it wrong.
     fn lose_some_disks(&mut self) {
-        if !self.is_settled() || self.world.setup.layout.nodes.len() == 1 {
+        if !self.is_settled() {
             return;
         }
-        for node in self.some(self.up()).into_iter().filter(|&node| node != 0) {
+        // A salvage that has lost every copy of its history would be begun again.
+        let spared = self.real.is_some().then_some(0);
+        for node in self.some(self.up()).into_iter().filter(|&node| Some(node) != spared) {
             self.wipe(node);
             self.world.start(node);
         }
@@ -274,6 +278,7 @@ impl Script<'_> {
         // A packet that is still on its way would stand for a greeting.
         self.world.run_for(100 * MILLI);
         self.world.forget_the_past();
+        self.world.has_markers = false;
         self.world.nodes().for_each(|node| self.world.start(node));
         self.await_founding();
         self.allowed.fill(Some([0].into()));

@@ -35,6 +35,7 @@ impl World {
         self.machines[id as usize].process = Process::new(&self.setup, &mut self.rng);
         let mut config = self.setup.node_config(id, self.rng.random());
         self.recall_note(&mut config);
+        config.may_found = !self.has_markers && !self.is_salvage;
         let identity = self.identity(id);
         let (machine, mut restore) = (&mut self.machines[id as usize], Restore::new(config));
         let storage = Storage::open(machine.drive.disk.clone(), identity, self.setup.storage, &mut restore);

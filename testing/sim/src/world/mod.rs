@@ -83,6 +83,8 @@ pub struct World {
     pub mover: Option<Mover>,
     /// If set, it adds, drains and restarts nodes.
     pub operator: Option<Operator>,
+    /// If set, the nodes that start have markers, and so found no cluster however empty they are.
+    pub has_markers: bool,
     /// Any other, but for a twin's, fails the run.
     pub expected_ending: Option<Ending>,
     /// If set, it judges every claim about logical time when the world ends.
@@ -222,6 +224,7 @@ impl World {
             mover: None,
             operator: None,
             expected_ending: None,
+            has_markers: false,
             is_salvage: false,
             oracle: Some(Oracle::new()),
             filed: Vec::new(),

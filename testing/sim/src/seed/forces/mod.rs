@@ -107,6 +107,7 @@ const AFTERSHOCK: Disaster = Disaster { blackout: 0.8, root_lost: 0.9, home_lost
 
 pub fn run(world: &mut World) {
     assert!(world.run_until(RECOVERY_LIMIT, World::is_whole), "no progress: not founded");
+    world.has_markers = true;
     let mut script = Script {
         ledger: Rc::new(RefCell::new(Ledger::new(SLOTS))),
         history: world.note(0).history.clone(),
@@ -133,8 +134,12 @@ pub fn run(world: &mut World) {
     let (history, ledger) = (script.history.clone(), script.ledger.borrow().clone());
     let mislaid = script.mislaid.iter().map(|(&node, it)| (node, it.disk.copy(), it.note.clone()));
     let (mislaid, has_lost_a_disk) = (Vec::from_iter(mislaid), script.has_lost_a_disk);
-    script.salvage();
+    // Otherwise every disk is gone, and there is nothing to salvage.
+    if script.world.nodes().any(|node| script.kinship(node) == Kinship::Same) {
+        script.salvage();
+    }
 
+    script.mend_links();
     script.world.end_salvage(originals);
     script.world.expected_ending = None;
     (script.history, script.view_version) = (history, 0);
@@ -221,9 +226,14 @@ impl Script<'_> {
         self.world.kill(Peer::Node(node), Death::PowerLoss);
     }
 
-    /// Some node always remembers the history, or the others would found a new cluster.
+    /// The real cluster may lose any disk. A salvage that has lost every copy of its history would be begun again.
+    fn may_swap_disk(&self, node: NodeId) -> bool {
+        !self.world.is_salvage()
+            || self.world.nodes().any(|other| other != node && self.kinship(other) == Kinship::Same)
+    }
+
     fn wipe(&mut self, node: NodeId) {
-        if self.world.nodes().any(|other| other != node && self.kinship(other) == Kinship::Same) {
+        if self.may_swap_disk(node) {
             self.kill(node);
             self.world.say(format_args!("*** n{node} loses its disk"));
             let empty = MemoryDisk::new(self.world.rng.random());
@@ -240,8 +250,7 @@ impl Script<'_> {
     fn return_disks(&mut self) {
         let Some(&first) = self.mislaid.keys().choose(&mut self.world.rng) else { return };
         for node in self.crews().swap_remove((first / MACHINES) as usize) {
-            let remembers = |other| other != node && self.kinship(other) == Kinship::Same;
-            if self.world.nodes().any(remembers)
+            if self.may_swap_disk(node)
                 && let Some(Mislaid { disk, note, .. }) = self.mislaid.remove(&node)
             {
                 self.kill(node);
@@ -447,7 +456,13 @@ impl Script<'_> {
             return;
         }
         if !self.world.is_salvage() {
-            stuck.into_iter().for_each(|group| self.world.order_force(group, &reached));
+            for group in stuck {
+                // A node that is paused may get it only once the salvage has begun.
+                if let GroupId::Home(home) = group {
+                    self.orders.note_given(home);
+                }
+                self.world.order_force(group, &reached);
+            }
         } else if stuck.contains(&GroupId::Root) {
             self.force_root(&reached);
         } else if let Some(&GroupId::Home(home)) = stuck.iter().choose(&mut self.world.rng) {
