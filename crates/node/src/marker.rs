@@ -43,9 +43,7 @@ impl Marker {
 
     /// Waits for the disk, but only when the nodes or the root's members have changed. The node goes on if it fails.
     pub fn follow(&mut self, note: &Note, now: Now) {
-        // A forced history is one of several that may go on from the founded one, and an emptied node must be free to join any.
-        let is_plain = note.history.is_founded() && note.history.generation() == 0;
-        let has_news = is_plain && self.kept.learn_from(note);
+        let has_news = note.history.is_founded() && self.kept.learn_from(note);
         if !self.retry_at.map_or(has_news, |due| now >= due) {
             return;
         }

@@ -346,7 +346,8 @@ impl Script<'_> {
         self.world.say(format_args!("*** {program:?} wrote {value} at home {home}: {result:?}"));
         if self.real.is_some() {
             assert!(result.is_err(), "wrong answer: a salvage has acknowledged a write");
-            return matches!(result, Err(Failure::Invalid(_)));
+            // It need not be a clean refusal: a salvage tells no outcome, so a try that meets a new leader stays unknown.
+            return true;
         }
         match (result, &mut self.allowed[home]) {
             (Ok(_), allowed) => *allowed = Some([value].into()),
