@@ -222,7 +222,10 @@ impl Display for Holdup {
 impl Display for Status {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}\n", self.verdict())?;
-        self.write_advice(f)?;
+        // A salvage's verdict has said what to do, and none of these lines would be right for it.
+        if !self.salvage {
+            self.write_advice(f)?;
+        }
         self.write_summary(f)?;
         write_list(f, "Nodes in trouble", &self.node_rows())?;
         write_list(f, "Homes, worst first", &self.group_rows(f.alternate()))?;

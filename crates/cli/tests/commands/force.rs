@@ -158,7 +158,8 @@ fn a_lost_root_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do() {
     let (plan, error) = exits(1, folder, &salvage.line(Step::Preview));
     assert_contains(&plan, "the root: goes on from node 0");
     assert_contains(&error, "add --accept-loss");
-    assert_contains(&succeeds(folder, "status --cluster salvage.toml"), "The root has no leader");
+    let status = succeeds(folder, "status --cluster salvage.toml");
+    assert!(status.contains("The root has no leader") && !status.contains("holdfast node"), "{status}");
     assert_contains(&salvage.force(), "home 2: goes on from node 0");
     assert_contains(&salvage.force(), "Nothing to force");
     old.set_timeout(Duration::from_secs(1));
