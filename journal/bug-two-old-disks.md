@@ -6,6 +6,6 @@
 
 **Fix.** Dismissal is removed, with all its special cases. A member counts until it is removed, and a recovery election waits for it until the operator gives it up. Excusing it only beside a replica that kept running is not enough, since a woken twin has kept running.
 
-**Test.** `absentees::two_old_disks_wait_for_the_third`.
+**Test.** `absentees::two_old_disks_wait_for_the_third`, and the storms of `holdfast-sim --old-disks`.
 
 **Cost.** With one member of three dead and not yet rebuilt elsewhere, a second one's restart waits for the first, or for the operator. The members in a log and on the wire have lost a field.

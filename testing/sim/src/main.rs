@@ -58,6 +58,9 @@ struct Args {
     /// Storms in which all disks rot or refuse reads at once, with each page and entry left intact on some replica
     #[arg(long, conflicts_with_all = ["regime", "replaced"])]
     rot: bool,
+    /// Storms in which two disks of a group go back in time at once, while a third has every write
+    #[arg(long, conflicts_with_all = ["regime", "replaced"])]
+    old_disks: bool,
     /// Machines that are late, narrow, lossy or starved, alone or among a few other faults
     #[arg(long, conflicts_with_all = ["restores", "copies", "histories", "forces"])]
     limps: bool,
@@ -95,6 +98,7 @@ fn main() -> ExitCode {
         wide: args.wide,
         calls: args.calls,
         rot: args.rot,
+        old_disks: args.old_disks,
         limps: args.limps,
         restores: args.restores,
         copies: args.copies,
@@ -148,6 +152,7 @@ fn search(args: &Args, options: Options) -> bool {
         && !args.replaced
         && !args.wide
         && !args.rot
+        && !args.old_disks
         && !args.limps
         && !args.restores
         && !args.copies

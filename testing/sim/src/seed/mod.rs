@@ -51,6 +51,8 @@ pub struct Options {
     pub replaced: bool,
     /// Every run is a storm in which disks rot and refuse reads, all at once.
     pub rot: bool,
+    /// Every run is a storm in which two disks of a group go back in time at once.
+    pub old_disks: bool,
     /// Machines limp, alone or among a few other faults.
     pub limps: bool,
     /// See `wide`.
@@ -90,7 +92,7 @@ pub struct Run {
 pub fn run(seed: u64, options: Options) -> Run {
     let mut rng = SmallRng::seed_from_u64(seed);
     let regime = match rng.random_range(0..100) {
-        _ if options.upheavals || options.wide || options.rot => Regime::Storm,
+        _ if options.upheavals || options.wide || options.rot || options.old_disks => Regime::Storm,
         _ if options.replaced => Regime::OneAtATime,
         0..3 => Regime::Calm,
         3..25 => Regime::OneAtATime,
@@ -102,7 +104,7 @@ pub fn run(seed: u64, options: Options) -> Run {
     if options.wide {
         wide::redraw(&mut setup, &mut load, options.nodes, &mut rng);
     }
-    if options.upheavals || options.rot {
+    if options.upheavals || options.rot || options.old_disks {
         setup.draw_spare_copies(&mut rng, options.nodes);
     }
     if options.histories {
@@ -173,6 +175,10 @@ pub fn run(seed: u64, options: Options) -> Run {
                 Fault::ReadErrors,
                 Fault::LatentDamage,
             ]);
+        }
+        if options.old_disks {
+            runner.faults.truncate(rng.random_range(0..4));
+            runner.faults.extend([Fault::TwoOldDisks; 3]);
         }
         if options.limps {
             runner.faults.truncate(rng.random_range(0..4));

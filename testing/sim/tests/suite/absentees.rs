@@ -918,6 +918,25 @@ fn the_root_goes_on_without_half_of_the_other_nodes_on_the_operators_word() {
     assert_serves(&mut world, 1);
 }
 
+/// The root's three nodes are removed. Later they all start with disks from before, and cannot reach the cluster.
+#[test]
+fn removed_nodes_with_old_disks_make_no_second_root() {
+    let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    write(&mut world, a, X, 1);
+    world.run_for(SECOND);
+    let old = [0, 1, 2].map(|node| (node, world.drive(node).disk.copy()));
+    resize(&mut world, 0, &[0, 1, 2]);
+    await_removal(&mut world, &[0, 1, 2]);
+    write(&mut world, a, X, 2);
+
+    lose_all_power(&mut world);
+    old.into_iter().for_each(|(node, disk)| put_disk(&mut world, node, disk));
+    start_all(&mut world, 0..3);
+    assert_blocked(&mut world);
+    start_all(&mut world, 3..6);
+    assert_serves(&mut world, 2);
+}
+
 #[test]
 fn the_root_needs_no_word_while_most_of_the_other_nodes_answer() {
     let (mut world, a, _) = stage_with(Setup::new(8, 2, 3));

@@ -39,6 +39,13 @@ fn seeds_full_of_upheavals_pass() {
 }
 
 #[test]
+fn two_old_disks_lose_nothing_that_a_third_has_kept() {
+    let summary = run_all(0..SEEDS / 5, threads(), 3, Options { old_disks: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--old-disks`: {:#?}", summary.failures);
+    assert!(summary.coverage[Seen::OldDisk] > SEEDS / 10);
+}
+
+#[test]
 fn seeds_with_limping_machines_pass() {
     let summary = run_all(0..SEEDS / 5, threads(), 3, Options { limps: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--limps`: {:#?}", summary.failures);

@@ -1,5 +1,6 @@
 //! Draws faults, inflicts them, and later lifts them.
 
+mod old_disks;
 mod plots;
 mod rot;
 mod twins;
@@ -85,6 +86,9 @@ pub enum Fault {
     /// A node's machine is late, narrow, lossy or starved, sometimes with a program on it. Only in runs that ask for it.
     #[strum(disabled)]
     MachineLimps,
+    /// See [`old_disks`]. Only in runs that ask for it.
+    #[strum(disabled)]
+    TwoOldDisks,
 }
 
 impl Fault {
@@ -362,6 +366,10 @@ impl Nemesis {
             }
             Fault::Upheaval => {
                 self.upheaval(world);
+                None
+            }
+            Fault::TwoOldDisks => {
+                self.two_old_disks(world, blow.lasts);
                 None
             }
             Fault::Sleeper => {

@@ -129,7 +129,7 @@ fn is_sound(disk: &MemoryDisk) -> bool {
 
 impl Nemesis {
     /// Whether no disk is spoiled. If so, they all count as spoiled from now on, until the cluster is whole again.
-    fn claim_all_disks(&mut self, world: &mut World) -> bool {
+    pub(super) fn claim_all_disks(&mut self, world: &mut World) -> bool {
         self.look_at_health(world);
         let is_free =
             self.was_ever_whole && self.spoiled.is_none() && !self.all_are_spoiled && world.is_whole();

@@ -1,0 +1,7 @@
+# Two old disks and a sleeper were the former three in full
+
+**How it showed.** By the model: a root grows from three to five while one member sleeps. The other two come back with disks from before, and the three recover without the newcomers.
+
+**Cause and fix.** The same as [former-three](bug-former-three.md) if the old disks know the newcomers as nodes, and as [added-three](bug-added-three.md) if they do not. [What is left](bug-machines-from-before-a-growth.md) takes whole machines from before the growth.
+
+**Test and cost.** Those of the two. It has no test of its own.
