@@ -116,6 +116,13 @@ fn the_only_good_copy_is_waited_for(fault: Fault) {
     cluster.start_node(2);
     assert!(matches!(load.check(&cluster, Duration::from_secs(3)), Err(Error::Unavailable(_))));
     cluster.start_node(1);
+    if fault == Fault::Empty {
+        // Node 1's disk might be old, and node 0's only unmounted.
+        cluster.wait_for("the groups to wait for node 0", |status| status.awaited == [0]);
+        let mut word = std::process::Command::new(holdfast_testbed::binary());
+        word.args(["give-up", "--id", "0", "--accept-loss", "--cluster"]).arg(cluster.cluster_file());
+        assert!(word.status().unwrap().success());
+    }
     load.finish(&mut cluster);
 }
 
