@@ -21,6 +21,7 @@ const DATA_BYTES: u64 = PAGES * PAGE_BYTES as u64;
 fn loaded(memory_budget_bytes: usize) -> (World, Peer, Peer) {
     let mut setup = Setup { memory_budget_bytes, stream_bytes_per_s: 1 << 20, ..Setup::new(3, 1, 3) };
     setup.storage.log_limit_bytes = Some(1 << 30);
+    setup.storage.max_segment_bytes = 1 << 20;
     let (mut world, a, b) = stage_with(setup);
     world.oracle = None;
     (0..PAGES).for_each(|page| write(&mut world, a, page * PAGE_BYTES as u64, 1));
