@@ -113,7 +113,7 @@ pub enum Error {
     )]
     Replaced(NodeId),
     /// The system refused a thread, a signal handler or the like; the text says which.
-    #[error("cannot {0}: {1}. Check this user's limits on processes and open files")]
+    #[error("cannot {0}: {1}. Check this user's limits on processes, memory and open files")]
     System(&'static str, std::io::Error),
 }
 

@@ -45,9 +45,13 @@ impl Restore {
     pub fn new(config: Config) -> Restore {
         // A start needs no old versions and no unflushed batches. So it goes on wherever the node could have been running.
         let for_pages = config.memory_limit_bytes.saturating_sub(config.memory_budget_bytes as u64 / 2);
+        let cx = new_host(config);
         Restore {
-            cx: new_host(config),
-            ration: Ration::new(for_pages / BARE_PAGE_BYTES),
+            ration: Ration::new(
+                cx.settings.data_memory_bytes / PAGE_MEMORY_BYTES,
+                for_pages / BARE_PAGE_BYTES,
+            ),
+            cx,
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
@@ -103,6 +107,10 @@ impl Replay for Restore {
     }
 
     fn record(&mut self, record: Record) {
+        if self.ration.needed_pages().is_some() {
+            // The rest is only counted.
+            self.cx.budget.log_bytes = 0;
+        }
         let group = record.group();
         let fits = match (record, self.groups.get_mut(&group)) {
             (Record::Base { at, members, .. }, _) => {
