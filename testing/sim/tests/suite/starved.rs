@@ -180,7 +180,8 @@ fn a_large_section_commits_over_a_narrow_link_into_the_cells() {
     world.run_for(2 * SECOND);
     world.limp(&[a], Limp::Narrow(300_000));
     known_issue("narrow-link-in-cells", "has not committed", || {
-        demand_commit(&mut world, a, 40 * SECOND, async |attempt| write_much(attempt))
+        // One may get through by luck, if its barriers happen to follow its shares.
+        (0..10).for_each(|_| demand_commit(&mut world, a, 40 * SECOND, async |attempt| write_much(attempt)))
     });
 }
 
