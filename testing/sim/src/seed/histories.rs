@@ -150,8 +150,9 @@ impl Script<'_> {
         }
         let Some((node, disk, note)) = self.snapshots.choose(&mut self.world.rng) else { return };
         let (node, disk, mut note) = (*node, disk.copy(), note.clone());
-        // The only copy of a group's data would be gone, and nothing could show that.
-        if self.world.view().is_none_or(|view| view.groups().any(|(_, it)| it.members == [node])) {
+        // A group's only voter is all that has its last commits, and a learner may lack them.
+        let mut replicas = self.world.replicas().into_values().flatten();
+        if replicas.any(|(at, it)| at == node && it.members.voters == [node]) {
             return;
         }
         // With no other node in its cluster file, only its marker can tell it that the cluster has grown. The others do without.
