@@ -79,23 +79,19 @@ pub(crate) fn last_catalogue(
         return without_a_record(directory, listing, before);
     };
     let Recorded { end, catalogue, is_latest, is_intact, leftovers, recorder } = recorded;
-    let behind = Frames::walk(directory, listing, end, before, catalogue.clone())?;
+    let behind = Frames::walk(directory, listing, end, before, catalogue)?;
     let later = || listing.segments.keys().copied().filter(|&number| end.segment < number && number < before);
     let mut steps = [end.segment].into_iter().chain(later()).zip(later());
     let is_ahead = match behind.spots[..] {
         _ if steps.any(|(from, to)| to - from >= GAP_BETWEEN_LOGS) => return Ok(behind.with_an_unknown_end()),
+        // A frame is written only once the one before it is recorded. That goes for the one that ends a segment too.
+        _ if behind.hole.is_some() => return Ok(behind.with_an_unknown_end()),
         [] if is_latest => false,
-        [spot]
-            if behind.hole.is_none()
-                && (spot == end || spot == Spot { segment: end.segment + 1, offset: 0 }) =>
-        {
-            true
-        }
+        [spot] if spot == end || spot == Spot { segment: end.segment + 1, offset: 0 } => true,
         // A later record is lost. Or these slots are older than the frames, which no power loss brings about.
         _ => return Ok(behind.with_an_unknown_end()),
     };
-    let (catalogue, end) =
-        if behind.hole.is_some() { (catalogue, end) } else { (behind.catalogue, behind.end) };
+    let Frames { catalogue, end, .. } = behind;
     let owed_record = is_ahead.then(|| end::encode(end, &catalogue));
     let known = KnownEnd { end, recorder, owed_record, is_intact, leftovers };
     Ok(Last { catalogue, tail: Tail::At(end), known: Some(known) })

@@ -196,7 +196,8 @@ impl Scrubber {
         let Some(recorder) = self.ledger.lock().recorder else { return };
         let recorded = end::read(&self.directory, recorder.log, recorder.slot_bytes);
         let mut ledger = self.ledger.lock();
-        let is_intact = matches!(recorded, Ok(Some(it)) if it.is_intact && it.is_latest);
+        let is_intact =
+            matches!(recorded, Ok(Some(it)) if it.is_intact && it.is_latest && it.recorder == recorder);
         if !is_intact && ledger.recorder == Some(recorder) && ledger.owed_frames == 0 {
             tracing::warn!("the record of the log's end is damaged; it is being written again");
             self.scrub.damage_found += 1;

@@ -1431,7 +1431,7 @@ fn a_candidate_does_not_win_if_a_quorum_of_damaged_disks_shows_an_entry_that_no_
             account.is_written_off = true;
         })
     };
-    assert!(wins(&[]));
+    assert!(wins(&[1]));
     assert!(!wins(&[1, 2]));
 }
 

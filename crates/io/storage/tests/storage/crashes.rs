@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 use holdfast_storage::{Config, MemoryDisk};
 use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::harness::{Contents, Driver, names};
 
@@ -20,7 +22,7 @@ fn live(
     steps: usize,
 ) -> (VecDeque<Contents>, bool) {
     let Ok(mut driver) = Driver::open(disk.clone(), config(), seed) else { return (allowed, false) };
-    assert!(driver.damaged.is_empty(), "a crash was taken for damage");
+    assert!(driver.damaged.is_empty() && !driver.end_is_unknown, "a crash was taken for damage");
     assert!(allowed.contains(driver.contents()), "a flushed batch is lost, or a batch came back in part");
     let with_files = driver.contents().values().filter(|content| !content.chunks.is_empty()).count();
     assert_eq!(names(disk, "checkpoint").len(), with_files, "orphans are removed");
@@ -70,6 +72,26 @@ fn power_fails_at_every_step_of_overwriting_a_spare_checkpoint() {
             assert!(step > 40, "the run was too short to show much");
             break;
         }
+    }
+}
+
+/// Most incarnations end within their start or their first frames, while they mend what the last one left.
+#[test]
+fn starts_end_by_kill_or_crash_on_a_disk_that_may_refuse_to_overwrite() {
+    for seed in 0..300 {
+        let disk = MemoryDisk::new(seed);
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut allowed = live(&disk, nothing(), seed, 0).0;
+        for _ in 0..30 {
+            let most_changes = if random.random_bool(0.7) { 25 } else { 150 };
+            disk.fail_after(random.random_range(0..most_changes));
+            if random.random_bool(0.2) {
+                disk.fill_up_after(random.random_range(0..20));
+            }
+            allowed = live(&disk, allowed, random.random(), 60).0;
+            if random.random() { disk.crash() } else { disk.mend() }
+        }
+        assert!(live(&disk, allowed, 0, 0).1, "seed {seed}");
     }
 }
 

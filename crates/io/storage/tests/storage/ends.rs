@@ -1,14 +1,16 @@
 //! Damage that takes a log's end away, and leaves something that looks like an earlier one.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_storage::{Disk, MemoryDisk};
-use holdfast_wire::disk::{ANY_ENTRY, DiskEvent, Entry, Record};
+use holdfast_storage::{Disk, MemoryDisk, Storage};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{ANY_ENTRY, DiskEvent, DiskOp, Entry, Members, Record};
 
-use crate::harness::names;
+use crate::harness::{Collected, IDENTITY, names};
 use crate::salvage::{
     GROUP, all_files, before_its_record, doubts, entry, flip_in, known_to_lack, logged, lose_the_record,
-    open, queue_base, recall, with_entries,
+    open, queue_base, recall, roomy, with_entries,
 };
 
 fn starts_of(tag: &[u8], bytes: &[u8]) -> Vec<usize> {
@@ -341,4 +343,140 @@ fn a_vote_is_remembered_though_its_frame_is_gone() {
     storage.run(Default::default()).unwrap();
     names(&disk, "log").iter().for_each(|name| disk.tamper(name, |bytes| bytes.clone_from(&before[name])));
     assert_eq!(open(&disk).1.remains.get(&GROUP).and_then(|it| it.state.clone()), Some(vote));
+}
+
+/// Puts back those of the files in `earlier` whose names begin so.
+fn put_back(disk: &MemoryDisk, earlier: &BTreeMap<String, Vec<u8>>, prefix: &str) {
+    names(disk, prefix).iter().for_each(|name| disk.tamper(name, |bytes| bytes.clone_from(&earlier[name])));
+}
+
+#[test]
+fn slots_that_are_old_or_swapped_do_not_pass_for_an_earlier_end() {
+    const ENTRIES: u64 = 24;
+    let (original, _) = with_entries(ENTRIES);
+    let slots = names(&original, "end");
+    let versions: Vec<Vec<u8>> = (0..=ENTRIES)
+        .map(|entries| with_entries(entries).0)
+        .flat_map(|disk| slots.iter().map(move |slot| disk.peek(slot)))
+        .collect::<BTreeSet<_>>()
+        .into_iter()
+        .collect();
+    for pair in versions.iter().flat_map(|first| versions.iter().map(move |second| [first, second])) {
+        let disk = original.copy();
+        slots.iter().zip(pair).for_each(|(slot, old)| disk.tamper(slot, |bytes| bytes.clone_from(old)));
+        let (mut storage, found) = open(&disk);
+        assert_eq!(found.end_is_unknown, !found.damaged.is_empty());
+        assert_eq!(recall(&mut storage, 50 + ENTRIES), [entry(3, 50 + ENTRIES)]);
+    }
+}
+
+/// Each frame behind the old record has a bad bit. The one that ends their segment shows that they were recorded.
+#[test]
+fn an_old_record_does_not_pass_for_the_last_if_a_segment_ends_behind_it() {
+    let has_next = |disk: &MemoryDisk| !starts_of(b"NEXT", &disk.peek(&names(disk, "log")[0])).is_empty();
+    let entries = (0..).find(|&entries| has_next(&with_entries(entries).0)).unwrap();
+    let (disk, _) = with_entries(entries);
+    put_back(&disk, &all_files(&with_entries(entries - 2).0), "end");
+    for (segment, index) in names(&disk, "log").iter().zip([49 + entries, 50 + entries]) {
+        flip_in(&disk, segment, &entry(3, index).data);
+    }
+    assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
+}
+
+/// The disk has dropped the last write of the record. Much later, a bit flips in the last frame.
+#[test]
+fn a_record_that_goes_back_while_the_node_runs_is_written_again() {
+    let (disk, mut storage) = with_entries(3);
+    put_back(&disk, &all_files(&with_entries(2).0), "end");
+    storage.scrubber.step(Duration::ZERO);
+    storage.run(Default::default()).unwrap();
+    disk.crash();
+    flip_in(&disk, &names(&disk, "log")[0], &entry(3, 53).data);
+    assert_eq!(known_to_lack(&disk), Some(53));
+}
+
+/// A power loss has kept one copy of the last record, and the start has vouched for its frame. Then both go bad.
+#[test]
+fn the_outdated_copy_in_a_torn_slot_does_not_outlast_a_start() {
+    let before = all_files(&with_entries(2).0);
+    let (disk, _) = with_entries(3);
+    let slot = names(&disk, "end").into_iter().find(|name| disk.peek(name) != before[name]).unwrap();
+    let half = before[&slot].len() / 2;
+    disk.tamper(&slot, |bytes| bytes[half..].copy_from_slice(&before[&slot][half..]));
+    assert_eq!(doubts(&disk).set_aside, None);
+
+    disk.tamper(&slot, |bytes| bytes[..half].fill(0));
+    flip_in(&disk, &names(&disk, "log")[0], &entry(3, 53).data);
+    assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
+}
+
+/// One start could read nothing, and has begun a new log. Returns the files from before that too.
+fn with_a_new_log() -> (MemoryDisk, Storage, Vec<String>) {
+    let (disk, _) = with_entries(1);
+    let earlier = names(&disk, "");
+    disk.fail_reads_after(0);
+    let (mut storage, _) = open(&disk);
+    disk.read_well();
+    storage.run(Default::default()).unwrap();
+    (disk, storage, earlier)
+}
+
+#[test]
+fn a_new_log_that_is_refused_and_has_no_record_does_not_pass_for_the_old_ones_spares() {
+    let (disk, mut storage, earlier) = with_a_new_log();
+    queue_base(&mut storage, 2);
+    storage.run(Default::default()).unwrap();
+    for name in names(&disk, "").iter().filter(|name| !earlier.contains(name)) {
+        (0..disk.peek(name).len()).for_each(|at| disk.refuse_block(name, at));
+        if name.starts_with("end") {
+            disk.remove(name).unwrap();
+        }
+    }
+    let segments = names(&disk, "log");
+    assert_eq!(doubts(&disk).set_aside, Some(ANY_ENTRY));
+    assert_eq!(names(&disk, "log"), segments);
+}
+
+/// The second start reads the earlier log after all. Its keeper runs before its first frame.
+#[test]
+fn an_earlier_logs_record_stays_while_the_last_record_refers_to_it() {
+    let (disk, ..) = with_a_new_log();
+    open(&disk).0.keeper.tend(Default::default()).unwrap();
+    let (mut storage, found) = open(&disk);
+    assert!(found.damaged.is_empty() && !found.end_is_unknown);
+    storage.run(Default::default()).unwrap();
+    assert_eq!(names(&disk, "end").len(), 2);
+}
+
+#[test]
+fn a_doubt_that_has_ended_does_not_come_back_though_nothing_more_is_logged() {
+    let (disk, mut storage, _) = with_a_new_log();
+    queue_base(&mut storage, 2);
+    storage.run(Default::default()).unwrap();
+    storage.submit(DiskOp::ForgetUnreadable).unwrap();
+    storage.run(Default::default()).unwrap();
+    assert!(!open(&disk).1.end_is_unknown);
+}
+
+/// The groups bring the record to every distance from its slots' ends. Only a record that grows by much has to wait.
+#[test]
+fn a_full_disk_has_room_to_record_a_base() {
+    let base = |home, voters| {
+        let members = Box::new(Members { voters: (0..voters).collect(), ..Members::default() });
+        Record::Base { group: GroupId::Home(home), file: None, at: entry(3, 50).at, members }
+    };
+    for homes in 1..20 {
+        let disk = MemoryDisk::new(0);
+        let mut storage = Storage::open(disk.clone(), IDENTITY, roomy(), &mut Collected::default()).unwrap();
+        let mut is_flushed = |batch, records: Option<Vec<Record>>| {
+            records.into_iter().for_each(|records| storage.log.append(batch, records));
+            storage.run(Default::default()).unwrap().contains(&DiskEvent::Flushed { batch })
+        };
+        assert!(is_flushed(1, Some((0..homes).map(|home| base(home, 3)).collect())));
+        disk.set_capacity(0);
+        assert!(is_flushed(2, Some(vec![base(0, 100)])), "{homes} homes");
+        assert!(!is_flushed(3, Some(vec![base(0, 1000)])), "{homes} homes");
+        disk.set_capacity(1 << 30);
+        assert!(is_flushed(3, None), "{homes} homes");
+    }
 }

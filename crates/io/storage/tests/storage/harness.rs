@@ -89,6 +89,7 @@ pub struct Driver {
     pub outcomes: VecDeque<Contents>,
     flushed: u64,
     pub damaged: BTreeSet<GroupId>,
+    pub end_is_unknown: bool,
     /// The size of a checkpoint, and of a usual entry.
     pub checkpoint_bytes: usize,
     pub entry_bytes: usize,
@@ -108,6 +109,7 @@ impl Driver {
             outcomes: VecDeque::from([collected.contents]),
             flushed: 0,
             damaged: collected.damaged,
+            end_is_unknown: collected.end_is_unknown,
             checkpoint_bytes: 3000,
             entry_bytes: 400,
             low: false,

@@ -414,7 +414,7 @@ pub fn flip_in(disk: &MemoryDisk, name: &str, part: &[u8]) {
     });
 }
 
-fn roomy() -> Config {
+pub fn roomy() -> Config {
     Config { min_segment_bytes: 1 << 20, ..Config::default() }
 }
 
