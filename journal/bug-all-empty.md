@@ -13,4 +13,4 @@ see [refound-from-first-file](bug-refound-from-first-file.md).
 `up_refuses_a_folder_whose_nodes_were_emptied` and `the_systemd_unit_keeps_the_marker_where_it_lasts`. The last runs the unit's line, but not under systemd.
 
 **Cost.** Emptying the directories no longer starts a cluster afresh; that takes `holdfast init`. Where no marker can be written, the first start takes `--marker-dir` or `--first-start`.
-One more small file is flushed whenever the nodes or the root's members change. If *every* directory is put back to a copy from before such a change, the root waits until the markers are deleted.
+One more small file is flushed whenever the nodes or the root's members change. If *every* directory is put back to a copy from before such a change, the root waits for the later disks, or for a salvage.

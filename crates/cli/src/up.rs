@@ -83,6 +83,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let lock = Arc::new(lock(&args.dir)?);
     stop_when_emptied(lock.clone(), stop.clone());
     let file = load_or_create(&args)?;
+    // Their health would pass for that of ours, which would take over with older data once those have stopped.
+    ensure!(
+        Surveyor::new(&file)?.reach().is_err(),
+        "this cluster's nodes are already running from another folder, or were started by hand. Stop them first"
+    );
     let mut nodes = LocalNodes::new(&env::current_exe()?, &args.dir);
     for node in 0..file.nodes().len() as NodeId {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;

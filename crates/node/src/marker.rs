@@ -3,7 +3,7 @@
 //! Nodes whose volumes did not mount look just like new ones, and would found a second, empty cluster. So once the cluster is
 //! founded, each keeps a copy of its note outside its directory. The copy also tells an old directory of later nodes and members.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use holdfast_wire::Now;
@@ -11,7 +11,39 @@ use holdfast_wire::note::Note;
 
 use crate::note::{RETRY_AFTER, read, write};
 
-pub struct Marker {
+/// All of a node's markers. An operator may name one cluster file in several ways, and it must found one cluster under them all.
+pub struct Markers(Vec<Marker>);
+
+impl Markers {
+    /// Adds what they know to the directory's note. A marker is kept in the `chosen` folder, or else beside the cluster file and
+    /// beside the file that it is a link to. One that is found in any of these places counts, and is kept up.
+    pub fn recall(cluster_file: &Path, chosen: Option<PathBuf>, name: &str, note: &mut Note) -> Markers {
+        let target = cluster_file.is_symlink().then(|| fs::canonicalize(cluster_file).ok()).flatten();
+        let beside =
+            [cluster_file].into_iter().chain(target.as_deref()).map(|file| file.with_file_name(name));
+        let paths = chosen.iter().map(|folder| folder.join(name)).chain(beside);
+        let mut markers = Vec::from_iter(paths.map(|path| Marker::recall(path, note)));
+        let others = markers.split_off(1);
+        let is_wanted = |it: &Marker| it.exists() || chosen.is_none() && it.check_writable().is_ok();
+        markers.extend(others.into_iter().filter(is_wanted));
+        Markers(markers)
+    }
+
+    pub fn exist(&self) -> bool {
+        self.0.iter().any(Marker::exists)
+    }
+
+    /// Whether a founding could be recorded in one of them.
+    pub fn check_writable(&self) -> io::Result<()> {
+        self.0.iter().map(Marker::check_writable).reduce(Result::or).expect("the first is always kept")
+    }
+
+    pub fn follow(&mut self, note: &Note, now: Now) {
+        self.0.iter_mut().for_each(|marker| marker.follow(note, now));
+    }
+}
+
+struct Marker {
     path: PathBuf,
     /// What the file holds, or is to.
     kept: Note,
@@ -20,8 +52,7 @@ pub struct Marker {
 }
 
 impl Marker {
-    /// Adds what the marker knows to the directory's note.
-    pub fn recall(path: PathBuf, note: &mut Note) -> Marker {
+    fn recall(path: PathBuf, note: &mut Note) -> Marker {
         let kept = read(&path).unwrap_or_default();
         if note.learn_from(&kept) {
             tracing::warn!(marker = %path.display(), "the directory is empty, or older than the marker");
@@ -30,19 +61,18 @@ impl Marker {
     }
 
     /// A marker that is damaged still shows that the cluster was founded.
-    pub fn exists(&self) -> bool {
+    fn exists(&self) -> bool {
         self.path.exists()
     }
 
-    /// Whether a founding could be recorded.
-    pub fn check_writable(&self) -> io::Result<()> {
+    fn check_writable(&self) -> io::Result<()> {
         let trial = self.path.with_extension("trial");
         write(&trial, &self.kept)?;
         fs::remove_file(trial)
     }
 
     /// Waits for the disk, but only when the nodes or the root's members have changed. The node goes on if it fails.
-    pub fn follow(&mut self, note: &Note, now: Now) {
+    fn follow(&mut self, note: &Note, now: Now) {
         let has_news = note.history.is_founded() && self.kept.learn_from(note);
         if !self.retry_at.map_or(has_news, |due| now >= due) {
             return;
@@ -72,7 +102,7 @@ mod tests {
         }
     }
 
-    fn recalled(path: &std::path::Path, mut note: Note) -> Note {
+    fn recalled(path: &Path, mut note: Note) -> Note {
         Marker::recall(path.into(), &mut note);
         note
     }

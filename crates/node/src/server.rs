@@ -12,7 +12,7 @@ use holdfast_wire::{Message, NodeId, Now};
 
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
-use crate::marker::Marker;
+use crate::marker::Markers;
 use crate::metrics::Metrics;
 use crate::note::NoteFile;
 use crate::{Ending, Error, Options, memory, salvage};
@@ -42,7 +42,7 @@ pub struct Server {
     id: NodeId,
     note: NoteFile,
     /// None in a salvage.
-    marker: Option<Marker>,
+    markers: Option<Markers>,
     metrics: Metrics,
     meter: Meter,
     origin: Instant,
@@ -71,10 +71,9 @@ impl Server {
         let origin = Instant::now();
         let mut cluster = ClusterFile::load(&cluster_file)?;
         let (mut note_file, mut note) = NoteFile::recall(&dir);
-        let marker_dir = marker_dir.unwrap_or_else(|| cluster_file.with_file_name(""));
         // The marker is the real cluster's, and a salvage founds nothing.
-        let marker =
-            (!cluster.salvage).then(|| Marker::recall(marker_dir.join(cluster.marker_name(id)), &mut note));
+        let markers = (!cluster.salvage)
+            .then(|| Markers::recall(&cluster_file, marker_dir, &cluster.marker_name(id), &mut note));
         // They are only where to look: the view has the last word.
         cluster.added.extend(note.added.iter().skip(cluster.added.len()).cloned());
         let nodes = cluster.nodes();
@@ -101,7 +100,7 @@ impl Server {
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
         config.added.clone_from(&cluster.added);
         config.may_found = !note.history.is_founded()
-            && marker.as_ref().is_some_and(|marker| may_found(&cluster, marker, is_first_start));
+            && markers.as_ref().is_some_and(|markers| may_found(&cluster, markers, is_first_start));
         config.note = note;
         let serving = (0..).zip(&nodes).filter(|(id, _)| !cluster.removed.contains(id)).map(|(_, node)| node);
         let memory_limit_bytes = memory_limit_bytes.or_else(|| memory::default_limit_bytes(me, serving));
@@ -135,7 +134,7 @@ impl Server {
             dir,
             id,
             note: note_file,
-            marker,
+            markers,
             metrics,
             meter,
             origin,
@@ -199,7 +198,7 @@ impl Server {
         }
         self.node.advance(self.origin.elapsed());
 
-        self.marker.iter_mut().for_each(|marker| marker.follow(self.node.note(), woke));
+        self.markers.iter_mut().for_each(|markers| markers.follow(self.node.note(), woke));
         if self.note.follow(self.node.note(), woke) {
             self.node.handle_noted();
         }
@@ -270,11 +269,11 @@ impl Server {
 }
 
 /// A cluster file founds one cluster, once. Only a cluster that has run adds or removes nodes.
-fn may_found(cluster: &ClusterFile, marker: &Marker, is_first_start: bool) -> bool {
-    if marker.exists() || !cluster.added.is_empty() || !cluster.removed.is_empty() {
+fn may_found(cluster: &ClusterFile, markers: &Markers, is_first_start: bool) -> bool {
+    if markers.exist() || !cluster.added.is_empty() || !cluster.removed.is_empty() {
         return false;
     }
-    match marker.check_writable() {
+    match markers.check_writable() {
         Err(error) if !is_first_start => {
             tracing::warn!(
                 %error,

@@ -33,6 +33,34 @@ fn nodes_whose_volumes_did_not_mount_found_nothing() {
     assert_eq!(count(&attach(cluster.folder()), 0), 7);
 }
 
+/// The node is started with one line, and then with another and an empty directory.
+fn assert_the_second_line_founds_nothing(first: &str, second: &str) {
+    let mut cluster = Cluster::create(1, 1, |_| {});
+    let folder = &cluster.folder().to_owned();
+    fs::create_dir(folder.join("other")).unwrap();
+    std::os::unix::fs::symlink("../cluster.toml", folder.join("other/link.toml")).unwrap();
+    let start = |line: &str, dir: &str| {
+        let line = format!("node --id 0 --dir {dir} --cluster {line}");
+        Background(command(folder, &line).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let node = start(first, "data");
+    cluster.wait_healthy();
+    drop(node);
+    let _node = start(second, "unmounted");
+    assert_none_is_founded(&mut cluster);
+}
+
+#[test]
+fn a_file_and_a_link_to_it_found_one_cluster() {
+    assert_the_second_line_founds_nothing("other/link.toml", "cluster.toml");
+    assert_the_second_line_founds_nothing("cluster.toml", "other/link.toml");
+}
+
+#[test]
+fn a_marker_beside_the_file_still_counts_once_another_folder_is_named() {
+    assert_the_second_line_founds_nothing("cluster.toml", "cluster.toml --marker-dir other");
+}
+
 #[test]
 fn a_damaged_marker_still_forbids_a_founding() {
     let mut cluster = Cluster::start(1, 1);
@@ -204,4 +232,6 @@ fn old_directories_do_not_go_on_without_a_node_that_was_added_since() {
     cluster.wait_for("the old directories", is_up);
     let attached = Space::attach(folder.join("cluster.toml.old"));
     assert!(matches!(attached, Err(Error::Unavailable(_))), "there is a second root");
+    // No word of the operator's would let them go on, so none is advised.
+    cluster.wait_for("node 3 to be needed", |status| status.missing == [3] && status.awaited.is_empty());
 }

@@ -52,6 +52,17 @@ fn a_detached_cluster_heals_stops_and_keeps_its_data() {
     assert_eq!(count(&attach(folder), 1), 42);
 }
 
+/// The copy's nodes would wait for the ports, and serve the past once the original has stopped.
+#[test]
+fn a_copy_of_the_folder_does_not_pass_the_original_off_as_its_own() {
+    let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (_up, _) = Background::start(original.path(), "up --dir . --nodes 1", "Ctrl-C");
+    let _down = DownOnDrop(copy.path());
+    fs::copy(original.path().join("cluster.toml"), copy.path().join("cluster.toml")).unwrap();
+    fails(copy.path(), "up --dir . --detach", "already running from another folder");
+    assert!(pid_in(copy.path(), "node0").is_none());
+}
+
 /// As when `up` runs in a container, where its number is another process's on the host.
 #[test]
 fn down_signals_no_process_by_the_number_in_the_file() {

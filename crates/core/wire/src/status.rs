@@ -23,6 +23,8 @@ pub struct Needs {
     pub blank: Vec<NodeId>,
     /// Those of them that may have held a commit which all the others lack.
     pub doubted: Vec<NodeId>,
+    /// Of the root: no log in reach has its last change of members. Only a later disk helps then, and no word of the operator's.
+    pub is_behind: bool,
 }
 
 /// A node's answer to [`Message::AskStatus`](crate::Message::AskStatus).
