@@ -4,7 +4,7 @@
 
 **Cause.** It is the same process, still admitted, and has forgotten what it acknowledged. Only a peer that saw it go on can tell it so.
 
-**Why no fix can exist.** Take a second run, in which node 1 is paused at the moment of the snapshot, and resumed when node 0 dies. Nodes 1 and 2 have the same memories and disks, their clocks have leapt alike, and their links to node 0 break alike.
+**Why no fix can exist.** Take a second run, in which node 1 is paused and cut off at the moment of the snapshot, and resumed when node 0 dies. Nodes 1 and 2 have the same memories and disks, their clocks have leapt alike, and their links to node 0 break alike.
 A pause and then a death must not stop two live nodes of three: that is [dismissed-majority](bug-dismissed-majority.md). So a node cannot give up its admission merely because all its links broke, or because time has leapt.
 Some hypervisors tell a guest that it was put back, by a generation id. That would help only on those, and could not be tried without virtual machines.
 

@@ -428,6 +428,27 @@ fn nor_a_woken_twin() {
 }
 
 #[test]
+fn a_group_bears_its_usual_faults_beside_an_ended_admission() {
+    let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 1, ..NONE };
+    let twin = Budget { admissions: 1, elections: 1, recoveries: 1, twins: 1, ..NONE };
+    for budget in [budget, Budget { recoveries: 2, writes: 0, ..budget }, twin] {
+        holds(Scope { opening: UNADMITTED, ..root(3, budget) }, 2);
+    }
+    let emptied = Scope { faults: Faults::AnyNumberEmpty, ..home(3, Budget { spoilings: 2, ..budget }) };
+    needs(Scope { opening: UNADMITTED, late_messages: true, ..emptied }, &[Rule::EnoughDisksAreWhole]);
+}
+
+#[test]
+fn a_lone_voter_asks_a_learner_whose_admission_has_ended() {
+    let opening = const { &[FOUNDED, calm(&[0, 1], 1)] };
+    let budget = Budget { endings: 1, changes: 1, restarts: 0, ..GROWTH };
+    needs(
+        Scope { nodes: 2, moves: const { &[Set::first(2)] }, opening, ..home(1, budget) },
+        &[Rule::LearnersVote],
+    );
+}
+
+#[test]
 fn an_ended_admission_never_keeps_the_group_from_recovering() {
     let budget = Budget { endings: 2, recoveries: 1, restarts: 1, ..NONE };
     holds(Scope { liveness: true, ..root(3, budget) }, 2);

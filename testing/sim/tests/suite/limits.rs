@@ -104,14 +104,14 @@ fn two_old_disks_and_one_that_was_behind_lose_no_write() {
     known_issue("every-copy-is-old", STALE, || assert_right_or_refused(two_old_disks(true)));
 }
 
-/// The root and the home are on node 0 alone.
+/// The root and the home are on node 0 alone. Any other node is away, so that its disk can tell nothing.
 fn one_old_disk(nodes: u32, writes_again: bool) -> Result<u64, Failure> {
     let mut world = stage_one(Setup::new(nodes, 1, 1));
-    let mut images = vec![Image::of(&mut world, 0)];
+    (1..nodes).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    let images = Vec::from_iter((0..nodes).map(|node| Image::of(&mut world, node)));
     if writes_again {
         write_once(&mut world, 2);
     }
-    images.extend((1..nodes).map(|node| Image::of(&mut world, node)));
     come_back(&mut world, images, Marker::Kept);
     read_anew(&mut world)
 }
@@ -190,28 +190,31 @@ fn machines_that_have_nothing_but_the_first_file_found_no_second_cluster() {
     known_issue("refound-from-first-file", STALE, || assert_right_or_refused(all_are_emptied(Marker::Old)));
 }
 
-/// Node 2 is cut off. Node 1 either is paused, or helps node 0 to confirm a write and is then put back, with its memory, to the moment
-/// of that pause. Then node 0 dies, and the cut heals.
+/// Node 2 is cut off. Node 1 either is paused and cut off too, or helps node 0 to confirm a write and is then put back, with its memory, to the moment
+/// of that pause. Then node 0 dies, and the cuts heal, at the same time in both runs.
 fn one_stands_still(is_put_back: bool) -> Result<u64, Failure> {
     // A run repeats itself exactly, so a second one that stops there is the snapshot.
-    let [(mut world, links), (mut snapshot, _)] = [(); 2].map(|()| {
+    let [(mut world, mut links), (mut snapshot, _)] = [(); 2].map(|()| {
         let mut world = stage_one(Setup::new(3, 1, 3));
         let links = world.isolate(&[Peer::Node(2)]);
         world.run_for(2 * SECOND);
         (world, links)
     });
+    let dies_at = world.now() + 3 * SECOND;
     if is_put_back {
         write_once(&mut world, 2);
     } else {
         world.pause(Peer::Node(1));
-        world.run_for(SECOND);
-        world.resume(Peer::Node(1));
+        links.extend(world.isolate(&[Peer::Node(1)]));
     }
+    world.run_for(dies_at - world.now());
     world.kill(Peer::Node(0), Death::PowerLoss);
+    world.run_for(SECOND);
     if is_put_back {
-        world.run_for(SECOND);
         world.forget_the_past();
         world.swap_machines(1, &mut snapshot);
+    } else {
+        world.resume(Peer::Node(1));
     }
     world.mend(&links);
     read_anew(&mut world)
