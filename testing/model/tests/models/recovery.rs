@@ -595,6 +595,37 @@ fn storms_with_words() -> Vec<Scope> {
         .collect()
 }
 
+/// A lone voter has logged the change that makes node 1 a voter, and has yet to admit node 2.
+#[test]
+fn no_admission_is_logged_behind_a_pending_change() {
+    let opening = const {
+        &[
+            FOUNDED,
+            Scene::Step(Step::Reconfigure { leader: 0 }),
+            Scene::Step(Step::Commit { leader: 0 }),
+            Scene::Step(Step::Publish),
+            Scene::Step(Step::Admit { leader: 0, id: 1 }),
+            Scene::Step(Step::Commit { leader: 0 }),
+            Scene::Step(Step::Reconfigure { leader: 0 }),
+            Scene::Step(Step::Commit { leader: 0 }),
+            Scene::Step(Step::Append { id: 1, term: 1, upto: Position { term: 1, index: 4 } }),
+            Scene::Step(Step::Publish),
+            Scene::Step(Step::Reconfigure { leader: 0 }),
+        ]
+    };
+    let budget = Budget { admissions: 1, recoveries: 1, spoilings: 1, ..NONE };
+    let moves = const { &[Set::of(&[1, 2])] };
+    let scope = Scope {
+        nodes: 3,
+        moves,
+        opening,
+        faults: Faults::AnyNumberEmpty,
+        late_messages: true,
+        ..home(1, budget)
+    };
+    needs(scope, &[Rule::AdmissionWaitsForPendingChanges]);
+}
+
 /// Two of three voters elect a leader while the third has applied their change, and are emptied. Its term is then used again.
 #[test]
 fn a_term_that_is_forgotten_with_its_voters_disks_does_no_harm() {
@@ -628,12 +659,9 @@ fn long_walks_with_words_find_nothing() {
 #[test]
 #[ignore = "takes minutes; run with --release"]
 fn long_walks_find_nothing_without_the_spare_rules() {
-    for rule in [
-        Rule::AdmissionWaitsForPendingChanges,
-        Rule::LeaverWaitsForThoseWhoStay,
-        Rule::ServingMeansCommitting,
-        Rule::OutsiderVotesAsAnEmptyDisk,
-    ] {
+    for rule in
+        [Rule::LeaverWaitsForThoseWhoStay, Rule::ServingMeansCommitting, Rule::OutsiderVotesAsAnEmptyDisk]
+    {
         let moving = storms().into_iter().filter(|scope| !scope.moves.is_empty());
         moving.for_each(|scope| survives(Scope { without: Some(rule), ..scope }, 1_000_000, 2));
     }
