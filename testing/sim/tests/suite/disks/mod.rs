@@ -1665,6 +1665,36 @@ fn a_draft_that_has_what_a_damaged_frame_held_leaves_no_doubt() {
     }
 }
 
+/// The damage of the tests of unknown ends, but with the end record intact. It needs no word from the operator.
+#[test]
+fn no_damage_around_a_last_frame_makes_a_group_wait_while_the_end_is_recorded() {
+    let harms: [fn(&Scene, usize); 4] = [
+        |scene, first| {
+            let (name, at) = scene.find(0, "log", first).remove(0);
+            scene.flip(0, "log", first);
+            scene.world.disk(0).refuse_block(&name, at);
+        },
+        |scene, first| {
+            scene.flip(0, "log", first);
+            scene.refuse_the_block_before(0, first + 2);
+        },
+        |scene, _| (0..2).for_each(|from_end| scene.flip_catalogue(0, from_end)),
+        |scene, first| scene.refuse_the_block_behind(0, first + 2),
+    ];
+    for (harm, restarts) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 2)]) {
+        let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+        scene.flip_in_the_last_frame(1, first + 2);
+        harm(&scene, first);
+        for _ in 0..restarts {
+            scene.world.start(0);
+            scene.world.run_for(SECOND);
+            scene.world.kill(Peer::Node(0), Death::PowerLoss);
+        }
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}
+
 /// Node 0 cannot even tell that it has a replica. The commit that is bad on node 1 is intact there, once the errors pass.
 #[test]
 fn a_disk_that_refuses_its_whole_log_may_have_what_a_last_frame_has_lost() {
