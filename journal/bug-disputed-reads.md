@@ -4,7 +4,7 @@
 
 **Cause.** The verdict was only reported. A new leader forgot it, and it also lapsed if the replica that differed went away.
 
-**Fix.** A home's leader that is in dispute has its machine follow, so it answers nothing, and goes on comparing. Voters hear of the dispute with each sample, and pass it on with their votes. It ends only if all voters agree, or two that are not borrowed make a majority. The leader then steps down, and the next one serves. The case's flipped bit is now [caught earlier](bug-rotten-memory.md), so the tests make the replicas differ as a bug would.
+**Fix.** A home's leader that is in dispute has its machine follow, so it answers nothing, and goes on comparing. Voters hear of the dispute with each sample, and [pass it on](bug-dispute-ends-unsettled.md) to the next leader. It ends only if all voters agree, or two that are not borrowed make a majority. The leader then steps down, and the next one serves. The case's flipped bit is now [caught earlier](bug-rotten-memory.md), so the tests make the replicas differ as a bug would.
 
 **Test.** `a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decides` and `a_dispute_does_not_end_because_the_replica_that_is_right_goes_away` in the simulator.
 

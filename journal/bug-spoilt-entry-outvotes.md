@@ -4,7 +4,7 @@
 
 **Cause.** Each node that passed an entry on made the link's and the disk's checksums anew, over whatever its memory held.
 
-**Fix.** A leader appends a checksum to an entry's commands, and it stays with them. A follower drops a message with a spoilt entry, and is sent it again. A node stops if an entry of its own log is spoilt when it is to be applied or sent again. At a start, such an entry counts as damage. Changes of members have no such checksum, and a repair does not check the entries that it replays.
+**Fix.** A leader appends a checksum to an entry's commands, and it stays with them. A follower drops a message with a spoilt entry, and is sent it again. A node stops if an entry of its own log is spoilt when it is to be applied or sent again. At a start, such an entry [counts as damage](bug-spoilt-entry-on-disk.md). Changes of members have no such checksum.
 
 **Test.** `an_entry_that_was_spoilt_on_its_way_does_not_outvote_the_replica_that_is_right` in the simulator, and `a_leader_stops_rather_than_send_an_entry_that_has_changed_in_its_memory`.
 

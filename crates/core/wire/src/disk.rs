@@ -404,6 +404,10 @@ pub trait Replay {
     fn may_hide_entries(&mut self) {}
     /// A group's base, or one of the records that follow it, in the order in which they were logged.
     fn record(&mut self, record: Record);
+    /// Whether an entry went wrong before the disk's checksums were made. It then counts as one that fails them.
+    fn is_spoilt(&self, _entry: &Entry) -> bool {
+        false
+    }
     /// A [`Record::Loose`] since the group's base, even if earlier records are missing. Or such an entry that lies in a damaged frame still.
     fn loose_entry(&mut self, _group: GroupId, _entry: Entry) {}
     /// The next part of the checkpoint that the group's base names.

@@ -67,6 +67,7 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
         let mut visit = |found: Found<'_>| {
             if let Found::Record(place, record) = &found
                 && let Some(entry) = catalogue.loose_entry(*place, record)
+                && !into.is_spoilt(entry)
             {
                 into.loose_entry(record.group(), entry.clone());
             }
@@ -91,6 +92,11 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
                     if place > base.place && place.spot <= base.last_spot {
                         if let Record::Entry { entry, .. } = &record {
                             base.logged_bytes += entry.data.len() as u64;
+                            if into.is_spoilt(entry) {
+                                unbroken.remove(&group);
+                                damaged.insert(group);
+                                return Ok(());
+                            }
                         }
                         if matches!(
                             record,
@@ -119,7 +125,7 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
     for stretch in skipped {
         for ((group, at), entry) in remnants::entries_in(directory, listing, stretch.clone())? {
             let is_ahead = |base: &Base| base.place.spot < stretch.end && at > base.outline.last;
-            if catalogue.bases.get(&group).is_some_and(is_ahead) {
+            if catalogue.bases.get(&group).is_some_and(is_ahead) && !into.is_spoilt(&entry) {
                 into.loose_entry(group, entry);
             }
         }

@@ -181,6 +181,9 @@ impl Handshake {
     }
 
     /// Takes what has arrived, appends what must be sent to `out`, and returns whether the handshake is over.
+    ///
+    /// Never call it after an error. rustls would then send an alert, under the nonce that a [copy](holdfast_wire::copies) of this
+    /// process uses for its flight.
     pub fn advance(&mut self, received: &[u8], out: &mut Vec<u8>) -> Result<bool, Error> {
         self.received_bytes += received.len();
         if self.received_bytes > MAX_HANDSHAKE_BYTES {

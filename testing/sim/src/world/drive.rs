@@ -24,6 +24,8 @@ pub struct Drive {
     pub stalled_until: Micros,
     /// When the last op ends that began while the disk was slow.
     pub slow_until: Micros,
+    /// A bit of these bytes flips in each entry that has them, before the disk's own checksums are made.
+    pub spoils: Option<[u8; 8]>,
     pub(super) storage: Option<Storage>,
     /// Counts the node's starts, so that a chore of an earlier incarnation is known.
     pub(super) incarnation: u64,
@@ -50,6 +52,7 @@ impl Drive {
             latency,
             stalled_until: 0,
             slow_until: 0,
+            spoils: None,
             storage: None,
             incarnation: 0,
             flushing: false,
@@ -146,20 +149,28 @@ impl World {
         if drive.stalls_checkpoints && matches!(op, DiskOp::Chunk { .. } | DiskOp::Seal { .. }) {
             return;
         }
-        let DiskOp::Append { batch, records } = op else {
+        let DiskOp::Append { batch, mut records } = op else {
             drive.file_ops.push_back(op);
             if drive.file_ops.len() == 1 {
                 self.begin_chore(node, Chore::File);
             }
             return;
         };
-        for record in &records {
+        for record in &mut records {
             match record {
+                Record::Entry { entry, .. } => {
+                    let find = |bytes: [u8; 8]| entry.data.windows(8).position(|it| it == bytes);
+                    if let Some(at) = drive.spoils.and_then(find) {
+                        let mut data = entry.data.to_vec();
+                        data[at] ^= 1;
+                        entry.data = data.into();
+                    }
+                }
                 Record::Base { file: Some(_), .. } => self.coverage.note(Seen::Checkpoint),
                 Record::Drop { .. } => self.coverage.note(Seen::ReplicaDropped),
                 _ => {}
             }
-            self.trace.say(self.now, format_args!("n{node} logs in batch {batch}: {}", Brief(record)));
+            self.trace.say(self.now, format_args!("n{node} logs in batch {batch}: {}", Brief(&*record)));
         }
         drive.storage.as_mut().expect("the node is up").log.append(batch, records);
         if !std::mem::replace(&mut drive.flushing, true) {

@@ -83,7 +83,8 @@ impl Comparison {
 
     /// What is to travel with the next of Raft's messages to `node`.
     pub fn take_message(&mut self, node: NodeId, kind: Kind) -> Option<CompareMessage> {
-        if kind == Kind::Vote && self.tally.is_disputed {
+        // However a leader was elected, it serves only once a majority has answered its first append.
+        if kind == Kind::Appended && self.tally.is_disputed {
             return Some(CompareMessage::Disputed(self.from));
         }
         self.outbox.remove(&node)
@@ -199,10 +200,11 @@ impl Comparison {
                 }
                 self.handle_ask(core, machine, from, sample, agreed, disk)
             }
+            // Once it compares, it knows better than a follower that may have missed the dispute's end.
+            CompareMessage::Disputed(_) if self.round.is_some() => {}
             CompareMessage::Disputed(place) => {
                 self.tally.is_disputed = true;
                 self.from = place;
-                self.round = None;
             }
             CompareMessage::Answer { sample, digest, is_borrowed } => {
                 self.note_answer(from, sample, Answer { digest, is_borrowed })

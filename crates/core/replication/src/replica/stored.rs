@@ -114,10 +114,9 @@ impl<M: StateMachine> Stored<M> {
         entry.at.term > self.log.last().term
     }
 
-    /// Returns false if the entry does not follow what was read before, or was spoilt on its way to the disk.
+    /// Returns false if the entry does not follow what was read before.
     pub fn load_entry(&mut self, entry: Entry) -> bool {
-        let follows =
-            (self.applied + 1..=self.log.last().index + 1).contains(&entry.at.index) && !entry.is_spoilt();
+        let follows = (self.applied + 1..=self.log.last().index + 1).contains(&entry.at.index);
         if follows {
             self.log.put(entry);
         }

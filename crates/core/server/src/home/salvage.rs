@@ -5,8 +5,8 @@
 
 use holdfast_wire::message::{Decision, Digest, encode};
 use holdfast_wire::ops::Op;
-use holdfast_wire::space::{Extent, PageNo, Place, page_at};
-use rustc_hash::FxHashSet;
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::ranges::PageRanges;
@@ -42,9 +42,9 @@ impl State {
     }
 
     /// A hash of the next few pages from `from` on, and of the small books. Replicas that have applied the same entries agree on
-    /// it. It leaves out the pages that prepared tries write, since a leader may have enacted those already.
+    /// it. It leaves out the bytes that prepared tries write, since a leader may have enacted those already.
     pub fn digest(&self, from: Place) -> Digest {
-        let (written, zeroed) = self.pages_in_doubt();
+        let (written, zeroed) = self.bytes_in_doubt();
         let mut sum = self.digest_of_books();
         let mut next = from;
         let mut count = 0;
@@ -53,8 +53,8 @@ impl State {
             next = place + 1;
             if let Some(range) = zeroed.first_in(number..number + 1) {
                 next = place + (range.end - number);
-            } else if !written.contains(&number) {
-                sum = xxh3_64_with_seed(self.pages.read(Extent::whole(number)), sum ^ number);
+            } else if let Some(page_sum) = self.digest_of_page(number, written.get(&number), sum ^ number) {
+                sum = page_sum;
                 count += 1;
             }
             if count == DIGEST_PAGES {
@@ -64,14 +64,29 @@ impl State {
         Digest { sum, next: 0 }
     }
 
-    fn pages_in_doubt(&self) -> (FxHashSet<PageNo>, PageRanges) {
-        let mut written = FxHashSet::default();
+    /// None if it has nothing but the bytes in doubt, since only a leader may hold such a page yet. The rest of a page must count:
+    /// a try stays prepared for as long as a dispute lasts, and would hide the very difference that it is about.
+    fn digest_of_page(&self, page: PageNo, in_doubt: Option<&Vec<Extent>>, seed: u64) -> Option<u64> {
+        let bytes = self.pages.read(Extent::whole(page));
+        let Some(in_doubt) = in_doubt else { return Some(xxh3_64_with_seed(bytes, seed)) };
+        let mut rest = [0; PAGE_BYTES];
+        rest.copy_from_slice(bytes);
+        in_doubt.iter().for_each(|extent| rest[extent.bytes()].fill(0));
+        (rest != [0; PAGE_BYTES]).then(|| xxh3_64_with_seed(&rest, seed))
+    }
+
+    fn bytes_in_doubt(&self) -> (FxHashMap<PageNo, Vec<Extent>>, PageRanges) {
+        let mut written = FxHashMap::<PageNo, Vec<Extent>>::default();
+        let mut write = |extent: Extent| written.entry(extent.page).or_default().push(extent);
         let mut zeroed = Vec::new();
         for op in self.prepared.values().flat_map(|prepared| prepared.yes.ops.iter()) {
             match op {
                 Op::Read(_) => {}
-                Op::Write { page, .. } | Op::Add { page, .. } => drop(written.insert(page)),
-                Op::Scatter { lines, .. } => drop(written.insert(lines.page)),
+                Op::Write { page, start, bytes, .. } => {
+                    write(Extent { page, start, len: bytes.len() as u16 })
+                }
+                Op::Add { page, start, .. } => write(Extent { page, start, len: 8 }),
+                Op::Scatter { lines, .. } => lines.extents().for_each(&mut write),
                 Op::Zero { first, count } => zeroed.push(first..first + count),
             }
         }

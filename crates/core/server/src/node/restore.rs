@@ -143,6 +143,10 @@ impl Replay for Restore {
         }
     }
 
+    fn is_spoilt(&self, entry: &Entry) -> bool {
+        entry.is_spoilt()
+    }
+
     fn loose_entry(&mut self, group: GroupId, entry: Entry) {
         self.loose.entry(group).or_default().insert(entry.at, entry);
     }

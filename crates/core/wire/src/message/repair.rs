@@ -110,7 +110,7 @@ pub enum CompareMessage {
     },
     /// From the leader: a majority of the voters agree on another digest than yours.
     Outvoted(Sample),
-    /// With a vote: the pages from this place on are in dispute, which the candidate may have missed or forgotten.
+    /// With the answer to an append: the pages from this place on are in dispute, which a new leader may have missed or forgotten.
     Disputed(Place),
 }
 

@@ -35,6 +35,18 @@ fn copies_do_not_seal_different_texts_with_one_nonce() {
     }
 }
 
+/// GMAC alone is linear in the text, and would show a stranger its key, and so which texts share a nonce.
+#[test]
+fn nonces_are_no_linear_function_of_the_texts() {
+    let (mut dialler, _) = shake_hands();
+    let mut sum = [0; 12];
+    for text in [0b00, 0b01, 0b10, 0b11] {
+        let record = dialler.seal_as_copy(&[&[text]]).remove(0);
+        sum.iter_mut().zip(&record[5..]).for_each(|(sum, byte)| *sum ^= byte);
+    }
+    assert_ne!(sum, [0; 12]);
+}
+
 #[test]
 fn one_copys_record_cannot_be_followed_by_the_others_next() {
     for is_spliced in [false, true] {

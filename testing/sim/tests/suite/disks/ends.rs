@@ -30,6 +30,20 @@ fn a_commit_that_is_bad_in_every_last_frame_blocks_its_home() {
     scene.assert_home_is_lost();
 }
 
+/// Node 1's copy of it is behind a bad entry. Node 0 would take it into its log, and stop when it came to apply it.
+#[test]
+fn so_does_one_whose_other_copy_was_spoilt_on_its_way_to_the_disk() {
+    let mut scene = Scene::new();
+    let spoilt = PAGES as usize + 2;
+    scene.world.drive(1).spoils = Some(label(spoilt));
+    let (mut scene, first, _) = Scene::end_with_three_commits(scene);
+    assert_eq!(spoilt, first + 1);
+    scene.world.drive(1).spoils = None;
+    scene.flip(0, "log", spoilt);
+    scene.flip(1, "log", first);
+    scene.assert_home_is_lost();
+}
+
 #[test]
 fn a_commit_that_is_bad_in_a_last_frame_beside_an_empty_disk_blocks_its_home() {
     let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();

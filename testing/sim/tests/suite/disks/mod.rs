@@ -10,7 +10,7 @@ use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
 use holdfast_wire::identity::generation;
-use holdfast_wire::message::{RepairMessage, ReplicaBody};
+use holdfast_wire::message::{CompareMessage, RepairMessage, ReplicaBody};
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::view::forcing::Survivor;
@@ -862,6 +862,22 @@ fn an_entry_that_was_spoilt_on_its_way_does_not_outvote_the_replica_that_is_righ
     scene.assert_all_served();
 }
 
+/// Node 0 needs the entries behind a bad one, and asks for them. The spoilt one is on its own disk, or on either peer's.
+#[test]
+fn an_entry_that_was_spoilt_on_its_way_to_a_disk_goes_into_no_repair() {
+    for node in 0..3 {
+        let mut scene = Scene::new();
+        scene.world.drive(node).spoils = Some(label(5));
+        scene.commit_to_all();
+        scene.commit_to_all();
+        lose_all_power(&mut scene.world);
+        scene.world.drive(node).spoils = None;
+        scene.flip(0, "log", if node == 0 { 2 } else { 5 });
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}
+
 #[test]
 fn a_follower_that_differs_is_copied_afresh() {
     let mut scene = Scene::new();
@@ -957,7 +973,10 @@ impl Scene {
 
     /// The same, with copies of node 1's disk from just before them, and from one commit earlier.
     fn with_three_commits_and_old_copies() -> (Scene, usize, [MemoryDisk; 2]) {
-        let mut scene = Scene::new();
+        Scene::end_with_three_commits(Scene::new())
+    }
+
+    fn end_with_three_commits(mut scene: Scene) -> (Scene, usize, [MemoryDisk; 2]) {
         scene.commit_to_all();
         scene.world.kill(Peer::Node(2), Death::Killed);
         let older = scene.world.disk(1).copy();
@@ -1170,8 +1189,8 @@ impl Scene {
     }
 
     /// Node 1 has the last commit wrong, the others have it right, and node 2 is down. Returns the commit's number.
-    fn with_two_replicas_that_differ() -> (Scene, usize) {
-        let mut scene = Scene::new();
+    fn with_two_replicas_that_differ(setup: Setup) -> (Scene, usize) {
+        let mut scene = Scene::with(setup);
         scene.commit_to_all();
         scene.commit_wrongly_at(&[1]);
         scene.world.run_for(20 * MILLI);
@@ -1184,7 +1203,7 @@ impl Scene {
 
 #[test]
 fn a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decides() {
-    let (mut scene, commit) = Scene::with_two_replicas_that_differ();
+    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
     scene.world.run_for(6 * SECOND);
     assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
     for pauses in [0, 1, 0] {
@@ -1210,6 +1229,48 @@ fn a_dispute_in_a_pair_ends_when_the_operator_empties_the_wrong_node() {
     scene.world.start(1);
     scene.world.run_for(10 * SECOND);
     scene.assert_all_served();
+}
+
+/// A recovery election follows, which has no votes of Raft's.
+#[test]
+fn a_dispute_does_not_end_because_one_of_a_pair_restarts() {
+    for restarts in 0..2 {
+        let mut scene = Scene::with(Setup::new(3, 1, 2));
+        scene.commit_to_all();
+        scene.commit_wrongly_at(&[1]);
+        scene.assert_disputed();
+        scene.world.kill(Peer::Node(restarts), Death::Killed);
+        scene.world.start(restarts);
+        let serves = scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some());
+        assert!(!serves, "after node {restarts}'s restart");
+        scene.assert_disputed();
+    }
+}
+
+/// The writes begin after the digests are made, and the last is still prepared when the leader stops.
+#[test]
+fn a_dispute_does_not_end_because_a_prepared_try_writes_to_the_page() {
+    let (mut scene, _) = Scene::with_two_replicas_that_differ(Setup::new(3, 2, 3));
+    let is_answer = |envelope: &Envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        let ReplicaBody::Raft(raft) = &message.body else { return false };
+        message.group == HOME && matches!(raft.compare.as_deref(), Some(CompareMessage::Answer { .. }))
+    };
+    scene.world.run_until_sent(5 * SECOND, is_answer).unwrap();
+    for word in 400..404 {
+        scene.world.spawn(scene.peer, async move |program| {
+            let add = async |attempt: &mut Try<Program>| {
+                [8 * word, Y].iter().try_for_each(|&at| attempt.add(at, 1))
+            };
+            while run(&program, Mode::Writing, add).await.is_ok() {}
+        });
+    }
+    assert!(scene.world.run_until(2 * SECOND, |world| world.leader(HOME).is_none()));
+    assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
+    scene.world.start(2);
+    scene.world.run_for(15 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 1, 0]);
+    assert!(scene.world.leader(HOME).is_some());
 }
 
 /// The others are the wrong replica and its copy.

@@ -190,7 +190,7 @@ impl<M: StateMachine> Mending<M> {
 
     fn take(&mut self, entry: Entry, cx: &mut Host<M::Shared>) {
         let index = entry.at.index;
-        if self.wanted() != Some(index) {
+        if self.wanted() != Some(index) || entry.is_spoilt() {
             return;
         }
         let is_committed = self.committed(index) == Some(entry.at);
