@@ -133,8 +133,8 @@ fn a_dial_that_waits_for_a_greeting_finds_that_the_machine_was_reset() {
     lose_at(&socket, 100);
     drop(hung);
     thread::sleep(Duration::from_millis(50));
-    lose_at(&socket, 0);
     assert!(socket.peer_addr().is_ok(), "the reset was to go unheard");
+    lose_at(&socket, 0);
 
     // The program is not polled meanwhile, so none of its own timers can help.
     let deadline = Instant::now() + Duration::from_secs(9);
