@@ -6,6 +6,6 @@
 
 **Fix.** It cannot go back any more (see [discarded-serve](bug-discarded-serve.md)), so a restore that is run again always writes everything. A salvage that knows of an open restore yields no backup. One whose every node missed it yields a backup that is marked like any other.
 
-**Test.** `a_salvage_of_a_half_restored_cluster_yields_no_backup`, in `crates/cli/tests/commands/backup.rs`.
+**Test.** `an_order_to_force_the_root_on_opens_no_half_restored_cluster`, in `testing/sim/tests/suite/restores.rs`, and `a_salvage_of_a_half_restored_cluster_yields_no_backup`, in `crates/cli/tests/commands/backup.rs`.
 
 **Cost.** As for [discarded-serve](bug-discarded-serve.md).

@@ -63,6 +63,8 @@ struct Remains {
     group: GroupId,
     best: Option<(Survivor, ReplicaStatus)>,
     absent: Vec<NodeId>,
+    /// The members that answer, but have nothing of the group.
+    empty: Vec<NodeId>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -214,10 +216,15 @@ fn leaderless(layout: &Layout, survey: &Survey, wanted: impl Fn(GroupId) -> bool
         let best = survey.view.best_replica(id, survey.statuses());
         let absent =
             group.replicas.iter().copied().filter(|&node| survey.status_of(node).is_none()).collect();
+        let is_empty = |&node: &NodeId| {
+            let has_some = |it: &ReplicaStatus| it.group == id && (it.last.index > 0 || it.repair.is_some());
+            survey.status_of(node).is_some_and(|status| !status.replicas.iter().any(has_some))
+        };
         (!elected).then(|| Remains {
             group: id,
             best: best.map(|(node, it)| (Survivor::new(node, it), it.clone())),
             absent,
+            empty: group.replicas.iter().copied().filter(is_empty).collect(),
         })
     });
     remains.collect()
@@ -233,7 +240,7 @@ impl Remains {
 
 impl fmt::Display for Remains {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Remains { group, best, absent } = self;
+        let Remains { group, best, absent, empty } = self;
         let Some((Survivor { node, .. }, replica)) = best else {
             return write!(
                 f,
@@ -274,6 +281,12 @@ impl fmt::Display for Remains {
         }
         if !absent.is_empty() {
             write!(f, " What nodes {absent:?} hold of it is left out.")?;
+        }
+        if !empty.is_empty() {
+            write!(
+                f,
+                " Nodes {empty:?} have nothing of it: if their disks are not gone, check their --dir, and begin a new salvage."
+            )?;
         }
         Ok(())
     }

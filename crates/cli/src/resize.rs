@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use holdfast_admin::{Operator, Status, Survey};
+use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
@@ -118,7 +119,7 @@ fn resize(
         |&node: &NodeId| joining.iter().any(|it| it.address == view.nodes[node as usize].address);
     let newcomers: Vec<NodeId> = view.node_ids().filter(is_joining).collect();
     if !newcomers.is_empty() {
-        update_file(&common.cluster, &view)?;
+        update_file(&common.cluster, &file, &view)?;
     }
     for &node in &newcomers {
         let address = &view.nodes[node as usize].address;
@@ -134,7 +135,7 @@ fn resize(
     common.watching.watch(&mut operator, &done, |operator, survey, status| {
         let left = left_to_do(operator, survey, status, &newcomers, leaving)?;
         if left.is_none()
-            && let Err(error) = update_file(&common.cluster, &survey.view)
+            && let Err(error) = update_file(&common.cluster, &file, &survey.view)
         {
             tracing::warn!("the removal is not noted in the cluster file: {error}");
         }
@@ -142,9 +143,14 @@ fn resize(
     })
 }
 
-fn update_file(cluster: &ClusterOption, view: &View) -> anyhow::Result<()> {
+fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -> anyhow::Result<()> {
     // A later command may have written more nodes into the file since this one read it.
     let mut file = cluster.load()?;
+    ensure!(
+        file.id == first_read.id && file.salvage_name() == first_read.salvage_name(),
+        "{} has become another cluster's file, and is left alone",
+        cluster.path.display()
+    );
     let added = &view.nodes[file.layout.nodes.len()..];
     let removed =
         Vec::from_iter((0..view.nodes.len() as NodeId).filter(|&it| view.duty(it) == Duty::Removed));

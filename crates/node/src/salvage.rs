@@ -6,9 +6,9 @@
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
-use holdfast_storage::RealDisk;
+use holdfast_storage::{Identity, RealDisk};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::NodeId;
 
@@ -28,7 +28,9 @@ pub enum SalvageError {
     )]
     IsCopy(PathBuf),
     /// The file is a salvage's, and there is no place for the copy outside the original.
-    #[error("a salvage runs on a copy of --dir. Give --copy-to a folder outside it, with room for all of it")]
+    #[error(
+        "a salvage runs on a copy of --dir. Give --copy-to a folder outside every node's directory, with room for all of it"
+    )]
     NoPlace,
     /// A place for a copy was given with the cluster's own file.
     #[error(
@@ -59,7 +61,7 @@ pub fn directory_to_run_in(
     let copy = match (cluster.salvage_name(), copy_to) {
         (None, None) => return Ok(dir),
         (None, Some(_)) => return Err(SalvageError::NoSalvage),
-        (Some(name), Some(folder)) if !resolve(&folder).starts_with(resolve(&dir)) => {
+        (Some(name), Some(folder)) if is_apart(&folder, &dir, cluster) => {
             folder.join(format!("{name}-node{id}"))
         }
         (Some(_), _) => return Err(SalvageError::NoPlace),
@@ -71,11 +73,26 @@ pub fn directory_to_run_in(
     }
 }
 
-/// Without links, as far as the path exists.
+/// Whether the folder is outside `dir`, and outside the directories of the machine's other nodes.
+fn is_apart(folder: &Path, dir: &Path, cluster: &ClusterFile) -> bool {
+    let folder = resolve(folder);
+    let id = u128::from_be_bytes(cluster.id.0);
+    let nodes = 0..cluster.nodes().len() as NodeId;
+    let is_a_nodes = |it: &Path| nodes.clone().any(|node| Identity { cluster: id, node }.has_claimed(it));
+    !folder.starts_with(resolve(dir)) && !folder.ancestors().any(is_a_nodes)
+}
+
+/// Where the path leads once its missing folders have been made: without links, and without `..`.
 fn resolve(path: &Path) -> PathBuf {
-    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-    let resolved = |start: &Path| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?));
-    path.ancestors().find_map(resolved).unwrap_or(path)
+    let mut resolved = PathBuf::new();
+    for part in std::path::absolute(path).unwrap_or_else(|_| path.into()).components() {
+        match part {
+            Component::ParentDir => _ = resolved.pop(),
+            _ => resolved.push(part),
+        }
+        resolved = resolved.canonicalize().unwrap_or(resolved);
+    }
+    resolved
 }
 
 /// Returns whether the copy is of the original as that is now. An original that is missing counts as empty.

@@ -220,6 +220,34 @@ fn the_only_copy_is_not_passed_over_because_its_node_is_silent() {
     assert_eq!(get(&attach(salvage.restore().folder())), Ok(7));
 }
 
+/// A mistyped --dir looks just like a lost disk, and only the operator can tell.
+#[test]
+fn force_names_the_nodes_that_answer_with_nothing() {
+    let mut cluster = Cluster::start(3, 1);
+    let folder = &cluster.folder().to_owned();
+    let _old = lose_disks(&mut cluster, 0, &[1, 2]);
+    let salvage = Salvage::begin(&mut cluster, &[1]);
+    let plan = exits(1, folder, &salvage.line(Step::Preview)).0;
+    assert_contains(&plan, "Nodes [2] have nothing of it");
+    assert_contains(&salvage.force(), "Nodes [2] have nothing of it");
+}
+
+#[test]
+fn no_copy_is_made_in_any_nodes_directory() {
+    let mut cluster = Cluster::start(3, 1);
+    let folder = &cluster.folder().to_owned();
+    cluster.kill_all();
+    succeeds(folder, "force --cluster cluster.toml --out salvage.toml");
+    std::os::unix::fs::symlink("node1", folder.join("link")).unwrap();
+    let originals = real_files(folder);
+    for place in ["node1", "node1/deep/down", "link", "spare/../node0"] {
+        // The wrong number ends a node that should never have made its copy.
+        let line = format!("node --cluster salvage.toml --id 2 --dir node0 --copy-to {place}");
+        fails(folder, &line, "Give --copy-to");
+    }
+    assert!(real_files(folder) == originals);
+}
+
 #[test]
 fn a_salvage_serves_only_a_backup_and_never_mixes_with_the_cluster() {
     let mut cluster = Cluster::start(1, 2);

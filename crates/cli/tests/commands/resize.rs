@@ -86,6 +86,23 @@ fn a_dead_node_is_replaced() {
 }
 
 #[test]
+fn a_command_that_waited_leaves_another_clusters_file_alone() {
+    let mut cluster = Cluster::start(3, 1);
+    let folder = &cluster.folder().to_owned();
+    fs::copy(cluster.cluster_file(), folder.join("used.toml")).unwrap();
+    let replace = format!("replace --cluster used.toml --id 0 --timeout 120 --with {}", addresses(1));
+    let (mut waiting, _) = Background::start(folder, &replace, "holdfast node");
+    fs::copy(folder.join("used.toml"), cluster.cluster_file()).unwrap();
+    succeeds(folder, "init --nodes a:1,b:1,c:1 --homes 1 --space 1GiB --out used.toml");
+    let other = fs::read(folder.join("used.toml")).unwrap();
+
+    cluster.reload();
+    cluster.start_node(3);
+    assert!(waiting.0.wait().unwrap().success());
+    assert!(fs::read(folder.join("used.toml")).unwrap() == other);
+}
+
+#[test]
 fn a_machine_that_stays_dark_after_a_power_loss_is_replaced_without_force() {
     let (mut cluster, folder, space) = setting(3, 3);
     assert_eq!(count(&space, 7), 7);

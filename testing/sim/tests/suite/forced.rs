@@ -1025,10 +1025,19 @@ fn the_operator_is_told_of_both_sides_of_an_order_that_took_effect() {
     assert_eq!(fresh_read(&mut world, Y), 1);
 }
 
+/// [`Y`] becomes 20 on nodes 3 and 4, and stays 1 on node 5. So a read shows which side of an order has prevailed.
+fn write_y_unknown_to_node_5(world: &mut World) {
+    world.intercept(|it| is_between(it, &[3, 4], &[5]));
+    let writer = world.attach();
+    write(world, writer, Y, 20);
+}
+
 /// Node 2 is down and nodes 3 and 4 sleep, while home 1 is forced on from node 5. Returns the view then.
 fn stage_an_order_in_effect(world: &mut World) -> View {
     world.kill(Peer::Node(2), Death::Killed);
+    write_y_unknown_to_node_5(world);
     [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
+    world.stop_intercepting();
     world.run_for(2 * SECOND);
     force_home_from(world, 1, 5);
     world.run_for(SECOND);
@@ -1234,6 +1243,7 @@ fn discarded_replicas_that_are_the_home_again_settle_a_try_that_the_others_have_
 /// root its disks, so that node 8's view is the only one left. Returns its links, which are cut.
 fn sleep_through_a_forced_root() -> (World, Vec<(Peer, Peer)>) {
     let (mut world, _) = stage_three_homes();
+    write_y_unknown_to_node_5(&mut world);
     force_home_1_unknown_to_the_discarded(&mut world);
     world.pause(Peer::Node(8));
     let links = world.isolate(&[Peer::Node(8)]);
@@ -1262,7 +1272,7 @@ fn a_view_that_slept_through_a_forced_root_voids_neither_side_of_an_order() {
     world.force(GroupId::Root);
     force_home_0(&mut world);
     assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
-    assert_eq!(fresh_read(&mut world, Y), 1);
+    assert_eq!(fresh_read(&mut world, Y), 20);
 }
 
 /// The operator saw only the sleeper and an empty node. That one hears of the later history before the order reaches it.
@@ -1291,7 +1301,7 @@ fn nor_does_it_if_only_the_survivor_has_heard_of_that_root() {
     });
     force_home_0(&mut world);
     assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)), "{}", world.describe());
-    assert_eq!(fresh_read(&mut world, Y), 1);
+    assert_eq!(fresh_read(&mut world, Y), 20);
 }
 
 /// A new program commits 7 to the words, and dies once it has sent the decision.

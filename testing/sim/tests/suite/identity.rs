@@ -681,34 +681,45 @@ fn twins_that_slept_through_a_force_of_the_root_do_not_replace_their_successors(
         world.run_for(2 * SECOND);
         world.force(GroupId::Root);
         world.run_for(2 * SECOND);
-        await_whole(world);
+        let goes_on = |world: &World| {
+            let root = world.view().filter(|view| !view.forcing.is_in_census).map(|view| &view.root);
+            root.is_some_and(|root| root.members.len() == root.wanted.len())
+        };
+        assert!(world.run_until(30 * SECOND, goes_on), "{}", world.describe());
     };
     for (forces_before, forces_after) in [(0, 1), (1, 1), (0, 2)] {
         let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
         write(&mut world, a, Y, 1);
         (0..forces_before).for_each(|_| force_the_root(&mut world));
+        await_whole(&mut world);
         for node in [5, 6] {
             replace(&mut world, node);
             world.run_for(SECOND);
             await_whole(&mut world);
         }
-        (0..forces_after).for_each(|_| force_the_root(&mut world));
-        assert_eq!(world.view().unwrap().history.generation(), forces_before + forces_after);
         world.intercept(|envelope| {
             envelope.to == Peer::Node(7)
                 && matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(1))
         });
+        // Only the successors have this write. After an earlier force there can be none.
+        let value = if world.is_salvage() { 1 } else { 2 };
+        if !world.is_salvage() {
+            fresh_write(&mut world, Y, value);
+        }
+        (0..forces_after).for_each(|_| force_the_root(&mut world));
+        assert_eq!(world.view().unwrap().history.generation(), forces_before + forces_after);
         assert_salvage_takes_no_write(&mut world, Y);
 
         [5, 6].into_iter().for_each(|node| world.swap_twins(node));
         world.stop_intercepting();
         world.run_for(5 * SECOND);
+        assert!(fresh_read(&mut world, Y).ok().is_none_or(|read| read == value));
         for node in [5, 6] {
             assert!(!world.is_up(Peer::Node(node)), "the twin runs on");
             world.swap_twins(node);
         }
         await_whole(&mut world);
-        assert_eq!(fresh_read(&mut world, Y), Ok(1));
+        assert_eq!(fresh_read(&mut world, Y), Ok(value));
     }
 }
 

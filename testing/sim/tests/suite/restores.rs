@@ -151,6 +151,32 @@ fn a_forced_root_keeps_a_half_restored_cluster_closed() {
     assert!(join(&mut world, program).is_err());
 }
 
+/// No node that runs has heard of the restore, so a root that went on from node 0 would let programs in.
+#[test]
+fn an_order_to_force_the_root_on_opens_no_half_restored_cluster() {
+    let mut world = cluster_with_a_root_of_three();
+    [0, 3].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(2 * SECOND);
+    let (restore, _) = begin_restore(&mut world);
+    write(&mut world, restore, Y, 1);
+    world.kill(restore, Death::Killed);
+    [1, 2, 4, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    start_all(&mut world, [0, 3]);
+    for group in [GroupId::Root, GroupId::Home(0), GroupId::Home(1)] {
+        world.run_for(3 * SECOND);
+        world.order_force(group, &[0, 3]);
+    }
+    let program = world.attach();
+    let joining = world.spawn(program, async |mut program| client::joined(&mut program).await);
+    world.run_for(3 * SECOND);
+    assert!(!joining.is_done(), "a program was let in");
+
+    start_all(&mut world, [1, 2, 4, 5]);
+    await_whole(&mut world);
+    assert!(world.finish(joining).is_err());
+    assert_eq!(world.view().unwrap().restoring, Some(BACKUP));
+}
+
 /// The operator would be told to run it again, which zeroes all that was committed since.
 #[test]
 fn a_forced_root_does_not_reopen_a_restore_that_has_ended() {

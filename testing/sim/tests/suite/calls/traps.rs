@@ -578,5 +578,5 @@ fn an_order_to_force_the_witness_on_loses_no_call() {
     world.run_for(2 * SECOND);
     assert!(!job.is_done());
     start_all(&mut world, 0..2);
-    assert!(world.finish(job).is_ok());
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(2)), 2));
 }

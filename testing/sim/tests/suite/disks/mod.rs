@@ -1219,6 +1219,22 @@ fn a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decide
 }
 
 #[test]
+fn a_disputed_home_is_salvaged_without_the_wrong_node() {
+    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
+    scene.world.run_for(6 * SECOND);
+    assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
+    scene.world.peers().into_iter().for_each(|peer| scene.world.kill(peer, Death::Killed));
+    scene.world.begin_salvage();
+    scene.world.start(0);
+    for group in [GroupId::Root, HOME] {
+        scene.world.run_for(3 * SECOND);
+        scene.world.force(group);
+    }
+    scene.world.run_for(10 * SECOND);
+    assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
+}
+
+#[test]
 fn a_dispute_in_a_pair_ends_when_the_operator_empties_the_wrong_node() {
     let mut scene = Scene::with(Setup::new(3, 1, 2));
     scene.commit_to_all();
