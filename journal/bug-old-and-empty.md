@@ -10,4 +10,4 @@ That rule alone made a group wait where one process had crashed long before and 
 
 **Test.** `absentees::an_old_disk_and_one_that_was_behind_do_not_go_on_beside_a_lost_one`, which catches the planted `EmptyVoterTrusted`; `a_replica_that_has_voted_among_other_processes_does_not_vouch_beside_an_empty_disk`; and `give_up.rs` among the tests of the commands.
 
-**Cost.** One lost disk, together with a restart of another member before it has caught up, now needs the operator. A live process behind a firewall that *rejects* its peers for three seconds counts again only after one more commit. Accounts, candidacies and statuses have new fields.
+**Cost.** One lost disk, together with a restart of another member before it has caught up, now needs the operator. A live process behind a firewall that *rejects* its peers for three seconds counts again only after one more commit, which [can make a live majority wait](bug-rejected-majority.md). The ended admission also lets a twin vouch in [one more case](bug-twin-beside-old-disks.md). Accounts, candidacies and statuses have new fields.

@@ -1,5 +1,8 @@
 //! A group that has lost a majority of its incarnations waits for a member that stays away, until that returns or is given up.
 
+use std::ops::Range;
+
+use holdfast_client::Failure;
 use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup};
@@ -12,6 +15,7 @@ use crate::stage::*;
 
 /// Long enough for every timer to take a node for dead.
 const A_FEW_SECONDS: Micros = 5 * SECOND;
+const STALE: &str = "a stale read";
 
 /// Each node has a replica of the root and of both homes. X is 1.
 fn stage_three() -> (World, Peer) {
@@ -132,21 +136,23 @@ fn one_survivor_of_five_that_kept_running_confirms_the_other_two_on_the_operator
 /// Nodes 0 and 1 come back with disks from when node 2 was down. It has returned since, and alone has the last write.
 #[test]
 fn two_old_disks_wait_for_the_third() {
-    let (mut world, a) = stage_three();
-    world.kill(Peer::Node(2), Death::PowerLoss);
-    world.run_for(A_FEW_SECONDS);
-    let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
-    world.start(2);
-    await_whole(&mut world);
-    write(&mut world, a, X, 2);
-    world.run_for(SECOND);
+    for death in [Death::PowerLoss, Death::Killed] {
+        let (mut world, a) = stage_three();
+        world.kill(Peer::Node(2), death);
+        world.run_for(A_FEW_SECONDS);
+        let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
+        world.start(2);
+        await_whole(&mut world);
+        write(&mut world, a, X, 2);
+        world.run_for(SECOND);
 
-    lose_all_power(&mut world);
-    old.into_iter().for_each(|(node, disk)| put_disk(&mut world, node, disk));
-    start_all(&mut world, 0..2);
-    assert_blocked(&mut world);
-    world.start(2);
-    assert_serves(&mut world, 2);
+        lose_all_power(&mut world);
+        old.into_iter().for_each(|(node, disk)| put_disk(&mut world, node, disk));
+        start_all(&mut world, 0..2);
+        assert_blocked(&mut world);
+        world.start(2);
+        assert_serves(&mut world, 2);
+    }
 }
 
 /// Node 0 hangs while node 2 is down, and is replaced. It wakes beside node 1, whose disk knows nothing of that.
@@ -386,14 +392,18 @@ fn a_member_that_was_behind_and_is_mended_makes_up_the_whole_disks() {
     world.kill(Peer::Node(0), Death::PowerLoss);
     world.run_for(A_FEW_SECONDS);
     lose_all_power(&mut world);
-    let disk = world.disk(0);
-    let (checkpoint, _) =
-        disk.list().unwrap().into_iter().find(|(name, _)| name.starts_with("checkpoint")).unwrap();
-    disk.tamper(&checkpoint, |bytes| bytes.fill(7));
+    spoil_a_checkpoint(&mut world, 0);
     put_disk(&mut world, 1, MemoryDisk::new(1));
     start_all(&mut world, 0..3);
     give_the_word(&mut world, &[1]);
     assert_serves(&mut world, 1);
+}
+
+fn spoil_a_checkpoint(world: &mut World, node: NodeId) {
+    let disk = world.disk(node);
+    let (checkpoint, _) =
+        disk.list().unwrap().into_iter().find(|(name, _)| name.starts_with("checkpoint")).unwrap();
+    disk.tamper(&checkpoint, |bytes| bytes.fill(7));
 }
 
 /// The disk refuses every block that it has, until that is written again.
@@ -546,6 +556,18 @@ fn the_word_on_one_node_does_not_cover_another_that_is_empty() {
     world.start(4);
     give_the_word(&mut world, &[3]);
     await_whole(&mut world);
+}
+
+/// Only node 2 could mend the other two, so the word on it would end no wait.
+#[test]
+fn a_dark_node_beside_two_unreadable_disks_is_needed_and_not_to_be_given_up() {
+    let (mut world, _) = stage_three();
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    (0..2).for_each(|node| make_unreadable(&mut world, node));
+    start_all(&mut world, 0..2);
+    assert_blocked(&mut world);
+    assert_eq!((world.awaited(), world.waits().missing), (vec![], [2].into()), "{}", world.describe());
 }
 
 #[test]
@@ -918,6 +940,29 @@ fn the_root_goes_on_without_half_of_the_other_nodes_on_the_operators_word() {
     assert_serves(&mut world, 1);
 }
 
+/// Node 3 has taken node 2's place in the root. Node 2's files are damaged, and mending them gives it the members' log.
+#[test]
+fn a_former_member_with_the_same_log_does_not_hide_whom_the_root_waits_for() {
+    let (mut world, _) = stage_four();
+    world.ask_for_checkpoint(2, GroupId::Root);
+    world.run_for(SECOND);
+    resize(&mut world, 0, &[2]);
+    assert!(world.run_until(20 * SECOND, |world| world.view().unwrap().root.members == [0, 1, 3]));
+    world.run_for(SECOND);
+    // So that their disks show all that is committed.
+    (0..2).for_each(|node| world.ask_for_checkpoint(node, GroupId::Root));
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    spoil_a_checkpoint(&mut world, 2);
+    put_disk(&mut world, 3, MemoryDisk::new(1));
+    start_all(&mut world, 0..4);
+    assert_blocked(&mut world);
+    let logs = Vec::from_iter(world.replicas()[&GroupId::Root].iter().map(|(_, it)| (it.last, it.applied)));
+    assert_eq!(logs.iter().max(), Some(&logs[2]), "{}", world.describe());
+    give_the_word(&mut world, &[3]);
+    assert_serves(&mut world, 1);
+}
+
 /// The root's three nodes are removed. Later they all start with disks from before, and cannot reach the cluster.
 #[test]
 fn removed_nodes_with_old_disks_make_no_second_root() {
@@ -1052,46 +1097,90 @@ fn a_process_that_was_given_up_ends_though_the_root_has_no_leader() {
 /// Node 0 is only cut off when it is given up and replaced. Then node 1 loses its disk, and finds itself beside node 0.
 #[test]
 fn a_node_that_was_given_up_and_never_stopped_makes_no_second_root_with_an_empty_one() {
-    let (mut world, a) = stage_three();
-    world.kill(Peer::Node(2), Death::PowerLoss);
-    world.run_for(A_FEW_SECONDS);
-    world.pause(Peer::Node(0));
-    let _ = world.isolate(&[Peer::Node(0)]);
-    world.start(2);
-    world.run_for(SECOND);
-    assert!(world.give_up(&[0], 5 * SECOND));
-    world.run_for(SECOND);
-    write(&mut world, a, X, 2);
+    for death in [Death::PowerLoss, Death::Killed] {
+        let (mut world, a) = stage_three();
+        world.kill(Peer::Node(2), death);
+        world.run_for(A_FEW_SECONDS);
+        world.pause(Peer::Node(0));
+        let _ = world.isolate(&[Peer::Node(0)]);
+        world.start(2);
+        world.run_for(SECOND);
+        assert!(world.give_up(&[0], 5 * SECOND));
+        world.run_for(SECOND);
+        write(&mut world, a, X, 2);
 
-    world.kill(Peer::Node(2), Death::PowerLoss);
-    put_disk(&mut world, 1, MemoryDisk::new(1));
-    world.start(1);
-    world.mend(&[(Peer::Node(0), Peer::Node(1)), (Peer::Node(1), Peer::Node(0))]);
-    world.resume(Peer::Node(0));
-    assert_blocked(&mut world);
+        world.kill(Peer::Node(2), Death::PowerLoss);
+        put_disk(&mut world, 1, MemoryDisk::new(1));
+        world.start(1);
+        world.mend(&[(Peer::Node(0), Peer::Node(1)), (Peer::Node(1), Peer::Node(0))]);
+        world.resume(Peer::Node(0));
+        assert_blocked(&mut world);
+    }
 }
 
-/// Node 0 hangs, and is replaced. It wakes when node 1 has lost its disk, and neither can reach the successor. To these two it is as
-/// if node 0 had only paused, and [`a_partner_that_has_lost_its_replica_is_probed`] demands that they go on then.
+/// What becomes of node 1's disk while node 0 sleeps.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Emptied,
+    /// It is as it was when node 0 fell asleep.
+    Old,
+}
+
+/// Node 0 sleeps while the other nodes restart. If it `is_replaced` meanwhile, node 1 and the successor make X 2 first. The third node,
+/// if there is one, was killed earlier, and is given up for that. Nobody reaches the successor afterwards. Returns X.
+///
+/// Either way the nodes that are left have the same disks and memories.
+fn node_0_sleeps(nodes: u32, loss: Loss, is_replaced: bool) -> Result<[u64; 1], Failure> {
+    let (mut world, a, _) = stage_with(Setup::new(nodes, 2, nodes));
+    write(&mut world, a, X, 1);
+    (2..nodes).for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    world.run_for(A_FEW_SECONDS);
+    let disk = if loss == Loss::Emptied { MemoryDisk::new(1) } else { world.drive(1).disk.copy() };
+    let copy = world.drive(0).disk.copy();
+    world.replace_hung(0, copy);
+    let wakes_at = world.now() + 4 * A_FEW_SECONDS;
+    if is_replaced {
+        world.start(0);
+        if nodes > 2 {
+            give_the_word(&mut world, &[2]);
+        }
+        assert_serves(&mut world, 1);
+        write(&mut world, a, X, 2);
+    }
+    world.run_for(wakes_at - world.now());
+    put_disk(&mut world, 1, disk);
+    wake_the_twin_and_read(world, 1..nodes)
+}
+
+/// The other run of the two pairs below. With [`Loss::Old`] no disk is bad at all, and with [`Loss::Emptied`] one is.
+#[test]
+fn a_node_that_only_slept_goes_on_with_those_that_restarted_meanwhile() {
+    for (nodes, loss) in [2, 3].into_iter().flat_map(|nodes| [(nodes, Loss::Emptied), (nodes, Loss::Old)]) {
+        assert_eq!(node_0_sleeps(nodes, loss, false), Ok([1]));
+    }
+}
+
 #[test]
 fn a_woken_twin_and_an_empty_disk_in_a_pair_give_no_stale_answer() {
-    known_issue("twin-in-a-pair", "a stale read", || {
-        let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
-        write(&mut world, a, X, 1);
-        world.replace_hung(0, MemoryDisk::new(1));
-        world.start(0);
-        await_whole(&mut world);
-        write(&mut world, a, X, 2);
-        put_disk(&mut world, 1, MemoryDisk::new(1));
-        wake_the_twin_and_read(world, &[1]);
-    });
+    for loss in [Loss::Emptied, Loss::Old] {
+        let read = node_0_sleeps(2, loss, true);
+        known_issue("twin-in-a-pair", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
+    }
+}
+
+#[test]
+fn a_woken_twin_a_lost_disk_and_a_given_up_one_that_returns_give_no_stale_answer() {
+    for loss in [Loss::Emptied, Loss::Old] {
+        let read = node_0_sleeps(3, loss, true);
+        known_issue("twin-beside-old-disks", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
+    }
 }
 
 /// Node 2 votes for the election that admits node 0's successor, and dies before it has the entry. Later the twin wakes beside
 /// it and an old disk. To these three it is as if node 0 had only paused, beside the one old disk that they must bear.
 #[test]
 fn a_woken_twin_an_old_disk_and_one_that_was_behind_give_no_stale_answer() {
-    known_issue("twin-beside-old-disks", "a stale read", || {
+    known_issue("twin-beside-old-disks", STALE, || {
         let (mut world, a) = stage_three();
         world.run_for(SECOND);
         let old = world.drive(1).disk.copy();
@@ -1108,7 +1197,7 @@ fn a_woken_twin_an_old_disk_and_one_that_was_behind_give_no_stale_answer() {
         world.kill(Peer::Node(2), Death::PowerLoss);
         world.stop_intercepting();
         put_disk(&mut world, 1, old);
-        wake_the_twin_and_read(world, &[1, 2]);
+        assert_ne!(wake_the_twin_and_read(world, 1..3), Ok([1]), "{STALE}");
     });
 }
 
@@ -1172,13 +1261,50 @@ fn a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_lo
     assert_eq!(world.awaited(), [2]);
 }
 
-/// X is 2 at node 0's successor, which nobody reaches from now on.
-fn wake_the_twin_and_read(mut world: World, others: &[NodeId]) {
+/// Nobody reaches node 0's successor from now on.
+fn wake_the_twin_and_read(mut world: World, others: Range<NodeId>) -> Result<[u64; 1], Failure> {
     world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
     world.forget_the_past();
     world.swap_twins(0);
-    start_all(&mut world, others.iter().copied());
+    world.run_for(SECOND);
+    start_all(&mut world, others);
     world.run_for(A_FEW_SECONDS);
     let peer = world.attach();
-    assert_ne!(read(&mut world, peer, [X]), Ok([1]), "a stale read");
+    read(&mut world, peer, [X])
+}
+
+/// For some seconds a firewall rejects whatever goes between node 2 and the others. X is 2. Returns the links, which are still cut.
+fn stage_a_rejected_node() -> (World, Vec<(Peer, Peer)>) {
+    let (mut world, a) = stage_three();
+    let links = world.isolate(&[Peer::Node(2)]);
+    for _ in 0..50 {
+        (0..2).for_each(|node| world.reset(Peer::Node(node), Peer::Node(2)));
+        world.run_for(A_FEW_SECONDS / 50);
+    }
+    write(&mut world, a, X, 2);
+    assert_eq!(world.replicas()[&GroupId::Root][0].1.members.admission_of(2), None);
+    (world, links)
+}
+
+#[test]
+fn a_live_process_that_was_taken_for_dead_is_admitted_again() {
+    let (mut world, links) = stage_a_rejected_node();
+    world.mend(&links);
+    await_whole(&mut world);
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    assert_serves(&mut world, 2);
+}
+
+/// Node 0 dies before node 2 has been admitted again. Two of three were up at every moment, and neither has restarted.
+#[test]
+fn a_member_that_a_firewall_rejected_makes_up_the_quorum() {
+    let (mut world, links) = stage_a_rejected_node();
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    world.mend(&links);
+    let goes_on = world.run_until(10 * SECOND, is_led);
+    if !goes_on {
+        give_the_word(&mut world, &[0]);
+    }
+    assert_serves(&mut world, 2);
+    known_issue("rejected-majority", "needed the operator", || assert!(goes_on, "they needed the operator"));
 }

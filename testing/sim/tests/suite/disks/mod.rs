@@ -1572,7 +1572,9 @@ fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
             }
         }
         scene.restart_all();
-        scene.write_off(0);
+        if restarts < 2 {
+            give_the_word(&mut scene.world, &[0]);
+        }
         scene.assert_all_served();
     }
 }
@@ -1585,7 +1587,7 @@ fn intact_entries_behind_a_hole_that_no_catalogue_follows_mend_another_last_fram
     (0..2).for_each(|from_end| scene.flip_catalogue(0, from_end));
     scene.hide_log_end(0);
     scene.restart_all();
-    scene.write_off(0);
+    give_the_word(&mut scene.world, &[0]);
     scene.assert_all_served();
 }
 
