@@ -1,12 +1,15 @@
-# crash-kills-executors: a crashing call can kill more than two executors
+# crash-kills-executors: a crashing call could kill more than two executors
 
-**Open.** It was thought through, and no fix was written.
+**How it showed.** A procedure crashes each process that runs it. It should kill two executors at most. If its witness failed over meanwhile, it could kill two more.
 
-**How it shows.** A procedure crashes each process that runs it. It should kill two executors at most. If its witness fails over meanwhile, it can kill two more.
+**Cause.** The witness's leader counted a call's lost executors in its memory. And it did not count one that it had just superseded, which is common while the executors open their sessions with a new leader.
 
-**Cause.** The witness's leader counts a call's lost executors in its memory.
+**Fix.** The caller carries the count, and sends it with the call. After an executor's death the leader holds the call back, until the caller has heard of that and sent it again. A caller whose route has changed adds one,
+since the former leader may have handed the call out. A call that comes with a count of two is declined. And a call that is taken from a superseded executor goes to no other until that one has acknowledged it, or has ended and been counted.
 
-**Why it is open.** A caller could carry the count, but learns it only at its next poll, so a leader that dies sooner still takes it along. To be sure of two, either each handing out is logged first, which gives every call a further flush, or a new leader declines all calls that
-were sent to the old one. Those would then fight over their busy line as plain sections, at every failover.
+The count belongs to one sending. A caller that is fenced meanwhile sends a new call, as a program would that calls again.
 
-**Test.** `so_is_one_whose_witness_failed_over_between_the_two`, in the simulator, which is expected to fail.
+**Test.** In the simulator, `so_is_one_whose_witness_failed_over_between_the_two`, `and_one_whose_witness_failed_over_before_it_could_tell_of_the_second` and `no_second_executor_gets_a_call_until_its_caller_has_counted_the_first`.
+
+**Cost.** One byte in each call, and one new message. After an executor's death its calls are sent once more, which takes a round trip. A hand-over between two live executors waits for the old one's next message, or for its session to lapse.
+A call that waits through two failovers, or through one and an executor's death, is declined though it may be harmless, and runs as a plain section.

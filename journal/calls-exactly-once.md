@@ -49,7 +49,7 @@ Now the executor lends its own lease, if its view is as new as that lease and fe
 - A witness cannot tell a dead caller from one that is cut off. So the results that a dead process had not acknowledged stay for good: those of its calls in flight, and of its last 250 ms.
 - A copy of a program may ask about an id that the other copy has acknowledged, and a witness that was forced on may have lost a commit. Neither "it ran" nor "it did not" can be said
   then, and the call ends as `HF_FORGOTTEN`.
-- A leader counts in memory how many executors a call has outlived. If the witness fails over as well, a call that kills its executors can kill more than two.
+- A new leader cannot know whether the executor that had a call still lives, so [it counts as lost](bug-crash-kills-executors.md).
 
 ## Tests
 `testing/sim/tests/suite/calls` runs the real executor. It strikes the caller, the executor, each leader and the whole cluster at each of a call's eight steps, with that step's message

@@ -77,6 +77,16 @@ impl<Out: Clone, In> Channel<Out, In> {
         self.unsent.last_mut()
     }
 
+    /// The number of the segment that the queued items will be in.
+    pub fn next_sequence(&self) -> u64 {
+        self.acknowledged + self.unacknowledged.len() as u64
+    }
+
+    /// Whether the other end has taken in that segment.
+    pub fn is_acknowledged(&self, sequence: u64) -> bool {
+        sequence < self.acknowledged
+    }
+
     /// For how long the other end has been silent, or has not taken in the oldest segment.
     pub fn silence(&self, now: Now) -> Duration {
         now.saturating_sub(self.heard_at)
@@ -94,7 +104,7 @@ impl<Out: Clone, In> Channel<Out, In> {
         if self.unsent.is_empty() && now < self.sent_at + HEARTBEAT {
             return;
         }
-        let sequence = self.acknowledged + self.unacknowledged.len() as u64;
+        let sequence = self.next_sequence();
         let items = std::mem::take(&mut self.unsent);
         if !items.is_empty() {
             self.unacknowledged.push_back((items.clone(), now));

@@ -95,6 +95,20 @@ struct Outstanding<T> {
     /// The last poll before it was last sent. The answer to any later one should list it.
     sent_after_round: u64,
     has_timed_out: bool,
+    /// How many executors may have died with it, apart from one that has it now.
+    lost_executors: u8,
+    /// The generation of the route that it last took.
+    generation: u32,
+}
+
+impl<T> Outstanding<T> {
+    /// The leader of an earlier route may have handed it out, and can no longer tell whether that executor lives.
+    fn send_again(&mut self, generation: u32, echo: Reading) -> FromCaller {
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            self.lost_executors = self.lost_executors.saturating_add(1);
+        }
+        FromCaller::Send { call: self.call.clone(), echo, lost_executors: self.lost_executors }
+    }
 }
 
 impl<T> SentCalls<T> {
@@ -147,6 +161,11 @@ impl<T> SentCalls<T> {
             ToCaller::Volunteer(id) => {
                 if let Some(ticket) = self.find(id).and_then(|outstanding| outstanding.ticket.take()) {
                     around.tell(ticket, CallNews::Volunteer(id));
+                }
+            }
+            ToCaller::Outlived(id) => {
+                if let Some(account) = self.accounts.get_mut(&(id.id.epoch, home)) {
+                    account.count_lost_executor(id, around);
                 }
             }
             ToCaller::Standing(standing) => {
@@ -258,15 +277,29 @@ impl<T> Account<T> {
         let tag = try_tag(id, &input, around.voice, around.clock.now(), around.router.outbox.random)
             ^ procedure.0 as Tag;
         let call = Call { id: CallId { id, tag }, procedure, about, input, reads };
-        around.send(witness, FromCaller::Send { call: call.clone(), echo });
+        around.send(witness, FromCaller::Send { call: call.clone(), echo, lost_executors: 0 });
         let outstanding = Outstanding {
             ticket: Some(ticket),
             call,
             deadline,
             sent_after_round: self.round,
             has_timed_out: false,
+            lost_executors: 0,
+            generation: around.router.generation(witness),
         };
         self.sent.insert(id.serial, outstanding);
+    }
+
+    /// If it cannot be sent now, the next poll finds that it should be.
+    fn count_lost_executor(&mut self, id: CallId, around: &mut Surroundings<T>) {
+        let generation = around.router.generation(self.witness);
+        let is_meant = |it: &&mut Outstanding<T>| it.call.id == id && it.generation == generation;
+        let Some(outstanding) = self.sent.get_mut(&id.id.serial).filter(is_meant) else { return };
+        outstanding.lost_executors = outstanding.lost_executors.max(1);
+        if let Some((echo, _)) = self.reading.filter(|_| !outstanding.has_timed_out) {
+            outstanding.sent_after_round = self.round;
+            around.send(self.witness, outstanding.send_again(generation, echo));
+        }
     }
 
     fn chase(&mut self, around: &mut Surroundings<T>) {
@@ -328,7 +361,7 @@ impl<T> Account<T> {
             let message = if is_fenced || outstanding.has_timed_out {
                 FromCaller::Withdraw(outstanding.call.id)
             } else if !standing.lists(serial) {
-                FromCaller::Send { call: outstanding.call.clone(), echo }
+                outstanding.send_again(generation, echo)
             } else {
                 continue;
             };

@@ -68,6 +68,8 @@ pub enum FromCaller {
         call: Call,
         /// A recent reading of the leader's clock. It shows that the caller was alive then.
         echo: Reading,
+        /// How many executors may have died with the call so far. It outlasts the leader's memory.
+        lost_executors: u8,
     },
     /// Closes the call, unless it commits. Answered by [`ToCaller::Ended`].
     Withdraw(CallId),
@@ -84,6 +86,8 @@ pub enum ToCaller {
     Volunteer(CallId),
     /// Answers a [`Poll`].
     Standing(Box<Standing>),
+    /// An executor has died with the call. No other gets it until its caller has sent it again, and counted that one.
+    Outlived(CallId),
 }
 
 /// How a call has ended. Whichever it is, no further run of it can commit under its id.
@@ -130,7 +134,7 @@ pub struct Standing {
     pub round: u64,
     /// The leader's clock.
     pub reading: Reading,
-    /// The serials of the calls that the leader will answer on this connection, ascending.
+    /// The serials of the calls that the leader will answer on this connection without more ado, ascending.
     pub waiting: Vec<Range<u64>>,
     /// Whether [`Poll::ended`] was all in the log already.
     pub is_acknowledged: bool,

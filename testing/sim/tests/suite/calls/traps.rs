@@ -492,10 +492,39 @@ fn so_is_one_whose_witness_failed_over_between_the_two() {
     let victim = world.run_until_sent(P6_BOUND, is_handing_out).unwrap().to;
     world.kill(victim, Death::Killed);
     [&stuck, &survivor].into_iter().for_each(|bumper| bumper.is_stuck.set(false));
-    let answer = world.finish(job);
-    known_issue("crash-kills-executors", "a third executor", || {
-        assert_eq!(answer, Ok(None), "a third executor has run the call");
+    assert_eq!(world.finish(job), Ok(None), "a third executor has run the call");
+}
+
+#[test]
+fn and_one_whose_witness_failed_over_before_it_could_tell_of_the_second() {
+    let (mut world, first, caller, _) = warm_stage();
+    let [second, third] = [(); 2].map(|()| attach(&mut world));
+    let [_, survivor] = [second, third].map(|peer| start_executor(&mut world, peer));
+    let job = send(&mut world, caller);
+    for victim in [first, second] {
+        assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, victim);
+        world.kill(victim, Death::Killed);
+    }
+    fail_over(&mut world, 0);
+    assert_eq!((world.finish(job), survivor.runs.get()), (Ok(None), 0));
+}
+
+#[test]
+fn no_second_executor_gets_a_call_until_its_caller_has_counted_the_first() {
+    let (mut world, first, caller, _) = warm_stage();
+    let second = attach(&mut world);
+    let survivor = start_executor(&mut world, second);
+    let job = send(&mut world, caller);
+    assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, first);
+    world.intercept(|envelope| {
+        matches!(envelope.message, Message::FromHome(_, HomeReply::Caller(ToCaller::Outlived(_), _)))
     });
+    world.kill(first, Death::Killed);
+    world.run_for(SECOND);
+    assert_eq!(survivor.runs.get(), 0);
+    // What was held back is lost, and a poll repairs that.
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Ok(Some(2)));
 }
 
 #[test]

@@ -104,9 +104,17 @@ impl Calls {
         self.dispatch.chosen.remove(&procedure);
         for waiting in self.callers.handed_to(session).filter(|it| it.call.procedure == procedure) {
             self.dispatch.requeue(waiting);
+            waiting.taken_from = Some(session);
             self.effects.events.push((session, Event::Cancel(waiting.call.id)));
         }
         self.effects.events.push((session, Event::Superseded));
+    }
+
+    /// The calls that were taken from the session have not killed its process.
+    pub fn note_let_go(&mut self, session: SessionId) {
+        for waiting in self.callers.all().filter(|it| it.taken_from == Some(session)) {
+            waiting.taken_from = None;
+        }
     }
 
     fn drain(&mut self, procedure: ProcedureId, backlog: &mut Backlog, session: SessionId) {
@@ -115,20 +123,28 @@ impl Calls {
             let arrival = |&key: &Key| self.callers.get(key).map(|waiting| waiting.arrival);
             backlog.keys.make_contiguous().sort_by_cached_key(arrival);
         }
+        let mut still_taken = Vec::new();
         while self.dispatch.handed_bytes.get(&session).is_none_or(|&bytes| bytes < MAX_BYTES_PER_SESSION)
             && let Some(key) = backlog.keys.pop_front()
         {
-            // One that is in a prepared batch comes back if that aborts.
+            // One that is in a prepared batch comes back if that aborts, and one that is held once it is sent again.
             if let Some(waiting) = self.callers.get_mut(key)
                 && waiting.handed_to.is_none()
+                && !waiting.is_held
                 && waiting.call.procedure == procedure
                 && !self.prepared.contains(&key)
             {
+                if waiting.taken_from.is_some_and(|earlier| earlier != session) {
+                    still_taken.push(key);
+                    continue;
+                }
+                waiting.taken_from = None;
                 waiting.handed_to = Some(session);
                 *self.dispatch.handed_bytes.entry(session).or_default() += weight(&waiting.call);
                 self.effects.events.push((session, Event::Call(waiting.call.clone())));
             }
         }
+        still_taken.into_iter().rev().for_each(|key| backlog.keys.push_front(key));
     }
 
     /// Asks the callers in turn, oldest first, so that the homes tend to ask the same one. A caller has the procedure.

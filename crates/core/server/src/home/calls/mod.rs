@@ -13,6 +13,7 @@
 //!
 //! A call that is not prepared can be *closed* instead, and its caller hears of that once it is in the log. All else lives in
 //! the leader's memory. A caller's [`Poll`] shows it which calls a new leader lacks, and it sends those again.
+//! The caller also keeps the count of the executors that its call may have killed, so that no failover loses it.
 
 mod dispatch;
 
@@ -146,7 +147,11 @@ struct Waiting {
     arrival: u64,
     /// The only session whose batch may return it.
     handed_to: Option<SessionId>,
+    /// A superseded session that may yet die of it. Until that has let go or ended, no other gets it.
+    taken_from: Option<SessionId>,
     lost_executors: u8,
+    /// Its caller has yet to count the executor that it has lost. Until then it is not handed out.
+    is_held: bool,
 }
 
 /// A call that is to be closed. The command is in the log, unless the call is in a prepared batch.
@@ -160,9 +165,12 @@ struct Closing {
 struct Callers(BTreeMap<Epoch, Caller>);
 
 impl Callers {
+    fn all(&mut self) -> impl Iterator<Item = &mut Waiting> {
+        self.0.values_mut().flat_map(|caller| caller.calls.values_mut())
+    }
+
     fn handed_to(&mut self, session: SessionId) -> impl Iterator<Item = &mut Waiting> {
-        let all = self.0.values_mut().flat_map(|caller| caller.calls.values_mut());
-        all.filter(move |waiting| waiting.handed_to == Some(session))
+        self.all().filter(move |waiting| waiting.handed_to == Some(session))
     }
 
     fn get(&self, (epoch, serial): Key) -> Option<&Waiting> {
@@ -207,8 +215,10 @@ impl Calls {
 
     pub fn receive(&mut self, from: Peer, message: FromCaller, facts: Facts) {
         match message {
-            FromCaller::Send { call, echo } if call.id.id.witness == self.home && call.is_valid() => {
-                self.admit(from, call, echo, facts);
+            FromCaller::Send { call, echo, lost_executors }
+                if call.id.id.witness == self.home && call.is_valid() =>
+            {
+                self.admit(from, call, echo, lost_executors, facts);
             }
             FromCaller::Withdraw(call) if call.id.witness == self.home => self.withdraw(from, call, facts),
             FromCaller::Poll(poll) if poll.ended.is_valid() => self.answer_poll(from, *poll, facts),
@@ -216,7 +226,7 @@ impl Calls {
         }
     }
 
-    fn admit(&mut self, peer: Peer, call: Call, echo: Reading, facts: Facts) {
+    fn admit(&mut self, peer: Peer, call: Call, echo: Reading, lost_executors: u8, facts: Facts) {
         let key @ (epoch, serial) = key_of(call.id);
         if self.answer_from_ledger(peer, call.id, Some(call.about), facts) {
             return;
@@ -238,13 +248,29 @@ impl Calls {
             // With another tag it is a copy's call, which learns from the ledger that its id is taken.
             if waiting.call.id == call.id {
                 waiting.peer = peer;
+                if waiting.is_held && lost_executors < waiting.lost_executors {
+                    self.effects.replies.push((peer, ToCaller::Outlived(call.id)));
+                } else if std::mem::take(&mut waiting.is_held) {
+                    self.dispatch.requeue(waiting);
+                }
             }
             return;
+        }
+        if lost_executors >= MAX_LOST_EXECUTORS {
+            return self.close(Closing { call: call.id, peer, closure: Closure::Declined }, facts);
         }
         self.waiting_bytes += weight(&call);
         self.arrivals += 1;
         self.dispatch.enqueue(call.procedure, key);
-        let waiting = Waiting { call, peer, arrival: self.arrivals, handed_to: None, lost_executors: 0 };
+        let waiting = Waiting {
+            call,
+            peer,
+            arrival: self.arrivals,
+            handed_to: None,
+            taken_from: None,
+            lost_executors,
+            is_held: false,
+        };
         caller.calls.insert(serial, waiting);
     }
 
@@ -274,7 +300,7 @@ impl Calls {
         if let Some(caller) = self.callers.0.get_mut(&epoch) {
             caller.echo = echo.filter(|&echo| facts.is_young(echo)).unwrap_or_default().max(caller.echo);
             caller.heard = Some((peer, facts.now));
-            for (&serial, _) in caller.calls.iter().filter(|(_, call)| call.peer == peer) {
+            for (&serial, _) in caller.calls.iter().filter(|(_, call)| call.peer == peer && !call.is_held) {
                 match waiting.last_mut() {
                     Some(last) if last.end == serial => last.end += 1,
                     _ => waiting.push(serial..serial + 1),
@@ -337,7 +363,8 @@ impl Calls {
     /// The session's calls go to another executor, or to their callers if they may have killed two.
     pub fn end_session(&mut self, session: SessionId, is_orderly: bool, facts: Facts) {
         let mut suspects = Vec::new();
-        for waiting in self.callers.handed_to(session) {
+        for waiting in self.callers.all().filter(|it| it.handed_to.or(it.taken_from) == Some(session)) {
+            waiting.taken_from = None;
             self.dispatch.requeue(waiting);
             waiting.lost_executors += u8::from(!is_orderly);
             if waiting.lost_executors == MAX_LOST_EXECUTORS {
@@ -346,6 +373,9 @@ impl Calls {
                     peer: waiting.peer,
                     closure: Closure::Declined,
                 });
+            } else if !is_orderly {
+                waiting.is_held = true;
+                self.effects.replies.push((waiting.peer, ToCaller::Outlived(waiting.call.id)));
             }
         }
         suspects.into_iter().for_each(|closing| self.close(closing, facts));

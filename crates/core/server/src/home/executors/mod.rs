@@ -65,6 +65,8 @@ pub enum Notice {
     /// Holds on the page that somebody waited for have ended, or are being kept for an older call.
     Stirred(PageNo),
     Declined(SessionId, CallId),
+    /// It has lived to hear that it is superseded, and runs none of the calls that were taken from it.
+    LetGo(SessionId),
     /// None of its batches will be accepted any more.
     Ended {
         session: SessionId,
@@ -87,6 +89,8 @@ struct Session {
     sync: Option<(u64, Time)>,
     /// Each with the section that waits.
     unsent_recalls: Vec<(Lines, Age)>,
+    /// The segment with the last [`Event::Superseded`], until that is acknowledged.
+    superseded_in: Option<u64>,
 }
 
 /// For each page, the fetches that calls wait for.
@@ -133,6 +137,9 @@ impl Executors {
     /// Does nothing if the session has ended.
     pub fn send(&mut self, session: SessionId, event: Event) {
         if let Some(session) = self.sessions.get_mut(&session) {
+            if matches!(event, Event::Superseded) {
+                session.superseded_in = Some(session.channel.next_sequence());
+            }
             session.channel.push(event);
         }
     }
@@ -150,6 +157,9 @@ impl Executors {
                 };
                 for order in session.channel.receive(now, segment) {
                     session.obey(order, &mut self.notices, now);
+                }
+                if session.superseded_in.take_if(|it| session.channel.is_acknowledged(*it)).is_some() {
+                    self.notices.push(Notice::LetGo(id));
                 }
                 None
             }
@@ -186,6 +196,7 @@ impl Executors {
             unexplored: Vec::new(),
             sync: None,
             unsent_recalls: Vec::new(),
+            superseded_in: None,
         };
         self.sessions.insert(id, session);
         Some(id)

@@ -435,6 +435,7 @@ impl Leader {
                 Notice::Declined(session, call) => {
                     self.calls.decline(session, call, Facts::new(&self.interests.busy, state, cx))
                 }
+                Notice::LetGo(session) => self.calls.note_let_go(session),
                 Notice::Ended { session, is_orderly } => {
                     self.calls.end_session(session, is_orderly, Facts::new(&self.interests.busy, state, cx))
                 }
