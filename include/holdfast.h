@@ -97,6 +97,8 @@ hf_status hf_wait_for_change(hf_section *section, uint32_t ms, int *changed);
 hf_status hf_alloc(hf_section *section, size_t len, hf_addr near, hf_addr *addr);
 /* addr must be what hf_alloc returned. Anything else, 0 included, is HF_INVALID. */
 hf_status hf_free(hf_section *section, hf_addr addr);
+/* The same, for a binding that keeps notes by address: *len is the block's length, rounded up. */
+hf_status hf_free_and_measure(hf_section *section, hf_addr addr, size_t *len);
 /* Named entry points to the data: names of 1 to 255 bytes. One never set reads as 0. */
 hf_status hf_root_get(hf_section *section, const char *name, hf_addr *addr);
 hf_status hf_root_set(hf_section *section, const char *name, hf_addr addr);

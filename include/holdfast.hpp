@@ -167,9 +167,11 @@ class Copies {
   void add(hf_addr addr, std::int64_t delta) {
     change(addr, sizeof delta, [&] { return hf_add(section_, addr, delta); });
   }
+  // Changes that are still to be written would land in whatever is allocated there next, so they are dropped.
   void free(hf_addr addr) {
-    each_within(addr, 1, [&](Object &object, hf_addr, hf_addr) { write_back(object, object.addr, object.end()); });
-    check(hf_free(section_, addr));
+    std::size_t len;
+    check(hf_free_and_measure(section_, addr, &len));
+    each_within(addr, len, [](Object &object, hf_addr from, hf_addr to) { std::memcpy(object.before(from), object.now(from), to - from); });
   }
 
   // The copy that has these bytes, up to date.

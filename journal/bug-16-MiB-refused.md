@@ -8,4 +8,4 @@
 
 **Why it is open.** Single bytes in pages of their own would pack into 160 MiB, and touch 16 million pages. A home that enacts a quarter of a million pages can already lose an election. So a higher limit would turn a clean refusal into an outage, and a try would have to be sent and enacted in parts.
 
-**Test.** `sixteen_mebibytes_commit_as_three_bytes_of_each_page`, which is expected to fail.
+**Test.** `less_than_sixteen_mebibytes_commit_as_a_few_single_bytes_of_each_page`, which is expected to fail. Seven single bytes in each of 1.1 million pages are refused too, and take far less memory to show.

@@ -9,3 +9,6 @@
 **Test.** `a_pointer_to_the_processs_own_memory_is_not_saved`, at four sets of options. Csmith's programs store such pointers on purpose, so their driver now inverts their bits between its sections.
 
 **Cost.** A new refusal, which also meets a struct that is copied into the space with a pointer that was never initialised. Each write to the space is scanned, and each pointer that leads outside it costs a system call.
+
+**A bug of this fix.** A section was refused if it linked an older node to a local list's head and then deleted the node, since only the lengths of the try's own blocks were known. Every free now tells its block's length.
+The last part of the case `what_leaves_no_such_pointer_is_saved` shows it.

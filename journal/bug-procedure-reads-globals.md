@@ -8,11 +8,11 @@ The variable may also be a pointer to a library that was loaded after the defini
 **Cause.** A call runs in another process, and only its input travels.
 
 **Fix, as far as it goes.** With plain pointers every load goes through the runtime. An executor now declines before it reads any memory but the body's frames, captures and allocations, and the parts of modules that never change.
-All libraries that are loaded at the definition count in [a procedure's id](bug-other-body.md).
+It also declines before `getenv`, and before a function that was built without the pass and only reads, such as `strcasecmp`. All libraries that are loaded at the definition count in [a procedure's id](bug-other-body.md).
 
 **Why the rest is open.** Other procedures, and pure functions, are machine code whose loads the library does not see. Hiding the process's variables from one thread takes protection keys on all of its data and heap, and the C library and the
-procedure's own allocations live there too. Comparing the variables of two processes fails on every pointer and counter among them. Running each call in its caller would be right, but is the end of calls.
+procedure's own allocations live there too. Comparing the variables of two processes fails on every pointer and counter among them. That was tried: a hash of the executable's variables, taken at the definition, differed among all four processes of a test that runs one build with the same settings, so none would share an executor. And it would not cover the heap, or a later change. Running each call in its caller would be right, but is the end of calls.
 
 **Test.** `no_block_reads_the_executors_variables`. The open part: `a_c_procedure_sees_its_callers_variables`, which is expected to fail.
 
-**Cost.** A `plain::call` that reads a global variable runs in its caller. In an executor, each load outside the body's frames is checked.
+**Cost.** A `plain::call` that reads a global variable, or calls such a function, runs in its caller. In an executor, each load outside the body's frames is checked.

@@ -9,3 +9,6 @@
 **Test.** `typed_pointers_with_gcc_and_clang`, in its cases `two_pointers_to_one_object_see_each_others_changes` and `copies_that_cannot_be_one_are_refused`.
 
 **Cost.** The first `->` on an object allocates twice its size until the try ends, and each looks up a map. In one measurement on a busy machine, a first `->` that reads took 205 ns of processor time in place of 52, and a later one that writes 193 in place of 225. `part->a = 1, whole->b = 2` in one expression is refused, where it used to work.
+
+**A bug of this fix.** A change through a kept reference is written late. If the section had meanwhile freed the block, and the object was not its first, the change landed in the next block at that address: new memory read 77.
+A free now drops the changes in its whole block, whose length the new `hf_free_and_measure` gives at no further read. The case is `a_change_to_a_freed_block_does_not_reach_the_next`.

@@ -6,11 +6,13 @@
 
 **Cause.** Such code runs without the runtime, which is its purpose.
 
-**Fix, as far as it goes.** The runtime keeps what the try last stored in the first 255 words that it stores to. It compares before each further store there, and before it undoes the try. If something else has changed a byte of older memory, but for `errno`, the undoing stops the program with a message.
+**Fix, as far as it goes.** The runtime keeps what the try last stored in each word, but for those that it has only filled or copied in bulk. It compares before each further store there, and before it undoes the try. If something else has changed a byte of older memory, but for `errno`, the undoing stops the program with a message.
 The counters of `--coverage`, which twins share with the originals, are no longer undone.
 
 **Why the rest is open.** A read leaves no trace, nor does a pointer that is kept. To see them, the pure function would have to be instrumented, and with it the C library and all else that it is there to call. Protecting the try's pages would fault on their other variables, in all threads.
-A watch on all words would need memory, and so the program's allocator: see [own-allocator-rewound](bug-own-allocator-rewound.md).
+
+The only rule that needs no look inside was built and tried: the pass marks each pure call, and a restart stops the program if one came after a write to older memory. It caught the open test. It also stopped a section that appends to a local vector and then logs a constant line,
+which is what pure functions are for. The runtime sees the same events in both programs, so no rule over those events can part them.
 
 **Test.** `what_cannot_be_undone_stops_the_program`, in its cases `pure_writes_last` and `pure_writes_in_between`. The open part: `a_pure_function_keeps_nothing_of_a_failed_try`, which is expected to fail.
 

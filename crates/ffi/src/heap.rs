@@ -30,6 +30,20 @@ pub unsafe extern "C" fn hf_free(section: *const SectionHandle, addr: Addr) -> S
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_free_and_measure(
+    section: *const SectionHandle,
+    addr: Addr,
+    len: Out<usize>,
+) -> Status {
+    let free = |section: &mut Section| {
+        let len = cleared(len, "len", 0)?;
+        block_on(section.as_async().free_and_measure(addr)).map(|freed| *len = freed as usize)
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, free) }
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_root_get(
     section: *const SectionHandle,
     name: *const c_char,

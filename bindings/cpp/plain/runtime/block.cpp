@@ -348,8 +348,9 @@ void Block::refuse_stray_pointers() {
 }
 
 void Block::free_now(hf_addr block) {
-  call(hf_free, block);
-  strays_.note_free(block);
+  std::size_t len;
+  call(hf_free_and_measure, block, &len);
+  strays_.note_free(block, len);
 }
 
 void Block::prefetch(const void *shared, std::size_t len) {
@@ -360,7 +361,6 @@ void Block::prefetch(const void *shared, std::size_t len) {
 void *Block::allocate(std::size_t len, const void *near) {
   hf_addr block;
   call(hf_alloc, len, is_shared(near) ? address(near) : 0, &block);
-  with_memory([&] { strays_.note_allocation(block, len); });
   if (begin_change()) with_memory([&] { inverses_.push_back([=] { return hf_free(section_, block); }); });
   return reinterpret_cast<void *>(block);
 }

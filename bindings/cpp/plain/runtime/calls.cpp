@@ -203,6 +203,9 @@ void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_pl
 void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noexcept {
   void *twin = twins.find(function);
   if (!twin) twin = resolve(function, name, only_reads);
-  if (only_reads && twin == function && Block::current().is_for_good()) before_unseen_call(name);
+  if (!only_reads || twin != function) return twin;
+  // It might read the executor's variables.
+  Block::decline_if_executing();
+  if (Block::current().is_for_good()) before_unseen_call(name);
   return twin;
 }

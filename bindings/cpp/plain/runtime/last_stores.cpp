@@ -7,37 +7,49 @@
 namespace holdfast::plain {
 namespace {
 
-// Longer copies would crowd out the variables.
+// A longer copy adds no words, since each takes four times its size.
 constexpr std::size_t longest_watched_copy = 64;
+constexpr std::size_t first_slots = 64;
 
 }  // namespace
 
 void LastStores::note(const void *to, const void *from, std::size_t len) {
   const auto *const start = static_cast<const unsigned char *>(to), *const source = static_cast<const unsigned char *>(from);
-  if (len > longest_watched_copy) {
-    for (std::size_t nth = 0; nth < count_; ++nth) words_[nth].note(start, source, len);
+  const std::size_t most_words = len / sizeof Word::bytes + 2;
+  const bool may_add = from && len <= longest_watched_copy;
+  if (!may_add && words_.size() <= most_words) {
+    for (Word &word : words_) word.note(start, source, len);
     return;
   }
+  if (may_add && 2 * (words_.size() + most_words) > slots_.size()) grow();
   for (const unsigned char *at = start - address(to) % sizeof Word::bytes; at < start + len; at += sizeof Word::bytes) {
-    if (Word *const word = find(at, from)) word->note(start, source, len);
+    std::uint32_t &slot = slot_of(at);
+    if (slot == 0 && may_add) {
+      words_.push_back({at, {}, 0, 0});
+      slot = words_.size();
+    }
+    if (slot != 0) words_[slot - 1].note(start, source, len);
   }
 }
 
 void LastStores::clear() {
-  if (count_ > 0) slots_ = {};
-  count_ = 0;
+  words_.clear();
+  slots_.clear();
 }
 
-LastStores::Word *LastStores::find(const unsigned char *at, bool may_add) {
-  for (std::size_t nth = address(at) * 0x9e3779b97f4a7c15 >> 40;; ++nth) {
-    std::uint8_t &slot = slots_[nth % slots_.size()];
-    if (slot == 0) {
-      if (!may_add || count_ == most_words) return nullptr;
-      words_[count_] = {at, {}, 0, 0};
-      slot = ++count_;
-    }
-    if (words_[slot - 1].at == at) return &words_[slot - 1];
+std::uint32_t &LastStores::slot_of(const unsigned char *at) {
+  for (std::size_t nth = address(at) * 0x9e3779b97f4a7c15 >> 32;; ++nth) {
+    std::uint32_t &slot = slots_[nth & (slots_.size() - 1)];
+    if (slot == 0 || words_[slot - 1].at == at) return slot;
   }
+}
+
+void LastStores::grow() {
+  const std::size_t count = std::max(first_slots, 2 * slots_.size());
+  if (count > UINT32_MAX) throw std::bad_alloc();
+  words_.reserve(count / 2);
+  slots_ = OwnVector<std::uint32_t>(count);
+  for (std::size_t nth = 0; nth < words_.size(); ++nth) slot_of(words_[nth].at) = nth + 1;
 }
 
 void LastStores::Word::compare(std::size_t first, std::size_t end) {

@@ -2,6 +2,8 @@
 //
 // This file is compiled with the pass, so what runs is the twins of these functions. It is also compiled with
 // -fno-builtin, so that no loop becomes a call to the very function that it stands in for.
+#include <unistd.h>
+
 #include <cmath>
 #include <cstdlib>
 #include <cstring>
@@ -174,6 +176,8 @@ Number log_gamma(Number number) {
 }
 
 char *read_environment(const char *name) {
+  // An executor declines this read, and so does not answer from its own environment.
+  if (!environ) return nullptr;
   const std::string copy(name);
   return uninstrumented([&] { return std::getenv(copy.c_str()); });
 }

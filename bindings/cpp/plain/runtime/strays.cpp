@@ -1,6 +1,5 @@
 #include "strays.hpp"
 
-#include <algorithm>
 #include <cstring>
 
 #include "guard.hpp"
@@ -22,15 +21,6 @@ void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog 
   }
 }
 
-void Strays::note_free(hf_addr block) {
-  if (by_place_.empty()) return;
-  const auto made = std::find_if(allocations_.rbegin(), allocations_.rend(), [=](hf_range range) { return range.addr == block; });
-  if (made != allocations_.rend()) by_place_.erase(by_place_.lower_bound(block), by_place_.lower_bound(block + made->len));
-}
-
-void Strays::clear() {
-  by_place_.clear();
-  allocations_.clear();
-}
+void Strays::note_free(hf_addr block, std::size_t len) { by_place_.erase(by_place_.lower_bound(block), by_place_.lower_bound(block + len)); }
 
 }  // namespace holdfast::plain

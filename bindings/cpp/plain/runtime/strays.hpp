@@ -8,7 +8,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <vector>
 
 #include "undo_log.hpp"
 
@@ -27,17 +26,15 @@ class Strays {
   // Bytes of no known type are taken for a pointer only if they lead into a block that the try has allocated.
   void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log);
 
-  // What lies in a block of the space that the try allocates and frees again is never saved.
-  void note_allocation(hf_addr block, std::size_t len) { allocations_.push_back({block, len}); }
-  void note_free(hf_addr block);
+  // Nobody will follow what lies in a block of the space that the try has freed.
+  void note_free(hf_addr block, std::size_t len);
 
   // By their place in the space. Any of them may have been overwritten since.
   const std::map<hf_addr, Stray> &all() const { return by_place_; }
-  void clear();
+  void clear() { by_place_.clear(); }
 
  private:
   std::map<hf_addr, Stray> by_place_;
-  std::vector<hf_range> allocations_;
 };
 
 }  // namespace holdfast::plain

@@ -5,9 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <vector>
 
 #include "last_stores.hpp"
+#include "own_heap.hpp"
 
 namespace holdfast::plain {
 
@@ -64,13 +64,13 @@ class UndoLog {
   bool is_older_and_not_errno(const void *at) const;
   void clear();
 
-  std::vector<Change> changes_;
+  OwnVector<Change> changes_;
   // What each change overwrote, one after another.
-  std::vector<unsigned char> old_bytes_;
+  OwnVector<unsigned char> old_bytes_;
   // Guesses, by a hash of the address, at an index of `changes_`. They keep a loop over the same few variables
   // from filling the log.
   std::array<std::uint32_t, 256> recent_{};
-  std::vector<Action> actions_;
+  OwnVector<Action> actions_;
   LastStores last_stores_;
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions and changes.

@@ -231,14 +231,15 @@ impl Allocator {
         Block::new(books, start..start + len).take(memory).await
     }
 
-    /// Returns whether a block started there.
-    pub async fn free(&mut self, memory: &mut impl Memory, start: u64) -> Result<bool> {
-        let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(false) };
-        if len_of(&data) <= CELL && self.freed.len() < MAX_FREED {
+    /// Returns the block's length, if one started there.
+    pub async fn free(&mut self, memory: &mut impl Memory, start: u64) -> Result<Option<u64>> {
+        let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(None) };
+        let len = len_of(&data);
+        if len <= CELL && self.freed.len() < MAX_FREED {
             self.freed.push(data.clone());
         }
         Block::new(self.books(), data).release(memory)?;
-        Ok(true)
+        Ok(Some(len))
     }
 
     /// What the next such `alloc` will probably read.

@@ -106,13 +106,18 @@ impl AsyncSection {
 
     /// Frees the block that starts at `addr`.
     pub async fn free(&mut self, addr: Addr) -> Result<()> {
+        self.free_and_measure(addr).await.map(drop)
+    }
+
+    /// The same, and returns the block's length, rounded up.
+    pub async fn free_and_measure(&mut self, addr: Addr) -> Result<u64> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let mut allocator = section.take_allocator()?;
         section.space().0.heap.books_if_freeing.get_or_init(|| allocator.books());
         let freed = allocator.free(*section, offset_of(addr)).await;
         section.heap.0 = Some(allocator);
-        if freed? {
-            return section.check();
+        if let Some(len) = freed? {
+            return section.check().map(|()| len);
         }
         let error = Error::Invalid(format!(
             "cannot free {addr}: it was freed already, or is not an address that an allocation returned"

@@ -88,10 +88,12 @@ fn sixteen_mebibytes_commit_as_one_field_of_each_record() {
 }
 
 #[test]
-fn sixteen_mebibytes_commit_as_three_bytes_of_each_page() {
+fn less_than_sixteen_mebibytes_commit_as_a_few_single_bytes_of_each_page() {
     let cluster = Cluster::start_with(1, 1, |layout| layout.space_bytes = 32 << 30);
     let mut section = attach(&cluster).begin().unwrap();
-    (0..(16 << 20) / 3).try_for_each(|page| section.write(at(page * PAGE), &[1; 3])).unwrap();
+    // Seven pieces are packed one by one, and in one line they take the least memory here.
+    let mut places = (0..1_100_000).flat_map(|page| (0..7).map(move |nth| page * PAGE + 2 * nth));
+    places.try_for_each(|place| section.write(at(place), &[1])).unwrap();
     holdfast_known::known_issue("16-MiB-refused", "writes too much", || section.commit().unwrap());
 }
 

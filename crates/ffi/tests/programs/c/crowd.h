@@ -181,7 +181,9 @@ static inline void dismiss(int worker) {
   int status;
   STORE(board->workers[worker].must_leave, true);
   AWAIT(has_ended(worker));
-  CHECK(waitpid(board->workers[worker].pid, &status, 0) > 0 && status == 0);
+  CHECK(waitpid(board->workers[worker].pid, &status, 0) > 0);
+  if (status != 0) fprintf(stderr, "worker %d ended with the status %#x\n", worker, status);
+  CHECK(status == 0);
 }
 
 static inline hf_status verify_seats(hf_section *section, void *unused) {

@@ -80,7 +80,6 @@ static void take_by_a_pointer_after_writing(size_t words) {
   restarts.force();
   static size_t used_at_start[2];
   atomically([=] {
-    // The runtime's log comes from the pool too. If it grew within `take`, the damage would be to the log, and harder to tell.
     for (size_t nth = 0; nth < words; ++nth) ++for_the_log[nth];
     Pool *const own = pool_from_outside;
     note_start(own, used_at_start);
@@ -94,8 +93,40 @@ static void take_by_a_pointer_after_writing(size_t words) {
 }
 
 static void by_a_pointer_from_outside() { take_by_a_pointer_after_writing(20); }
-// A known issue: the runtime watches fewer words.
 static void by_a_pointer_in_a_wide_section() { take_by_a_pointer_after_writing(COUNT(for_the_log)); }
+
+// A store to the pool's count would give away whatever has been taken since the load. No restart is needed for that.
+HOLDFAST_PURE static size_t used_by_now() { return pool.used; }
+template <class Work>
+static void take_around(Work work) {
+  pool_from_outside = &pool;
+  holdfast::plain::use(ours());
+  const bool is_taken_twice = atomically([=] {
+    Pool *const own = pool_from_outside;
+    const size_t start = own->used;
+    work();
+    const bool has_moved = used_by_now() != start;
+    if (!has_moved) own->used = start + 64;
+    return has_moved;
+  });
+  CHECK(!is_taken_twice);
+}
+
+static void while_the_log_grows() {
+  take_around([] {
+    for (long &word : for_the_log) ++word;
+  });
+}
+
+// A known issue: the rest of the runtime and the library allocate as the program does.
+static void while_the_runtime_allocates() {
+  take_around([] {
+    try {
+      throw 1;
+    } catch (int) {
+    }
+  });
+}
 
 static void from_another_pool() {
   take_in_a_section([](size_t len) { return spare_pool.take(len); });
@@ -117,4 +148,5 @@ static void free_by_another_name() {
 }
 
 MAIN(CASE(by_an_inner_function), CASE(by_the_pools_name), CASE(by_a_choice_of_pools), CASE(by_a_pointer_from_outside),
-     CASE(by_a_pointer_in_a_wide_section), CASE(from_another_pool), CASE(free_by_another_name))
+     CASE(by_a_pointer_in_a_wide_section), CASE(while_the_log_grows), CASE(while_the_runtime_allocates),
+     CASE(from_another_pool), CASE(free_by_another_name))

@@ -115,6 +115,13 @@ static void what_leaves_no_such_pointer_is_saved() {
   atomically([=] { link->to = new (plain::shared) std::string("short"); });
   atomically([=] { link->to = reinterpret_cast<void *>(1); });
   CHECK(peek(at(link)) == 1);
+  // An older node that leaves a list with a local head.
+  Wide *const older = in_space<Wide>();
+  atomically([=] {
+    Link head{};
+    older->rows[4].links[2].to = &head;
+    delete older;
+  });
 }
 
 // ---- Known issues. Each case demands a refusal or the right result. ----

@@ -235,8 +235,21 @@ static void copies_that_cannot_be_one_are_refused() {
   }) == 103);
 }
 
+static void a_change_to_a_freed_block_does_not_reach_the_next() {
+  const Ptr<Purse> next = ours().run([&](Section &section) {
+    const Ptr<Purse> purses = section.alloc<Purse>(4);
+    long &balance = (purses + 1)->balance;
+    balance = 77;
+    section.free(purses);
+    const Ptr<Purse> again = section.alloc<Purse>(4);
+    CHECK(again == purses);
+    return again;
+  });
+  CHECK(ours().run([&](Section &) { return (next + 1)->balance; }) == 0);
+}
+
 MAIN(CASE(two_pointers_to_one_object_see_each_others_changes), CASE(a_reference_to_a_field_is_good_until_the_try_ends),
-     CASE(copies_that_cannot_be_one_are_refused),
+     CASE(copies_that_cannot_be_one_are_refused), CASE(a_change_to_a_freed_block_does_not_reach_the_next),
      CASE(an_array_is_stored_and_not_its_address), CASE(a_field_may_be_of_an_object_larger_than_the_stack),
      CASE(a_time_that_is_past_or_far_off_does_not_wrap), CASE(a_section_commits_or_vanishes), CASE(pointers_follow_the_running_section),
      CASE(an_exception_drops_the_writes_and_is_never_stale), CASE(each_failure_has_its_exception),

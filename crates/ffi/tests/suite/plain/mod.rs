@@ -171,14 +171,18 @@ fn a_pure_function_keeps_nothing_of_a_failed_try() {
 fn no_restart_winds_back_the_programs_own_heap() {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
-    assert_stops(
-        &cluster,
-        &binary,
-        "by_a_pointer_from_outside",
-        "the program's own allocator or another thread",
-    );
-    known_issue("own-allocator-rewound", "!is_heap_rewound", || {
-        run(&cluster, &binary, &["by_a_pointer_in_a_wide_section"]);
+    for case in ["by_a_pointer_from_outside", "by_a_pointer_in_a_wide_section"] {
+        assert_stops(&cluster, &binary, case, "the program's own allocator or another thread");
+    }
+}
+
+#[test]
+fn the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing() {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
+    run(&cluster, &binary, &["while_the_log_grows"]);
+    known_issue("own-allocator-rewound", "!is_taken_twice", || {
+        run(&cluster, &binary, &["while_the_runtime_allocates"]);
     });
 }
 

@@ -60,6 +60,6 @@ impl Try {
     }
 
     fn free(&mut self, start: u64) -> bool {
-        block_on(self.allocator.free(&mut self.memory, start)).unwrap()
+        block_on(self.allocator.free(&mut self.memory, start)).unwrap().is_some()
     }
 }

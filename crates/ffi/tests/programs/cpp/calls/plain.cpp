@@ -45,7 +45,11 @@ static void repeat(Work work) {
   AWAIT((work(), LOAD(board->marks[0]) >= enough));
 }
 
-static bool is_in_place(place where) { return (where.pid != own_pid) == (board->worker_count > 0); }
+// In a crowd that is another process, unless a stall has made this one the executor of all. It then stays so.
+static bool is_in_place(place where) {
+  if (board->worker_count == 0) return where.pid == own_pid;
+  return where.pid != own_pid || (where.is_executor && LOAD(board->executor) == own_pid);
+}
 
 struct Node {
   Node *next;
@@ -194,8 +198,15 @@ struct Rule {
 };
 __attribute__((noipa)) static long ask(const Rule &rule) { return rule.number(); }
 
+static char role[] = "worker";
+
 static void no_call_reads_the_executors_variables() {
   start_crowd(3);
+  // Nor by way of the C library.
+  std::strcpy(role, "judge");
+  CHECK(setenv("IS_JUDGE", "1", true) == 0);
+  repeat([] { CHECK(call([] { return strcasecmp(role, "JUDGE"); }) == 0); });
+  repeat([] { CHECK(call([] { return std::getenv("IS_JUDGE") != nullptr; })); });
   repeat([] { CHECK(call([] { return own_pid; }) == getpid()); });
   repeat([] {
     CHECK(!call([] { return delete take_block(), pure_here(); }).is_executor);
