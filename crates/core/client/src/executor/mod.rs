@@ -402,7 +402,8 @@ impl Executor {
                 self.decline(ticket);
             }
         }
-        // A refusal names only the page. Fetching its lines again waits in line behind whoever has claimed them.
+        // A refusal names only the page. Fetching its lines again waits in line behind whoever has claimed them,
+        // or, once a call has missed one, behind those who are older than the call.
         if let Failure::Conflict(Some(offset)) = failure {
             let age = self.new_caller().age;
             let (supply, mut parts) = self.supply();
@@ -594,13 +595,8 @@ impl Executor {
             self.sessions.order(self.workspace.home_of(last), Order::Explore(as_lines(last)));
         }
         let missing = std::mem::take(&mut self.workspace.missing);
-        // Or the oldest call would wait behind a rival that is younger than it, but older than whoever missed the line first.
-        for line in missing.iter().filter_map(|&number| self.workspace.store.get(number)) {
-            if line.state == State::Fetching && ticket < line.needed_by {
-                self.sessions.order(line.home, Order::Urge(as_lines(line.number), age));
-            }
-        }
         let (supply, mut parts) = self.supply();
+        missing.iter().for_each(|&line| supply.urge(line, ticket, age, &mut parts));
         let demanded = missing.iter().try_for_each(|&line| supply.demand(line, age, &mut parts));
         self.keep_for(ticket, &missing);
         self.workspace.missing = missing;

@@ -17,8 +17,8 @@ use super::crawl::{Crawler, Geometry, Wish};
 use super::queue::Queue;
 use super::sessions::Sessions;
 use super::store::{
-    BYTES_PER_LINE, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, Usage, as_lines,
-    line_at, numbers,
+    BYTES_PER_LINE, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, Ticket, UNREACHED, Usage,
+    as_lines, line_at, numbers,
 };
 use super::workspace::{MAX_LINES_PER_RUN, Workspace};
 
@@ -150,6 +150,23 @@ impl Supply {
             }
         }
         Ok(())
+    }
+
+    /// A call has missed the line. If that was demanded by a younger call, or by none, its fetch takes this call's age.
+    ///
+    /// The call keeps its other lines from younger sections. If the fetch waited behind one of those, neither could go on.
+    pub fn urge(&mut self, number: LineNo, ticket: Ticket, age: Age, parts: &mut Parts) {
+        let is_oldest = |line: &&Line| line.needed_by == 0 || ticket < line.needed_by;
+        let Some(line) = parts.workspace.store.get(number).filter(is_oldest) else { return };
+        match line.state {
+            State::Fetching => parts.sessions.order(line.home, Order::Urge(as_lines(number), age)),
+            State::Wanted => {
+                for (_, its_age) in self.wanted.iter_mut().filter(|(wanted, _)| *wanted == number) {
+                    *its_age = age.min(*its_age);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Fetches the line unless it is at hand, or others are using it. Returns whether it has asked for it.

@@ -21,7 +21,7 @@ async fn send_raise(mut program: Program, words: &[u64]) -> Answer {
     Ok(value_of(send_call(&mut program, &shared, RAISE, words[0], input, Vec::new(), || {}).await?))
 }
 
-fn spawn_raise(world: &mut World, peer: Peer, words: &'static [u64]) -> Job<Answer> {
+pub fn spawn_raise(world: &mut World, peer: Peer, words: &'static [u64]) -> Job<Answer> {
     world.spawn(peer, async |program| send_raise(program, words).await)
 }
 

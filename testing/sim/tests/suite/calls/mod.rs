@@ -5,6 +5,7 @@
 
 mod aftermath;
 mod busy;
+mod circles;
 mod gathering;
 mod leftovers;
 mod lost_homes;
@@ -46,6 +47,8 @@ const ALLOCATE: ProcedureId = ProcedureId(7);
 const VISIT: ProcedureId = ProcedureId(8);
 /// Only reads [`Y`].
 const LOOK: ProcedureId = ProcedureId(9);
+/// Raises the word in the line after [`Z`], and then only reads [`Z`].
+const CONSULT: ProcedureId = ProcedureId(10);
 /// Raises the words that its input names, and returns the last.
 const RAISE: ProcedureId = ProcedureId(20);
 const P3_BOUND: Micros = 5 * SECOND;
@@ -103,7 +106,7 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT, LOOK, RAISE]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT, LOOK, CONSULT, RAISE]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -124,6 +127,7 @@ impl Procedures for Bumper {
             ALLOCATE => warming::allocate,
             VISIT => warming::visit,
             LOOK => sharing::look,
+            CONSULT => circles::consult,
             _ => bump,
         };
         let result = match call.procedure {

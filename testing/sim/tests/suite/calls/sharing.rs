@@ -8,7 +8,7 @@ pub fn look(workspace: &mut Workspace) -> Result<u64, Failure> {
     Ok(u64::from_le_bytes(word))
 }
 
-fn send_about_x(world: &mut World, peer: Peer, procedure: ProcedureId) -> Job<Answer> {
+pub fn send_about_x(world: &mut World, peer: Peer, procedure: ProcedureId) -> Job<Answer> {
     world.spawn(peer, async move |mut program| {
         let shared = program.shared();
         Ok(value_of(send_call(&mut program, &shared, procedure, X, Bytes::new(), Vec::new(), || {}).await?))
