@@ -39,6 +39,15 @@ struct Ask {
     granted: Option<(NodeId, Mandate, Grant)>,
 }
 
+/// A process that waits for a pulse.
+#[derive(Debug)]
+struct Listener {
+    address: Address,
+    view_version: u64,
+    /// Of its last beat. None for a node.
+    beat_sent_at_ms: Option<u64>,
+}
+
 /// What a gateway has gathered from its cell for the root, and who waits for the answers.
 #[derive(Debug)]
 pub struct Relay {
@@ -55,8 +64,7 @@ pub struct Relay {
     /// A busy relay asks once in each period.
     next_ask_at: Now,
     gathered: Gathered,
-    /// Who waits for a pulse, with their views' versions.
-    listeners: BTreeMap<Peer, (Address, u64)>,
+    listeners: BTreeMap<Peer, Listener>,
     sent_at: Option<Now>,
     /// A grant waits for a newer view.
     is_hurried: bool,
@@ -104,12 +112,15 @@ impl Relay {
                 self.askers.push(Asker { address, ask, epoch });
             }
             (peer @ Peer::Compute(_), RootRequest::Beat(mut beat)) if has_room => {
-                self.listeners.insert(peer, (address, beat.view_version));
+                let beat_sent_at_ms = Some(beat.sent_at_ms);
+                self.listeners
+                    .insert(peer, Listener { address, view_version: beat.view_version, beat_sent_at_ms });
                 self.gathered.activity.add(&std::mem::take(&mut beat.activity));
                 self.gathered.beats.push(beat);
             }
             (peer @ Peer::Node(node), RootRequest::Report(report)) if has_room => {
-                self.listeners.insert(peer, (address, report.view_version));
+                let view_version = report.view_version;
+                self.listeners.insert(peer, Listener { address, view_version, beat_sent_at_ms: None });
                 self.gathered.reports.push((node, report));
             }
             _ => {}
@@ -205,11 +216,14 @@ impl Relay {
         self.answered_at = Some(now);
         self.latest = pulse.latest.time();
         self.hand_out_stamps(view);
-        for (peer, (address, version)) in std::mem::take(&mut self.listeners) {
+        for (peer, Listener { address, view_version, beat_sent_at_ms }) in std::mem::take(&mut self.listeners)
+        {
             let latest = pulse.latest;
-            let view = self.recent.update_after(view, version);
+            let view = self.recent.update_after(view, view_version);
             let reply = match peer {
-                Peer::Compute(_) => RootReply::Beaten { latest, view, usual_delay: pulse.usual_delay },
+                Peer::Compute(_) => {
+                    RootReply::Beaten { beat_sent_at_ms, latest, view, usual_delay: pulse.usual_delay }
+                }
                 Peer::Node(_) => {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();

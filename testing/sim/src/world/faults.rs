@@ -99,6 +99,15 @@ impl World {
         self.wake(peer, self.now);
     }
 
+    /// Like [`World::resume`] for a suspended machine, whose clock has stood still since `paused_at`.
+    pub fn thaw(&mut self, peer: Peer, paused_at: Micros) {
+        self.say(format_args!("*** {}'s clock has stood still", Brief(peer)));
+        let now = self.now;
+        let process = self.process(peer);
+        process.clock = process.clock.resumed(paused_at, now);
+        self.resume(peer);
+    }
+
     /// Tells a node what its kernel has had to send again. The simulated network has no kernel.
     pub fn report_links(&mut self, node: NodeId, samples: impl Iterator<Item = LinkSample>) {
         let machine = &mut self.machines[node as usize];

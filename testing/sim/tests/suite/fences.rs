@@ -13,7 +13,7 @@ use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES, SPACE_BASE};
-use holdfast_wire::{GroupId, Message, NodeId, Peer, Time};
+use holdfast_wire::{Epoch, GroupId, Message, NodeId, Peer, Time};
 
 use crate::stage::*;
 
@@ -44,6 +44,15 @@ pub fn stage_word(setup: Setup) -> (World, Peer, Peer) {
 fn is_news_from_root(envelope: &Envelope) -> bool {
     matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_) | RootReply::CellPulse(_)))
         && matches!(envelope.to, Peer::Node(_))
+}
+
+fn is_entry_of_root(envelope: &Envelope) -> bool {
+    match &envelope.message {
+        Message::Replica(it) if it.group == GroupId::Root => {
+            matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty())
+        }
+        _ => false,
+    }
 }
 
 pub fn is_fenced(world: &World) -> bool {
@@ -477,24 +486,111 @@ fn a_program_that_leaves_in_mid_commit_is_not_fenced_while_its_prepare_can_be_ac
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
 }
 
-/// The program lives, and only its beats are lost. It sends a prepare just before its fence, and `meanwhile` comes just after.
-fn fence_a_program_in_mid_commit(meanwhile: impl FnOnce(&mut World, Peer, Try<Program>)) {
-    let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+/// The program lives, and only its beats are lost. Whatever it sends, and however late, is too old by the time of its fence.
+#[test]
+fn a_live_programs_prepare_is_refused_from_the_moment_of_its_fence() {
+    for cells in [1, 3] {
+        let mut prepares = 0;
+        for commits_at in (0..3_000).step_by(245).map(|ms| ms * MILLI) {
+            let mut setup = Setup::new(9, 3, 3);
+            setup.layout.cells = cells;
+            let (mut world, a, b) = stage_word(setup);
+            let members = world.view().unwrap().homes[2].members.clone();
+            let home = Vec::from_iter(members.into_iter().map(Peer::Node));
+            let is_lost = move |it: &Envelope| match it.message {
+                Message::ToRoot(RootRequest::Beat(_)) => it.from == a,
+                _ => is_news_from_root(it) && home.contains(&it.to),
+            };
+            world.intercept(is_lost.clone());
+            world.run_for(commits_at);
+            let (reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, X);
+            // This brings a new reading of the home's clock.
+            assert_eq!(read(&mut world, a, [W]), Ok([5]));
+            world.intercept(move |it| is_lost(it) || is_settling(it) || is_prepare(it, 2));
+            world.spawn(a, async |program| {
+                let mut attempt = program.begin(Mode::Writing);
+                put(&mut attempt, W, 1);
+                attempt.commit().await
+            });
+            assert!(world.run_until(P3_BOUND - commits_at, is_fenced));
+            assert_eq!(get_and_drop(&mut world, b, reader, W), 5);
+            if let Some(prepare) = world.intercepted().iter().find(|it| is_prepare(it, 2)).cloned() {
+                prepares += 1;
+                assert_too_late(&mut world, &prepare);
+            }
+        }
+        assert!(prepares >= 4, "a program goes on for a while without an answer to its beats");
+    }
+}
+
+/// The program wakes up when the root has decided on its fence, and has yet to log it.
+#[test]
+fn a_beat_that_comes_too_late_to_stop_the_fence_lets_no_prepare_out() {
+    let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
     part_home_2_from_the_root(&mut world);
-    let is_beat =
-        move |it: &Envelope| it.from == a && matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
-    world.intercept(is_beat);
-    world.run_for(2_500 * MILLI);
-    let (reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, X);
-    write(&mut world, a, W, 5);
-    world.intercept(move |it| is_beat(it) || is_settling(it) || is_prepare(it, 2));
+    world.pause(a);
+    world.run_for(2_800 * MILLI);
+    world.intercept(|it| is_entry_of_root(it) || is_settling(it) || is_prepare(it, 2));
+    world.run_for(400 * MILLI);
+    world.resume(a);
     world.spawn(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);
         put(&mut attempt, W, 1);
         attempt.commit().await
     });
-    let prepare = world.run_until_sent(SECOND, |it| is_prepare(it, 2)).expect("a prepare is sent");
+    world.run_for(100 * MILLI);
+    assert!(!is_fenced(&world));
+    let held = world.stop_intercepting();
+    world.intercept(is_settling);
+    held.iter().filter(|it| is_entry_of_root(it)).for_each(|entry| world.deliver(entry));
     assert!(world.run_until(SECOND, is_fenced));
+    held.iter().filter(|it| is_prepare(it, 2)).for_each(|prepare| assert_too_late(&mut world, prepare));
+}
+
+/// By its own clock, its stamp is as young as it was. Neither it nor the home hears from the root.
+#[test]
+fn a_program_whose_clock_stood_still_through_its_fence_commits_nothing() {
+    for reads_first in [false, true] {
+        let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+        world.run_for(500 * MILLI);
+        let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, W);
+        put(&mut attempt, W, 1);
+        part_home_2_from_the_root(&mut world);
+        let paused_at = world.now();
+        world.pause(a);
+        world
+            .intercept(move |it| it.to == a && matches!(it.message, Message::FromRoot(_)) || is_settling(it));
+        world.run_for(10 * SECOND);
+        assert!(is_fenced(&world));
+        world.thaw(a, paused_at);
+        world.spawn(a, async move |program| {
+            // The read brings a new reading of the home's clock. Without one, the home sends a challenge.
+            if reads_first {
+                program.sleep(300 * MILLI).await;
+                get(&mut attempt, W + PAGE_BYTES as u64).await?;
+                program.sleep(10 * MILLI).await;
+            }
+            attempt.commit().await
+        });
+        let yes = world.run_until_sent(2 * SECOND, is_yes);
+        assert!(yes.is_none(), "a prepare was accepted 7 s after its fence; reads first: {reads_first}");
+        world.stop_intercepting();
+        assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    }
+}
+
+/// The home's machines are suspended from the crash until `meanwhile`, and then hear nothing from the root.
+fn fence_a_program_while_its_home_is_suspended(meanwhile: impl FnOnce(&mut World, Peer, Try<Program>)) {
+    let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    let (reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, X);
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    let (members, paused_at) = (world.view().unwrap().homes[2].members.clone(), world.now());
+    members.iter().for_each(|&node| world.pause(Peer::Node(node)));
+    world.kill(a, Death::PowerLoss);
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    members.iter().for_each(|&node| world.thaw(Peer::Node(node), paused_at));
     meanwhile(&mut world, b, reader);
     assert_too_late(&mut world, &prepare);
 }
@@ -502,21 +598,21 @@ fn fence_a_program_in_mid_commit(meanwhile: impl FnOnce(&mut World, Peer, Try<Pr
 #[test]
 fn a_prepare_is_refused_from_the_moment_of_its_fence() {
     known_issue("late-fenced-write", "a dead program's prepare was accepted", || {
-        fence_a_program_in_mid_commit(|_, _, _| {})
+        fence_a_program_while_its_home_is_suspended(|_, _, _| {})
     });
 }
 
 #[test]
 fn a_word_that_an_older_try_finds_unchanged_after_a_fence_stays_so() {
     known_issue("unchanged-then-fenced-write", "a dead program's prepare was accepted", || {
-        fence_a_program_in_mid_commit(|world, b, reader| assert_eq!(get_and_drop(world, b, reader, W), 5))
+        fence_a_program_while_its_home_is_suspended(|world, b, reader| {
+            assert_eq!(get_and_drop(world, b, reader, W), 5)
+        })
     });
 }
 
 /// The original leaves with nothing in doubt, and knows nothing of the copy's prepare. Home 2 does not hear that the epoch has ended.
-#[test]
-fn a_dead_copys_write_is_not_applied_long_after_the_original_has_left() {
-    let (mut world, _, reader) = stage_nine();
+fn hold_a_dead_copys_prepare(world: &mut World) -> (Epoch, Envelope) {
     let is_ready = Rc::new(Cell::new(false));
     let its_readiness = is_ready.clone();
     let original = world.attach_copyable(1, 1, async move |program, _| {
@@ -533,17 +629,32 @@ fn a_dead_copys_write_is_not_applied_long_after_the_original_has_left() {
     let epoch = world.epoch_of(original).unwrap();
     let snapshot = world.take_snapshot(original);
 
-    part_home_2_from_the_root(&mut world);
+    part_home_2_from_the_root(world);
     world.intercept(|envelope| is_prepare(envelope, 2));
     world.detach(original);
     let copy = world.resume_copy(snapshot, 30 * MILLI);
     world.kill(copy, Death::PowerLoss);
-    let prepare = world.stop_intercepting().remove(0);
+    (epoch, world.stop_intercepting().remove(0))
+}
 
+#[test]
+fn a_dead_copys_write_is_not_applied_long_after_the_original_has_left() {
+    let (mut world, _, reader) = stage_nine();
+    let (epoch, prepare) = hold_a_dead_copys_prepare(&mut world);
     world.run_for(P3_BOUND);
     assert!(world.view().unwrap().is_fenced(epoch));
     assert_eq!(read(&mut world, reader, [W]), Ok([5]));
     assert_too_late(&mut world, &prepare);
+}
+
+#[test]
+fn nor_is_it_just_after() {
+    known_issue("late-fenced-write", "a dead program's prepare was accepted", || {
+        let (mut world, ..) = stage_word(Setup::new(9, 3, 3));
+        let (epoch, prepare) = hold_a_dead_copys_prepare(&mut world);
+        assert!(world.run_until(P3_BOUND, |world| world.view().unwrap().is_fenced(epoch)));
+        assert_too_late(&mut world, &prepare);
+    });
 }
 
 /// The stamps pass the try's own lease while its prepare is on the way, as they may for a large one on a narrow link.
@@ -639,12 +750,7 @@ pub fn a_dead_programs_try_is_settled_in_time_though_its_fence_cannot_be_logged(
     let (mut world, a, b) = stage_nine();
     let prepare = hold_a_prepare(&mut world, a);
     world.kill(a, Death::PowerLoss);
-    world.intercept(|envelope| match &envelope.message {
-        Message::Replica(it) if it.group == GroupId::Root => {
-            matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty())
-        }
-        _ => false,
-    });
+    world.intercept(is_entry_of_root);
     world.run_for(P3_BOUND);
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
     world.run_for(300 * MILLI);
@@ -742,4 +848,20 @@ fn nor_does_one_whose_prepare_was_on_its_way() {
     world.stop_intercepting();
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
     write(&mut world, a, W, 6);
+}
+
+/// Neither the root nor the program has a clock that saw the ten seconds.
+#[test]
+fn nor_does_one_whose_programs_clock_stood_still() {
+    known_issue("unfenced-sleeper", "the try has committed", || {
+        let (mut world, a, b) = stage();
+        let attempt = write_both(&mut world, a);
+        let paused_at = world.now();
+        world.pause(a);
+        keep_the_root_failing_over(&mut world);
+        world.thaw(a, paused_at);
+        world.run_for(1_500 * MILLI);
+        _ = commit(&mut world, a, attempt);
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
+    });
 }

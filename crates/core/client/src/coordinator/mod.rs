@@ -204,6 +204,7 @@ impl<T> Coordinator<T> {
             Message::FromHome(home, reply) if is_home(home) => self.handle_home(from, home, reply),
             Message::FromRoot(reply) => self.handle_root(from, reply),
             Message::Leads(GroupId::Home(home), term, reading) if is_home(home) => {
+                self.compare_clocks(home, from, reading);
                 self.router.handle_leads(from, home, term, reading, &mut self.clock)
             }
             Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => {
@@ -569,6 +570,7 @@ impl<T> Coordinator<T> {
                 }
             }
             HomeReply::Passed(key, reading) => {
+                self.compare_clocks(home, from, reading);
                 self.voting.handle_passed(home, key, reading);
                 self.release_staged();
             }
@@ -608,9 +610,17 @@ impl<T> Coordinator<T> {
         self.rounds.give_way(request, &mut self.tries, &self.clock, &mut self.router);
     }
 
+    /// To echo a reading is to say that the epoch was live a second before it at most. Call before one is kept.
+    fn compare_clocks(&mut self, home: HomeId, node: NodeId, reading: Reading) {
+        if self.router.compare_clocks(home, node, reading, &self.clock) {
+            self.stamper.distrust_clock();
+        }
+    }
+
     /// Only a young stamp shows that the epoch lives: any other word of the root may have waited out a pause. Without one this
     /// gets one for the home's next challenge, unless the root is silent.
     fn handle_challenge(&mut self, node: NodeId, home: HomeId, reading: Reading) {
+        self.compare_clocks(home, node, reading);
         if self.voting.defers_echo(home, reading) {
             return self.release_staged();
         }
@@ -653,7 +663,7 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.handle_joined(epoch);
             }
-            RootReply::Beaten { latest, view, usual_delay } => {
+            RootReply::Beaten { beat_sent_at_ms, latest, view, usual_delay } => {
                 self.note_touch();
                 self.lateness.usual = usual_delay;
                 self.membership.follow_root(Some(from), &self.clock);
@@ -661,6 +671,12 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.membership.handle_beaten(self.router.view(), &mut self.clock);
                 self.outcomes.hear_root(&self.clock);
+                if let Some(sent_at) = beat_sent_at_ms.map(Now::from_millis)
+                    && self.stamper.note_answered_beat(sent_at, self.clock.now())
+                {
+                    self.recheck_commits(Lack::Stamp);
+                    self.release_staged();
+                }
             }
             RootReply::Hearsay(view) => {
                 if self.membership.handle_hearsay(&view, self.router.view(), &self.clock) {

@@ -20,6 +20,7 @@ use holdfast_wire::view::{View, ViewUpdate};
 use super::clock::Clock;
 use super::outbox::Outbox;
 use crate::Shared;
+use crate::port::STAMP_LIFE;
 
 /// Decisions kept for a home's next leader, which otherwise has to settle those tries before it unlocks.
 const MAX_KEPT_DECISIONS: usize = 1024;
@@ -44,6 +45,8 @@ struct Route {
     /// The latest of the leader's clock, and never one from another term.
     reading: Option<Reading>,
     ask_reading_at: Now,
+    /// The last reading in any message of the home's, whose clock it was of, and when it came.
+    compared: Option<(NodeId, Reading, Now)>,
     /// When the leader of this term last spoke.
     heard_at: Option<Now>,
     probed_at: Option<Now>,
@@ -86,6 +89,14 @@ impl Router {
     #[inline]
     pub fn reading(&self, home: HomeId) -> Option<Reading> {
         self.routes[home as usize].reading
+    }
+
+    /// Whether this process's clock may have stood still since the home's last reading, as that of a suspended machine does.
+    pub fn compare_clocks(&mut self, home: HomeId, node: NodeId, reading: Reading, clock: &Clock) -> bool {
+        let last = self.routes[home as usize].compared.replace((node, reading, clock.now()));
+        last.is_some_and(|(other, earlier, at)| {
+            other != node || reading.since(earlier) > clock.since(at) + STAMP_LIFE
+        })
     }
 
     /// Whether the home has a leader that has spoken lately.

@@ -6,6 +6,9 @@
 //! Asking once for each try would swamp the root, so one ask serves every try that began before it was sent. Asks are
 //! numbered. A try notes the number of the next ask when the coordinator first hears of it, and may use the stamp of that
 //! ask or of any later one. Every try waits for its stamp before its first read.
+//!
+//! A stamp is also leave to send prepares, for a second. A home accepts a prepare for 2 s more, and a fence takes 3 s without a beat. So
+//! if the root has also answered a beat of the last second, no fence for silence can overtake the prepare.
 
 use std::collections::VecDeque;
 
@@ -32,6 +35,10 @@ pub struct Stamper {
     asks: VecDeque<Ask>,
     /// The answer to the latest ask that has one. Always of the live epoch.
     granted: Option<Granted>,
+    /// No earlier ask's stamp is young, whatever this process's clock says.
+    first_trusted_ask: u64,
+    /// When the latest beat was sent that the root has answered.
+    answered_beat_at: Option<Now>,
     /// When the last ask counts as lost.
     ask_again_at: Now,
     /// More asks than this are out only if some count as lost.
@@ -77,6 +84,8 @@ impl Stamper {
             wanted: 0,
             asks: VecDeque::new(),
             granted: None,
+            first_trusted_ask: 0,
+            answered_beat_at: None,
             ask_again_at: Now::ZERO,
             asks_in_flight,
         }
@@ -93,22 +102,42 @@ impl Stamper {
     #[inline]
     pub fn stamp_for(&mut self, first_ask: u64, now: Now) -> Option<Time> {
         let granted = self.granted.filter(|granted| granted.ask >= first_ask || planted(Bug::StampReused))?;
-        let is_young = now.saturating_sub(granted.sent_at) < STAMP_LIFE;
+        let is_young =
+            now.saturating_sub(granted.sent_at) < STAMP_LIFE && granted.ask >= self.first_trusted_ask;
         if !is_young && self.wanted <= granted.ask {
             self.want();
         }
         is_young.then_some(granted.stamp)
     }
 
-    /// Whether there is a young stamp. If there is none, one is on its way.
+    /// This process's clock may have stood still, so the stamps that it has asked for may be of any age.
+    pub fn distrust_clock(&mut self) {
+        self.first_trusted_ask = self.next_ask;
+    }
+
+    /// The root has answered the beat that was sent then. Returns whether prepares may have been waiting for that.
+    pub fn note_answered_beat(&mut self, sent_at: Now, now: Now) -> bool {
+        let was_near = self.may_fence_be_near(now);
+        // A later one is a copy's.
+        self.answered_beat_at = self.answered_beat_at.max(Some(sent_at).filter(|&at| at <= now));
+        was_near
+    }
+
+    #[inline]
+    fn may_fence_be_near(&self, now: Now) -> bool {
+        self.answered_beat_at.is_none_or(|at| now.saturating_sub(at) >= STAMP_LIFE)
+    }
+
+    /// Whether there is a young stamp, and no fence is near. If there is no stamp, one is on its way.
     pub fn keep_young(&mut self, now: Now) -> bool {
         if self.granted.is_none() && !self.is_wanted() {
             self.want();
         }
-        self.stamp_for(0, now).is_some()
+        self.stamp_for(0, now).is_some() && !self.may_fence_be_near(now)
     }
 
     /// Like [`Stamper::stamp_for`], with the end of a lease. The homes would refuse one that time has `reached` already.
+    /// None while a fence may be near.
     #[inline]
     pub fn lease_for(&mut self, first_ask: u64, reached: Time, now: Now) -> Option<(Time, Time)> {
         let stamp = self.stamp_for(first_ask, now)?;
@@ -118,7 +147,7 @@ impl Stamper {
         if is_over && self.wanted <= granted.ask {
             self.want();
         }
-        (!is_over).then_some((stamp, granted.lease))
+        (!is_over && !self.may_fence_be_near(now)).then_some((stamp, granted.lease))
     }
 
     /// The version of the slot map that the present stamp was issued under.

@@ -70,6 +70,7 @@ impl World {
                 self.readers = beat.readers;
                 self.stamps += 1;
                 Message::FromRoot(RootReply::Beaten {
+                    beat_sent_at_ms: Some(beat.sent_at_ms),
                     usual_delay: None,
                     latest: forged_promise(Time::of_stamp(self.stamps)),
                     view,

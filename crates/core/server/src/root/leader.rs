@@ -96,8 +96,11 @@ impl Leader {
             }
             (Peer::Compute(_), RootRequest::Beat(beat)) => {
                 let view = state.update_after(beat.view_version);
+                let (sent_at_ms, fence) = (beat.sent_at_ms, Change::Fenced(beat.epoch));
                 self.handle_beat(beat, state, cx);
+                let beat_sent_at_ms = (!self.log.is_pending(&fence)).then_some(sent_at_ms);
                 Some(RootReply::Beaten {
+                    beat_sent_at_ms,
                     latest: self.issuer.promised(state),
                     view,
                     usual_delay: self.members.usual_delay,
@@ -139,6 +142,7 @@ impl Leader {
         }
         if !state.view.admits(purpose) {
             return Some(RootReply::Beaten {
+                beat_sent_at_ms: None,
                 latest: self.issuer.promised(state),
                 view: state.update_after(view_version),
                 usual_delay: None,

@@ -88,6 +88,8 @@ pub enum RootReply {
     /// The view tells whether the epoch is fenced. `latest` is the last stamp issued: a lower bound on
     /// later stamps, and no substitute for one.
     Beaten {
+        /// The [`Beat::sent_at_ms`] of the beat that has put the fence off. None for a `Join`, or if the fence is on its way.
+        beat_sent_at_ms: Option<u64>,
         /// The last stamp issued. Every later one is greater.
         latest: Promised,
         /// What the receiver's copy of the view lacks.
