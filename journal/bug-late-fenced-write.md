@@ -29,4 +29,4 @@ The sum of 1 s and 2 s has no slack, so by reasoning these are left too. None wa
 For the rest, `fences::a_prepare_is_refused_from_the_moment_of_its_fence` (the home's clock) and `nor_is_it_just_after` (a copy) are expected to fail.
 
 **Cost.** A program that detaches in mid-commit, or after an `HF_UNKNOWN`, stays in `status` for 3 s more. Wire version 37: a few more bytes in the answer to a beat.
-After a second without such an answer, commits wait for the next, which is up to 0.1 s later than they would have gone. A program whose round trip to the root takes over 0.9 s is held up, where the limit was 1 s.
+After a second without such an answer, as after a long failover, commits wait for one more round trip to the root. A program whose round trip to the root takes over 0.9 s is held up, where the limit was 1 s.

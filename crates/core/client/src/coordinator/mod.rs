@@ -703,7 +703,7 @@ impl<T> Coordinator<T> {
 
     fn handle_stamp(&mut self, answer: Answer) {
         self.note_touch();
-        if answer.map_version > self.view().map_version {
+        if answer.map_version > self.view().map_version || self.stamper.may_fence_be_near(self.clock.now()) {
             self.membership.beat_now(&self.clock);
         }
         self.membership.follow_root(Some(answer.leader), &self.clock);

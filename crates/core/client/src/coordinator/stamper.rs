@@ -123,8 +123,9 @@ impl Stamper {
         was_near
     }
 
+    /// The root has answered no beat of the last second.
     #[inline]
-    fn may_fence_be_near(&self, now: Now) -> bool {
+    pub fn may_fence_be_near(&self, now: Now) -> bool {
         self.answered_beat_at.is_none_or(|at| now.saturating_sub(at) >= STAMP_LIFE)
     }
 
