@@ -290,6 +290,8 @@ impl<'a> Runner<'a> {
         self.world.computes().into_iter().for_each(|peer| self.world.kill(peer, Death::Killed));
         let deadline = self.world.now() + RECOVERY_LIMIT;
         while self.world.now() < deadline && !self.world.run_until(SECOND, World::is_whole) {
+            // A root that waits for the operator's word can log no order to force.
+            self.world.give_up_lost_disks(|node| self.nemesis.may_give_up(node));
             self.world.force_a_lost_group();
         }
         self.demand_whole();
