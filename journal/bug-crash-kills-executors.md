@@ -9,7 +9,10 @@ since the former leader may have handed the call out. A call that comes with a c
 
 The count belongs to one sending. A caller that is fenced meanwhile sends a new call, as a program would that calls again.
 
-**Test.** In the simulator, `so_is_one_whose_witness_failed_over_between_the_two`, `and_one_whose_witness_failed_over_before_it_could_tell_of_the_second` and `no_second_executor_gets_a_call_until_its_caller_has_counted_the_first`.
+At first a held call also lapsed with a caller that had not heard its witness for 2 s. It came back with a count of none, and a third executor ran it. It now stays until its caller is heard or fenced.
+By reading, a death still goes uncounted if the call lapses between its handing out and the moment when the witness notices that death.
+
+**Test.** In the simulator, `so_is_one_whose_witness_failed_over_between_the_two`, `and_one_whose_witness_failed_over_before_it_could_tell_of_the_second`, `and_one_that_would_have_lapsed_before_its_caller_heard_of_the_first` and `no_second_executor_gets_a_call_until_its_caller_has_counted_the_first`.
 
 **Cost.** One byte in each call, and one new message. After an executor's death its calls are sent once more, which takes a round trip. A hand-over between two live executors waits for the old one's next message, or for its session to lapse.
 A call that waits through two failovers, or through one and an executor's death, is declined though it may be harmless, and runs as a plain section.

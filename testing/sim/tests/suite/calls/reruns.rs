@@ -73,7 +73,7 @@ fn nor_does_it_run_if_its_batch_commits_before_it_is_back() {
     assert_eq!((bumper.highest.get(), count(&mut world)), (2, 2));
 }
 
-/// The call needs no line of its witness's, and the word that it has been taken away is late.
+/// The call needs no line of its witness's, which has given the session up. The executor has yet to find that out.
 #[test]
 fn a_call_does_not_run_on_its_commit_by_another_executor() {
     let (mut world, rival, executor, caller, bumper) = stage_with_a_rival();
@@ -84,7 +84,14 @@ fn a_call_does_not_run_on_its_commit_by_another_executor() {
     });
     world.run_for(20 * MILLI);
     assert_eq!(world.perform(caller, async |program| run_here(&program, false).await), Ok(2));
-    world.intercept(move |envelope| is_witnesses_stream(envelope, executor));
+    let is_order = move |envelope: &Envelope| {
+        envelope.from == executor && matches!(envelope.message, Message::ToHome(0, HomeRequest::Executor(_)))
+    };
+    // The witness stops hearing it well before it stops hearing the witness.
+    world.run_for(100 * MILLI);
+    world.intercept(is_order);
+    world.run_for(700 * MILLI);
+    world.intercept(move |envelope| is_order(envelope) || is_witnesses_stream(envelope, executor));
     start_executor(&mut world, rival);
     assert_eq!(world.finish(job), Ok(Some(3)));
     world.kill(rival, Death::Killed);

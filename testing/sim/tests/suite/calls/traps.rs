@@ -510,6 +510,22 @@ fn and_one_whose_witness_failed_over_before_it_could_tell_of_the_second() {
 }
 
 #[test]
+fn and_one_that_would_have_lapsed_before_its_caller_heard_of_the_first() {
+    let (mut world, first, caller, _) = warm_stage();
+    let [second, third] = [(); 2].map(|()| attach(&mut world));
+    let [_, survivor] = [second, third].map(|peer| start_executor(&mut world, peer));
+    let job = send(&mut world, caller);
+    assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, first);
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(0, HomeReply::Caller(..))));
+    world.kill(first, Death::Killed);
+    world.run_for(3 * SECOND);
+    world.stop_intercepting();
+    assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, second);
+    world.kill(second, Death::Killed);
+    assert_eq!((world.finish(job), survivor.runs.get()), (Ok(None), 0));
+}
+
+#[test]
 fn no_second_executor_gets_a_call_until_its_caller_has_counted_the_first() {
     let (mut world, first, caller, _) = warm_stage();
     let second = attach(&mut world);

@@ -388,15 +388,20 @@ impl Calls {
     }
 
     /// Drops the calls of callers that are fenced or silent. Nothing need be logged: no batch can have a call that does not wait.
+    /// One that is held stays until the fence, or its count would be lost. No batch can have that either.
     pub fn lapse(&mut self, facts: Facts) {
         let has_lapsed = |(&epoch, caller): (&Epoch, &Caller)| {
             let is_fenced = facts.view.is_fenced(epoch) && !planted(Bug::CallerFenceIgnored);
-            (is_fenced || !facts.is_young(caller.echo)).then_some(epoch)
+            (is_fenced || !facts.is_young(caller.echo)).then_some((epoch, is_fenced))
         };
-        for epoch in Vec::from_iter(self.callers.0.iter().filter_map(has_lapsed)) {
-            let serials = Vec::from_iter(self.callers.0[&epoch].calls.keys().copied());
+        for (epoch, is_fenced) in Vec::from_iter(self.callers.0.iter().filter_map(has_lapsed)) {
+            let keeps_held = !is_fenced && facts.has_begun(epoch);
+            let dropped = self.callers.0[&epoch].calls.iter().filter(|(_, it)| !(keeps_held && it.is_held));
+            let serials = Vec::from_iter(dropped.map(|(&serial, _)| serial));
             serials.into_iter().for_each(|serial| self.cancel((epoch, serial)));
-            self.callers.0.remove(&epoch);
+            if self.callers.0[&epoch].calls.is_empty() {
+                self.callers.0.remove(&epoch);
+            }
         }
     }
 
