@@ -5,9 +5,10 @@ use std::ops::Range;
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_storage::Disk;
+use holdfast_storage::{Disk, MemoryDisk};
+use holdfast_wire::message::{RepairMessage, ReplicaBody};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo, RUN_BYTES};
-use holdfast_wire::{GroupId, NodeId, Peer};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::{HELD_BYTES, HELD_PAGES, PEAK_PAGES, joined};
 
@@ -156,6 +157,40 @@ fn a_replica_that_is_mended_from_a_peers_whole_state_does_not_hold_its_own_besid
     (0..2).for_each(|node| world.start(node));
     world.run_for(SECOND);
     assert_starts_within(&mut world, 2, most_pages, World::is_whole);
+    world.demand_agreement(5 * SECOND);
+}
+
+/// Node 2 drops its draft for node 0's state, and node 0 is cut off while it sends that. Node 1 offers what its new disk has.
+#[test]
+fn a_draft_that_was_dropped_for_a_state_that_never_came_is_read_again() {
+    let most_pages = 64 * PAGES_PER_RUN;
+    let (mut world, peer) = cluster(1, most_pages);
+    touch(&mut world, peer, 0, 0..62, 8);
+    checkpoint(&mut world, 0);
+    world.kill(Peer::Node(2), Death::Killed);
+    flip_a_bit_in_the_largest_checkpoint(&world, 2);
+    touch(&mut world, peer, 0, 0..62, 16);
+    checkpoint(&mut world, 0);
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    world.drive(1).disk = MemoryDisk::new(1);
+    world.run_for(5 * SECOND);
+    world.intercept(|envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        matches!(message.body, ReplicaBody::Repair(RepairMessage::Part { part: 20.., .. }))
+    });
+    (1..3).for_each(|node| world.start(node));
+    let salvaged_pages = |world: &World| {
+        let replicas = world.node(2).map_or(Vec::new(), |node| node.status(false).replicas);
+        replicas.iter().find(|it| it.group == GroupId::Home(0)).map_or(0, |it| it.pages)
+    };
+    assert!(salvaged_pages(&world) > 60 * PAGES_PER_RUN);
+    assert!(world.run_until(30 * SECOND, |world| salvaged_pages(world) == 0), "{}", world.describe());
+    let links = world.isolate(&[Peer::Node(0)]);
+    world.stop_intercepting();
+    let is_read_again = world.run_until(30 * SECOND, |world| salvaged_pages(world) > 60 * PAGES_PER_RUN);
+    assert!(is_read_again, "{}", world.describe());
+    world.mend(&links);
+    await_whole(&mut world);
     world.demand_agreement(5 * SECOND);
 }
 

@@ -81,6 +81,21 @@ fn a_copy_that_large_sections_have_outrun_ends_while_small_ones_go_on() {
     assert_released(&mut world, &large);
 }
 
+/// Such a section counts as a free, which needs no room. Its patches are as large as any.
+#[test]
+fn a_section_that_only_subtracts_is_held_back_like_any_other() {
+    let (mut world, a, b) = loaded(1 << 20);
+    let subtract = |it: &mut Try<Program>| (0..DATA_BYTES).step_by(16).for_each(|at| it.add(at, -1).unwrap());
+    let large = repeat(&mut world, a, 300 * MILLI, subtract);
+    let small = repeat(&mut world, b, 10 * MILLI, |it| it.add(DATA_BYTES, 1).unwrap());
+    return_with_an_empty_disk(&mut world, 2);
+    assert!(world.run_until(5 * SECOND, |world| has_setback(world, 0, Setback::CopyOutrun(2))));
+    let before = small.get();
+    await_whole(&mut world);
+    assert!(small.get() > before + 100);
+    assert_released(&mut world, &large);
+}
+
 /// Each copy ends, but the entries that follow it are gone before the follower has loaded it.
 #[test]
 fn a_follower_that_the_log_outruns_after_each_copy_catches_up() {

@@ -283,6 +283,35 @@ fn a_page_that_only_a_replica_far_behind_has_is_brought_up_to_date() {
     scene.assert_all_served();
 }
 
+/// Node 2 has a bad page, and lacks the entries up to node 0's checkpoint. Node 1 offers it the empty state of a new disk.
+#[test]
+fn an_empty_peer_does_not_keep_a_damaged_replica_from_a_whole_peers_state() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    scene.checkpoint(2);
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.flip(2, "checkpoint", first + 3);
+    scene.commit_to_all();
+    scene.checkpoint(0);
+    scene.world.run_for(5 * SECOND);
+    scene.world.kill(Peer::Node(1), Death::PowerLoss);
+    scene.world.drive(1).disk = MemoryDisk::new(1);
+    scene.world.run_for(5 * SECOND);
+    // It asks node 0 for the page first, and has heard of node 1's state by the time that the page comes.
+    let is_part = |envelope: &Envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        matches!(message.body, ReplicaBody::Repair(RepairMessage::Part { .. }))
+    };
+    scene.world.intercept(move |it| is_part(it) || (is_of_home(it) && it.from == Peer::Node(1)));
+    start_all(&mut scene.world, [1, 2]);
+    scene.world.run_for(5 * SECOND);
+    scene.world.intercept(is_part);
+    scene.world.run_for(2 * SECOND);
+    assert_eq!(scene.replica(1).applied, 0);
+    scene.world.stop_intercepting();
+    scene.assert_all_served();
+}
+
 #[test]
 fn a_missing_file_on_every_disk_loses_nothing() {
     let mut scene = Scene::new();

@@ -40,12 +40,12 @@ pub(crate) struct Mending<M> {
     /// When each node was last asked, and for the entries from where.
     asked: BTreeMap<NodeId, (Now, u64)>,
     retry_at: Now,
-    /// The last entry that all were asked for in vain.
+    /// The last entry beyond the draft that all were asked for in vain.
     gone: Option<u64>,
     /// Once set, it stays. Mending goes on, since more may turn up.
     pub(super) has_done_what_it_can: bool,
-    /// The disk's draft was dropped, to make room for a peer's state.
-    has_made_room: bool,
+    /// The index of the draft that was dropped to make room for a peer's state.
+    dropped_at: Option<u64>,
 }
 
 struct Source {
@@ -87,7 +87,7 @@ impl<M: StateMachine> Mending<M> {
             retry_at: Now::ZERO,
             gone: None,
             has_done_what_it_can: false,
-            has_made_room: false,
+            dropped_at: None,
         }
     }
 
@@ -281,7 +281,9 @@ impl<M: StateMachine> Mending<M> {
         self.catch_up(cx);
 
         let lacked = self.wanted().filter(|&index| self.is_lacked_by_all(index, cx));
-        self.gone = lacked.or(self.gone);
+        // What only a peer's older pages lack says nothing about the draft's way forward.
+        let is_ahead = |&index: &u64| self.draft.as_ref().is_some_and(|draft| index > draft.at.index);
+        self.gone = lacked.filter(is_ahead).or(self.gone);
         if lacked.is_some() && self.fetch.take_if(|fetch| fetch.next_part.is_none()).is_some() {
             // Those pages cannot be brought to the draft's entry. Another peer's may.
             return Vec::new();
@@ -309,7 +311,7 @@ impl<M: StateMachine> Mending<M> {
 
     /// Nothing that has been offered is of use.
     fn rest(&mut self, cx: &mut Host<M::Shared>) {
-        if self.has_made_room && self.draft.is_none() && !self.is_led() {
+        if self.dropped_at.is_some() && self.draft.is_none() && !self.is_led() {
             cx.health.must_reread_disk = true;
             return;
         }
@@ -345,10 +347,12 @@ impl<M: StateMachine> Mending<M> {
         }
         let (source, only) = self.source_of_pages(cx).or_else(|| self.source_of_all(cx))?;
         let is_in_the_way = |draft: &mut Draft<M>| draft.machine.pages() > cx.room.free_memory_pages();
-        if only.is_empty() && self.draft.take_if(is_in_the_way).is_some() {
+        if only.is_empty()
+            && let Some(dropped) = self.draft.take_if(is_in_the_way)
+        {
             tracing::info!(group = %self.group, "dropping what was salvaged, to make room for a peer's state");
             self.tail.clear();
-            self.has_made_room = true;
+            self.dropped_at = Some(dropped.at.index);
         }
         let draft = Draft::empty(self.group, cx);
         Some(Fetch {
@@ -363,13 +367,17 @@ impl<M: StateMachine> Mending<M> {
     }
 
     fn source_of_all(&self, cx: &Host<M::Shared>) -> Option<(NodeId, Vec<PageNo>)> {
+        let is_whole_or_last_hope = |state: &HeldState| state.lost_pages == 0 || self.has_heard_all(cx);
         let is_better = |state: &HeldState| match &self.draft {
-            None => true,
+            // A dropped draft is still in the files, and gives way to nothing that it would not have given way to.
+            None => {
+                self.dropped_at.is_none_or(|index| state.at.index > index && is_whole_or_last_hope(state))
+            }
             // The draft's pages may be the only good ones, and a silent peer may have the entry that they need.
             Some(draft) => {
                 let is_stuck = !self.lacks_nothing()
                     && self.gone.is_some_and(|gone| (draft.at.index + 1..=state.at.index).contains(&gone));
-                is_stuck && (state.lost_pages == 0 || self.has_heard_all(cx))
+                is_stuck && is_whole_or_last_hope(state)
             }
         };
         let better = self.states().filter(|&(node, state)| node != cx.me() && is_better(state));

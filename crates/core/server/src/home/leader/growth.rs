@@ -160,8 +160,9 @@ impl Growth {
         let taken = match appetite.stores {
             true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
             _ if !fits => Err(Shortage::Passing),
-            true if !self.take_credit(appetite.patch_bytes, leadership, cx.clock.now) => {
-                Err(Shortage::Passing)
+            // Also one that only clears or subtracts. It could outrun each stream, and only the others would pay for that.
+            _ if !self.take_credit(appetite.patch_bytes, leadership, cx.clock.now) => {
+                return Err(Refusal::Stale);
             }
             // A program that has just freed memory counts on having it.
             true => self
