@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use holdfast_client::{Failure, Mode, Try};
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk};
@@ -128,6 +129,33 @@ fn room_that_a_home_has_freed_goes_to_another_only_once_a_start_would_not_need_i
     assert_starts_within(&mut world, 0, most_pages, has_applied_all);
     (1..3).for_each(|node| world.start(node));
     await_whole(&mut world);
+}
+
+/// Node 2 leads neither home, and its log is written as ever.
+#[test]
+fn a_followers_checkpoint_that_hangs_keeps_no_freed_room_from_another_home() {
+    let (mut world, peer) = cluster(2, 256 * PAGES_PER_RUN);
+    touch(&mut world, peer, 0, 0..248, 8);
+    checkpoint(&mut world, 0);
+    world.stall_checkpoints(2);
+    free(&mut world, peer, 0, 0..120);
+    world.run_for(6 * SECOND);
+    let runs = runs_of(&world, 1, 0..120);
+    world.spawn(peer, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        loop {
+            let mut pages = runs.iter().flat_map(|&first| first..first + PAGES_PER_RUN);
+            pages.try_for_each(|page| attempt.write(page * PAGE, &[1])).unwrap();
+            if attempt.commit().await.is_ok() || attempt.retry().await.is_err() {
+                return;
+            }
+        }
+    });
+    let has_grown = world.run_until(30 * SECOND, |world| {
+        let replicas = world.node(1).unwrap().status(false).replicas;
+        replicas.iter().any(|it| it.group == GroupId::Home(1) && it.pages > 0)
+    });
+    known_issue("hung-checkpoint-withholds", "still waits", || assert!(has_grown, "the write still waits"));
 }
 
 #[test]
