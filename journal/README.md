@@ -136,8 +136,8 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [library-replaced-before-define](bug-library-replaced-before-define.md), [local-pointer](bug-local-pointer.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
 [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md),
 [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md), [narrow-reader](bug-narrow-reader.md),
-[no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [order-about-no-page](bug-order-about-no-page.md),
-[order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
+[no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md),
+[order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
 [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [plain-union](bug-plain-union.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [reader-among-adders](bug-reader-among-adders.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
 [removed-node-old-disk](bug-removed-node-old-disk.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),

@@ -8,4 +8,4 @@
 
 **Test.** `keys_that_were_chosen_to_collide_make_a_map_no_deeper`.
 
-**Cost.** The collections' layout is version 2, and handles of version 1 are refused. Below the first table, the hash is a slower one.
+**Cost.** The collections' layout is version 2, and a map of version 1 [keeps its former hash](bug-old-collections-refused.md). Below the first table, the hash is a slower one.

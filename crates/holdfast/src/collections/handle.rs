@@ -10,6 +10,8 @@ use crate::{Addr, AsyncSection, Error, Result};
 pub const MAX_ITEM_BYTES: usize = 1024;
 /// The layout in docs/guides/collections.md.
 const LAYOUT_VERSION: u32 = 2;
+/// It differs only in the hash of a map's further tables. Backups of the former release bring such collections.
+const UNSALTED_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -50,6 +52,10 @@ impl Handle {
         Ok(Handle { addr: section.alloc(bytes.max(1), Addr(0)).await?.0, ..self })
     }
 
+    pub(super) fn is_salted(&self) -> bool {
+        self.version != UNSALTED_VERSION
+    }
+
     /// Where its first allocation starts.
     pub fn addr(&self) -> Addr {
         Addr(self.addr)
@@ -64,7 +70,7 @@ impl Handle {
     #[inline]
     pub(super) fn expect(&self, kind: Kind) -> Result<()> {
         let right_kind = self.kind == kind as u32 || (kind == Kind::Queue && self.kind == Kind::Shard as u32);
-        if !right_kind || self.version != LAYOUT_VERSION {
+        if !right_kind || !matches!(self.version, UNSALTED_VERSION | LAYOUT_VERSION) {
             return Err(invalid(format!(
                 "this handle (kind {}, layout {}) names no {kind:?} of layout {LAYOUT_VERSION}: \
                  use the handle that creating the collection returned",

@@ -10,7 +10,7 @@
 use std::hash::Hasher;
 
 use rand::Rng;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::block::{Block, HEADER_BYTES};
 use super::handle::{Contents, Handle, Kind, damaged};
@@ -51,13 +51,13 @@ pub async fn get(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &m
 /// Stores `value`. If the key was there, says so and leaves the old value in `value`. A body that runs again would store
 /// that, so give this a copy of what the program passed.
 pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
-    let Place { mut bucket, index } = find(section, map, key, value.len()).await?;
+    let Place { mut bucket, mut table, index } = find(section, map, key, value.len()).await?;
     match index {
         Some(index) => bucket.entry_mut(index)[key.len()..].swap_with_slice(value),
         None => bucket.insert(bucket.len(), key, value),
     }
     while bucket.overflows() {
-        bucket = split(section, map, bucket).await?;
+        (table, bucket) = split(section, map, &table, bucket).await?;
     }
     bucket.store(section)?;
     Ok(index.is_some())
@@ -99,7 +99,7 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
                     }
                     contents.entries.extend_from_slice(entry);
                 }
-                tables.extend((bucket.table != 0).then(|| Table::behind(map, &bucket)));
+                tables.extend((bucket.table != 0).then(|| table.behind(&bucket)));
             }
         }
         if tables.is_empty() {
@@ -117,6 +117,7 @@ pub async fn destroy(section: &mut AsyncSection, map: &Handle) -> Result<()> {
 /// The bucket where a key is, or would go.
 struct Place {
     bucket: Block,
+    table: Table,
     index: Option<usize>,
 }
 
@@ -129,20 +130,25 @@ async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes:
         let bucket = Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await?;
         if bucket.table == 0 {
             let index = bucket.entries().position(|entry| entry.starts_with(key));
-            return Ok(Place { bucket, index });
+            return Ok(Place { bucket, table, index });
         }
-        table = Table::behind(map, &bucket);
+        table = table.behind(&bucket);
     }
     Err(damaged(map.addr(), "leads into a cycle"))
 }
 
-/// Spreads an overflowing bucket over a new table. Returns the fullest new bucket unstored, since
+/// Spreads an overflowing bucket of `above` over a new table. Returns that, and its fullest bucket unstored, since
 /// it may overflow in turn.
-async fn split(section: &mut AsyncSection, map: &Handle, mut full: Block) -> Result<Block> {
+async fn split(
+    section: &mut AsyncSection,
+    map: &Handle,
+    above: &Table,
+    mut full: Block,
+) -> Result<(Table, Block)> {
     let bucket_bytes = bucket_bytes(map);
     full.table = section.alloc(FANOUT as usize * bucket_bytes, full.addr).await?.0;
     full.height = chance::rng().random();
-    let table = Table::behind(map, &full);
+    let table = above.behind(&full);
     let fresh =
         |index| Block::fresh(table.buckets.unit(index, bucket_bytes), bucket_bytes, map.entry_bytes());
     let mut buckets: Vec<Block> = (0..FANOUT).map(fresh).collect();
@@ -157,26 +163,28 @@ async fn split(section: &mut AsyncSection, map: &Handle, mut full: Block) -> Res
     for bucket in buckets {
         bucket.store(section)?;
     }
-    Ok(fullest)
+    Ok((table, fullest))
 }
 
 struct Table {
     buckets: Handle,
     /// The first table has none. Keys that all meet there only make the map as deep as if that table had one bucket.
     salt: Option<u32>,
+    /// The seed of a table without a salt.
+    depth: u64,
 }
 
 impl Table {
     fn first(map: &Handle) -> Table {
-        Table { buckets: *map, salt: None }
+        Table { buckets: *map, salt: None, depth: 0 }
     }
 
     /// The one that took this bucket's entries.
-    fn behind(map: &Handle, bucket: &Block) -> Table {
-        let mut buckets = *map;
+    fn behind(&self, bucket: &Block) -> Table {
+        let mut buckets = self.buckets;
         buckets.addr = bucket.table;
         buckets.count = FANOUT;
-        Table { buckets, salt: Some(bucket.height) }
+        Table { buckets, salt: buckets.is_salted().then_some(bucket.height), depth: self.depth + 1 }
     }
 
     fn index_of(&self, key: &[u8]) -> u64 {
@@ -187,7 +195,7 @@ impl Table {
             hash.write(key);
             hash.finish()
         };
-        self.salt.map_or_else(|| xxh3_64(key), salted) % self.buckets.count
+        self.salt.map_or_else(|| xxh3_64_with_seed(key, self.depth), salted) % self.buckets.count
     }
 
     fn bucket_of(&self, key: &[u8]) -> Addr {
