@@ -1,4 +1,4 @@
-//! The Markdown files: their links lead somewhere, and those in `docs/` name no commits.
+//! The Markdown files: their links lead somewhere, those in `docs/` name no commits, and the README lists the open bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -9,17 +9,21 @@ use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 use crate::repository;
 
 fn is_markdown(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "md")
+    has_extension(path, "md")
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|it| it == extension)
 }
 
 /// Leaves out hidden folders and what Cargo builds.
-fn markdown_under(folder: &Path) -> Vec<PathBuf> {
+fn files_under(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
         let name = entry.file_name().to_string_lossy().into_owned();
         if entry.file_type().unwrap().is_dir() && name != "target" && !name.starts_with('.') {
-            files.extend(markdown_under(&entry.path()));
-        } else if is_markdown(&entry.path()) {
+            files.extend(files_under(&entry.path(), extension));
+        } else if has_extension(&entry.path(), extension) {
             files.push(entry.path());
         }
     }
@@ -84,7 +88,7 @@ fn commit_hashes(text: &str) -> Vec<String> {
 }
 
 fn assert_none_under(folder: &Path, find: impl Fn(&Path, &str) -> Vec<String>) {
-    let files = markdown_under(&folder.canonicalize().unwrap());
+    let files = files_under(&folder.canonicalize().unwrap(), "md");
     assert!(!files.is_empty());
     let mut found = Vec::new();
     for file in files {
@@ -97,6 +101,22 @@ fn assert_none_under(folder: &Path, find: impl Fn(&Path, &str) -> Vec<String>) {
 #[test]
 fn every_relative_link_leads_somewhere() {
     assert_none_under(&repository(), broken_links);
+}
+
+#[test]
+fn the_readmes_known_issues_are_the_tests_that_are_expected_to_fail() {
+    let mut marked = BTreeSet::new();
+    for file in files_under(&repository(), "rs") {
+        let code = fs::read_to_string(file).unwrap();
+        // In two pieces, or this file would have a mark.
+        let calls = code.split(concat!("known_", "issue(")).skip(1);
+        marked.extend(
+            calls.filter_map(|it| Some(it.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())),
+        );
+    }
+    let readme = fs::read_to_string(repository().join("README.md")).unwrap();
+    let rows = readme.lines().filter_map(|line| line.strip_prefix("| [")?.split_once("](journal/bug-"));
+    assert_eq!(BTreeSet::from_iter(rows.map(|(name, _)| name.to_owned())), marked);
 }
 
 #[test]
