@@ -106,3 +106,158 @@ Nine nodes in 3 cells were killed, paused, and restarted with empty, old and dam
 - **Chaos,** three runs on those commits, with 4.0 million sections and no wrong answer. One failed by a fault of the test, and one by a section of 5.6 s
   under `cut-link` ([both](bugs-chaos.md#from-the-last-check)).
 - **Sixteen real machines,** on `746cc9e`, with power losses, a cut and a pause: 239,993 recorded sections and 804,019 of `rewrite`, with nothing lost and no wrong answer.
+
+## The last round's changed tests
+Each table is by someone who had not written the changes in it. Where such a reader changed a test in turn, a later table has the verdict on that.
+
+### Dismissal, recovery elections and the operator's word
+| test | change and why | verdict |
+|---|---|---|
+| `absentees::`, those that expected dismissal | demand the wait, then the data | right |
+| `absentees::`, the renamed ones; `readmits` | names; there is no dismissal to match | as strict |
+| the two tests of a recall | the recall's check is gone with it | right |
+| `absentees::`, `identity::`, `forced::`, `regressions::`, `disks::` with `give_the_word` | demand that exactly these nodes are awaited, then the same data | right |
+| `disks::intact_entries_behind_*` (2) | gave the word unasked | **weakened; tightened.** They demand the wait, and get no word once the end is known again |
+| other `disks::` tests with `write_off`, `files_of_different_times_*`, `pairs::restart`; two of `puppets::` | the word, without demanding the wait | accepted: they test something else, the word is on the one doubtful disk, and other tests demand the wait |
+| `puppets::a_voter_probes_once_*` | silence is a reason after elections in vain | right; it also checks the term |
+| `steps::` (2), `members::revive_the_former_root` | the root asks outsiders; the word is added | as strict, or stricter |
+| commands `resize`, `force`, `identity`; node `the_only_good_copy_is_waited_for` | the refusal or the wait, then the word | right |
+| storms | the word only on a named, running, spoiled node | right. Reckless storms would hide a good disk that is taken for empty; the others would not |
+| chaos `dead-and-restart`, `dark-machine`, `newest-away`, `mayhem` | the block, then the return or the word | right (read, not run) |
+| planted `ReturnedMemberExcused` | gone with dismissal | right |
+| `two_old_disks_wait_for_the_third`, `a_node_that_was_given_up_and_never_stopped_*` | changed in this reading: also after `kill -9`, which ends the admission | stricter |
+| `a_woken_twin_and_an_empty_disk_in_a_pair_*`, `a_woken_twin_an_old_disk_and_one_*` | changed in this reading: the first also has an old disk; the twin runs for a second before the others start | still expected to fail; no third reader |
+
+### Founding, the model of recovery, and starved sections
+| test | change and why | verdict |
+|---|---|---|
+| `set_aside`, `grow_and_put_the_first_directory_back`; chaos `live_another_history`, `removed-node`, `unmounted-root` | They delete the marker, so that the other rules are still tested. | As strict. |
+| Other old and empty disks in chaos and the testbed | They now keep their marker. | Easier for the root. The simulator still runs without markers. Accepted. |
+| `a_cluster_that_has_grown_is_founded_anew_with_all_its_nodes` | Removed: it demanded the second founding. | Right. Its successor demands the refusal. |
+| `a_broken_file_...`, `a_file_of_an_earlier_release_...` | New version numbers; every older file is refused. | Right. Edits are still checked elsewhere. |
+| `histories.rs` | One-node clusters are no longer skipped. | Stricter. |
+| Model: `two_recover_without_a_member_whose_dismissal_is_committed`, `no_dismissal_costs_the_quorum`, `a_recall_is_not_committed_...`, `a_dismissed_member_stands_in_...` | Removed with dismissal. | Right: their rules are gone. |
+| Model: `a_member_that_returns_...`, `a_recovery_election_brings_no_dismissed_...`, `empty_disks_are_noticed_beside_...`, `a_twin_does_no_harm_beside_...`, `a_lone_voter_asks_its_dismissed_learner` | Removed with dismissal. | Their scopes still make sense for an ended admission. Restored as `a_group_bears_its_usual_faults_beside_an_ended_admission` and `a_lone_voter_asks_a_learner_whose_admission_has_ended`. They hold. |
+| Model: `the_root_cannot_bear_a_woken_twin_...` | Split. One half demands the write, and is expected to fail. | Right. |
+| Model: `the_root_shrinks_...`, `a_founding_that_is_cut_short_...`, the walks | Five nodes; one rule has become spare; more scopes. | Accepted. Every rule is still named by a test. |
+| Model: the enemy of `EmptyBesideOld` | No old disk from a time of one voter; a twin counts as a bad disk. | Accepted: the kind is new, and what is left out is a known issue. |
+| Changed in this reading: `limits::one_old_disk` | The second node's image was made after the write, so the runs could differ. It is now away, with one image in both. | Tightened. |
+| Changed in this reading: `limits::one_stands_still` | The paused node got messages that the snapshot never did, and the times differed. It is now cut off too, for as long. | Tightened. |
+| Changed in this reading: `old_directories_do_not_go_on_...` | Also checks the advice. | Tightened. |
+| Changed in this reading: `long_walks_find_nothing_without_the_spare_rules` | One rule left its list for `no_admission_is_logged_behind_a_pending_change`. | The test was wrong. The new one demands the failure. |
+
+The last four have had no second reader.
+
+### The log's end
+| test | change and why | verdict |
+|---|---|---|
+| storage `salvage`: cut, refused, vanished and zeroed ends; `ends`: first base, new log, last segment | "unknown" or "anything" became the exact last entry | stricter |
+| `salvage`: bad bit in the last frame, power loss in a start, the two starts on a full disk, damage on both sides of a segment's end | no rescue now: the group is set aside, and intact entries must be readable | as strict for data; the repair is a recorded cost |
+| `salvage`: manifests, marks, torn frames remembered | those parts are gone; the same damage demands the exact last entry | as strict |
+| `salvage`: nothing deleted until recorded (two), a start records a frame | stop between the two flushes | as strict |
+| `power_losses_leave_..._only_whole_batches`, `a_bad_block_..._is_no_damage`, `a_torn_frame_on_a_full_disk_...` | no part of a batch; no unknown end; no wait | stricter |
+| `checkpoints_are_kept_...`, `whole_frames_behind_a_hole_...`, `the_end_of_an_earlier_log_...` | with and without the record | as strict |
+| `a_large_catalogue_is_not_in_every_frame` | renamed, same body | **weaker in effect**: its figure leaves out the record, which has the catalogue twice at each flush. The old property is gone by design, and is a recorded cost, unmeasured |
+| `histories` | two excuses gone, new faults; a history ends when a whole log is deleted | stricter, but the five old regression seeds no longer tell their stories |
+| `room`, `damage`, `harness` | the record's bytes; no marks | as strict |
+| `crashes` | unchanged, and blind to an unknown end on a disk without groups | tightened |
+| sim `intact_entries_behind_an_unknown_end_...`, `..._behind_a_hole_...`, `..._of_an_old_last_frame_...`, `a_draft_that_has_what_a_damaged_frame_held_...` | also hide the record, and three now get the operator's word | **weakened**: nothing demanded any more that their own damage heals unaided. Restored as `no_damage_around_a_last_frame_makes_a_group_wait_while_the_end_is_recorded`, which passes |
+| sim `the_others_wait_...`, `loose_entries_...`, `..._outlast_restarts`, `..._in_doubt_no_longer`, `an_earlier_log_...`, the helpers | an old disk or a lost record stands in for a torn frame | as strict |
+| sim `disks::pairs`, `--rot`, the chaos injector | no loss is excused; more may be damaged | stricter. In pairs, a disk with an unknown end gets the operator's word |
+| puppets `a_candidate_does_not_win_if_a_quorum_of_damaged_disks_...` | the torn rule is gone | its winning half had no damaged disk at all; it now has one |
+
+### Salvage and backups
+| test | change and why | verdict |
+|---|---|---|
+| the_operator_is_told_of_both_sides..., a_view_that_slept..., nor_does_it... | Both sides of the order held one value | Tightened: a write before the order reaches one side only |
+| twins_that_slept_through_a_force... | Lost its write and one check | Restored in two of its three rounds. In the third a force comes first, so no write can exist |
+| an_order_to_force_the_witness_on_loses_no_call | Turned round, but took any success | Tightened to the exact result and count |
+| an_order_to_force_the_witness_on_makes_it_forget_no_commit, a_root_that_was_told_to_go_on..., the model's forgotten order | Turned round | Stricter |
+| Three restores into a forced cluster, two unit tests of receipts, vouched_outcome, five rules of the model, a_home_that_was_once_forced_on... | Removed with their mechanisms | Right. L31 needed the new test above |
+| The other tests of forced.rs, identity.rs, moves.rs and leaders.rs | A write after a force became a refusal, and a read of the earlier value or a check of the generation | As strict as a salvage allows |
+| Three forcing_a_lost_home_* | Merged | All three cases remain |
+| Three tests that asked for an outcome; discarded_replicas_..._deny_no_commit...; a_try_that_failed_takes_effect... | Demand the refusal, are removed, or are turned round in salvage.rs | Right |
+| a_home_that_grows_back_after_a_force_takes_no_write | No longer loses two disks under a write | Right: it can have none. Its sibling for a swap remains |
+| The commands' force.rs, identity.rs and status.rs; admin's verdict | Go by salvage | As strict, and they compare the originals too |
+| puppets, steps, disks, restores | Begin a salvage first; one removed field | Unchanged in substance |
+| `--forces`, `--histories`, storms that end in force | No excuse for the real cluster; a salvage is only read | Stricter on answers. `--histories` demands no progress of the real cluster after its last salvage |
+
+### What programs link
+| test | change and why | verdict |
+|---|---|---|
+| build_id's test of a shared library | Two functions no longer share an id. | The old demand was the bug; the new test keeps the rest and adds to it. |
+| plain_generated.cpp | Inverts the space between sections, since saved local pointers are refused. | As strict: restarts are still forced in the program, and the comparison is the same. |
+| `static_from_a_reading_call` | `strcoll` for `strspn`, which has a stand-in now. | As strict. |
+| calls/plain.cpp, `call` | Captures the counter. | As strict. |
+| calls/plain.cpp, `is_in_place` (this reading) | Also accepts the test's own executor thread, only while that runs the workers' calls. | The old one was wrong. Nobody else has checked this. |
+| O4's test (this reading) | A cheaper pattern, and a new name. | Demands a part of the same promise. Nobody else has checked this. |
+| `so_is_one_whose_witness_failed_over_between_the_two`, `no_restart_winds_back_the_programs_own_heap` (this reading) | No longer expected to fail. | Stricter. |
+| `a_call_does_not_run_on_its_commit_by_another_executor` (text unchanged) | The rival now gets the call only once the deaf executor's session has lapsed. | Passes, but may test less; not checked by a planted bug. |
+
+### Copies, checksums in memory, and links
+| test | change and why | verdict |
+|---|---|---|
+| transport `wire.rs`, all | Speak through a peer written from the document, since records are no longer TLS's | Right; as strict |
+| `our_records_are_tls_and_so_are_our_key_updates` | Renamed; also demands key updates | Stricter |
+| transport `relayed.rs` | A valve can drip | The old tests assert the same |
+| `a_crashed_epoch_is_packed_after_its_day_and_answers_as_before` | Bound 32 -> 45 bytes | Right: just the 5 of the tag and the 8 of the salt |
+| `disks::spoil` | Sums the entry anew, or followers would refuse it | Right; the other form has its own test |
+| `assert_disputed` | Demands an elected leader that does not serve | Right: the old one demanded the bug |
+| admin's test of `DISPUTED` | One more case | Stricter |
+| the simulator's loads | Ask by name, as programs do | Right |
+| `Acks` literals, `only_so_many_requests_wait`, the client's bench, a helper in copies.rs | Types only | Same |
+| `Unapplied::of_entry`'s assertion | Compares the start alone, since the checksum is cut off | Still identifies the entry |
+| `a_dial_that_waits_for_a_greeting_finds_that_the_machine_was_reset` (new) | In this reading: it checks that the reset went unheard before it lifts the filter, so that no probe can come between | As strict. It still uses real time: 9 s for a probe due in 1 s |
+| two helpers in `disks` | In this reading: they take a scene or a setup | Same |
+
+### Reads in real time, fences, and lost homes
+| test | change and why | verdict |
+|---|---|---|
+| `scale::busy_gateways_keep_to_their_packets_and_cross_the_grid_in_one_period` | Bound of 7 periods for 5: the stamp adds two crossings | As strict. The slack is still one period, over six crossings and not four. It measures 73 ms of the 84 allowed; with the gateways put out of phase it measured 102 ms and failed |
+| `calls::sharing::a_section_that_waits_for_a_line_which_an_older_call_keeps_is_queued` | Waits 76 ms for 60 | As strict. The 16 ms are exactly the stamp's round trip, so the home has the same 60 ms. Same assertions |
+| `timeouts::a_call_that_is_made_just_after_a_pause_times_out_as_usual` | Names the root, not home 0 | Right: the root is now asked first. Same time bound |
+| `traps::trap_07_not_found_is_never_concluded_from_a_stale_view` | It needed the stale read that is now forbidden | Right, and it demands more |
+| `lines::a_retry_fetches_in_one_round_what_the_last_try_read` | 2 round trips for 3 | Stricter |
+| Three tests of a process's own commit in `lines.rs` | No two open tries to make it "busy" | Right: that mode is gone |
+| `depose_unbeknown_to`, twice | Lets stamps through | Right: its users would only wait for the root |
+| Three tests in `fences.rs` and two in `calls/aftermath.rs` on what a try or call saw of a fence | The looking try opens before the root falls silent | Right. Same assertions |
+| `calls::aftermath::nor_if_its_executor_was_still_catching_up_with_an_earlier_call` | Renamed and restaged; `seen == None` became `seen != Some(5)`, which the author's list omits | Acceptable: the earlier call reads another word, and 5 is the one wrong answer |
+| `detach` to `detach_at_once`, in tests and the nemesis | A leaver in mid-commit is no longer fenced at once | Right: it keeps the harder case |
+| Planted `OwnCommitUnseen` | Gone with its mechanism; two new ones | Right |
+| The two tests of late-fenced-write and unchanged-then-fenced-write that are expected to fail (the reader's change) | Their staging is fixed, so they now suspend the home | The old staging is a passing test, at 13 moments, with and without cells. **No third person has checked this** |
+| `a_dead_copys_write_is_not_applied_long_after_the_original_has_left`, `…though_its_fence_cannot_be_logged`, the coordinator's bench (the reader's change) | Helpers drawn out; the bench fills the new field | Same steps and assertions |
+| The simulated operator in a salvage (`seed/mod.rs`, the reader's change) | The fixes shifted the seeds. In seed 284 the operator ordered a force for 30 s of a root that had no leader, since it waited for the operator's word on an emptied disk. The operator now gives that word in the same loop | Same deadline and demands. Seed 284 and 150 reckless seeds pass. **No third person has checked this** |
+
+### Memory, room and copies
+| test | change and why | verdict |
+|---|---|---|
+| `bounds.rs`, now `bounds/main.rs` | Moved; its allocator also counts pages. | Only additions. |
+| `holdfast-structure`, `crates()` | Ignores `holdfast-known`, as a dev-dependency alone. | Accepted: every other edge still counts. |
+| `steps.rs`, `puppets.rs` | A new result type and a new field. | As strict. |
+| `World::start` | Panics if a start is refused. | Right: every run with a memory limit now checks that too. |
+| `limits::one_old_disk` | The second node is away, with one image in both runs. | Right. The runs now differ only in the write, and both assertions are unchanged. |
+| `limits::one_stands_still` | The paused node is cut off too, and node 0 dies at the same time in both runs. | Right. The harmless run is harder than before, and must still answer. |
+| `old_directories_do_not_go_on_...` | Also waits for `status` to name node 3 as needed. | Only an addition; it waits for a state, not a time. Read, not run. |
+| `long_walks_find_nothing_without_the_spare_rules` | One rule left its list. | Right. `no_admission_is_logged_behind_a_pending_change` demands, exhaustively, that the scope holds with the rule and fails without it, and passes. |
+
+### What the second readings changed
+| test | change and why | verdict |
+|---|---|---|
+| `a_call_does_not_run_on_its_commit_by_another_executor` | Text unchanged, but the rival now got the call only after the deaf executor had dropped it too | **Tested nothing:** it passed with its guards taken out. Restaged, so that the witness gives the session up first. Same assertions; it now fails without those guards. The restaging has had no further reader |
+| calls/plain.cpp, `is_in_place` | Also accepts the test's own executor thread | Right. The old one demanded what is not promised. A declined call still fails it, since that runs on the caller's thread. In such a run it does not show that a body travels to another process |
+| `less_than_sixteen_mebibytes_commit_as_a_few_single_bytes_of_each_page` | 7.3 MiB in 1.1 million pages, for 16 MiB in 5.6 million; expected to fail | Accepted as a showing of the open bug. **Not as strict** as a test of a cure: tighter packing would pass it and leave the old pattern refused. The bug's file keeps both patterns |
+| `so_is_one_whose_witness_failed_over_between_the_two`, `no_restart_winds_back_the_programs_own_heap` | No longer expected to fail | Stricter. The first fails if a superseded executor's calls are handed on at once |
+| `no_call_reads_the_executors_variables`, `what_leaves_no_such_pointer_is_saved`, `dismiss`, the heap's helper `free` | Additions, a message, a type | As strict, or stricter |
+| fences: the two that are expected to fail | Staged with a suspended home, since the old staging is fixed | Right. Same demand and message. The old staging passes at 13 moments, and demands that some send a prepare |
+| fences: two helpers drawn out; the coordinator's bench | A new field | Same |
+| `a_woken_twin_and_an_empty_disk_in_a_pair_*`, `a_woken_twin_an_old_disk_and_one_*` | Also an old disk; the twin runs a second first | Right. The first now excuses only its last assertion |
+| `two_old_disks_wait_for_the_third`, `a_node_that_was_given_up_and_never_stopped_*` | Also after a kill | Stricter |
+| `disks::intact_entries_behind_*` (2) | Demand the wait before the word, and in one round no word | Stricter |
+| `limits::one_old_disk`, `one_stands_still` | The two runs made alike | Right; same assertions |
+| `long_walks_find_nothing_without_the_spare_rules` | One rule left its list | Right: a new test demands that rule |
+| `old_directories_do_not_go_on_*`, storage's `live`, `an_order_to_force_the_witness_on_loses_no_call` | One more demand each | Stricter |
+| `a_candidate_does_not_win_if_a_quorum_of_damaged_disks_*` | Wins beside one damaged disk, not none | Stricter |
+| three of `forced::`, `twins_that_slept_through_a_force_*` | A write that only one side has | Stricter. The twins' test awaits a whole cluster after its later forces only at its end, since it holds one replica's messages back |
+| `a_dial_that_waits_for_a_greeting_*` | A check moved before the filter is lifted | As strict, with one race fewer |
+| the seeds' salvage (`Runner::force`) | The operator also gives the word that the root waits for | Accepted: only on spoiled nodes, after the oracle has judged, and the demands are the same. The real command would force a leaderless root instead, which these seeds do not do |
+| `disks`' two helpers, `Drive::spoils`, `World::thaw` | Parameters and new faults | Same |
