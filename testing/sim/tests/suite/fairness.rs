@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Job, Program};
+use holdfast_sim::world::{Envelope, Job, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, World};
 use holdfast_wire::Peer;
-use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
 
 use crate::regressions::slow_section;
 use crate::stage::*;
@@ -235,4 +235,39 @@ fn the_status_names_the_line_that_sections_wait_for() {
     line_up(&mut world, a, 30, 0);
     world.run_for(UNHINDERED);
     assert_eq!(status_of(&world, 0).longest_lines, [(X, 30)]);
+}
+
+/// Locks the word at home 0. Returns the decision that unlocks it, which is held back.
+fn lock(world: &mut World, peer: Peer, at: u64) -> Envelope {
+    let before = world.intercepted().len();
+    world.spawn(peer, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [at, Y + at].into_iter().for_each(|at| put(&mut attempt, at, 1));
+        attempt.commit().await
+    });
+    world.run_for(5 * MILLI);
+    world.intercepted()[before..].iter().find(|it| is_decision(it, 0)).expect("it has been decided").clone()
+}
+
+/// The younger has its turn on one line and waits for another, when the older comes for both.
+#[test]
+fn two_first_tries_do_not_wait_for_each_other() {
+    let (mut world, a, b) = stage();
+    let [first, second] = [X, X + LINE_BYTES as u64];
+    let mut older = world.perform(b, async |program| program.begin(Mode::Writing));
+    world.intercept(|it| is_decision(it, 0) || is_settling(it));
+    let [unlock_first, unlock_second] = [first, second].map(|at| lock(&mut world, a, at));
+    let younger = world.spawn(b, async move |program| bump(&program, &[second, first], 0).await);
+    world.run_for(2 * MILLI);
+    // A turn that nobody else waits for would lapse at once.
+    world.spawn(b, async move |program| bump(&program, &[second], 0).await);
+    world.run_for(60 * MILLI);
+    world.deliver(&unlock_second);
+    world.run_for(2 * MILLI);
+    let older = world.spawn(b, async move |_| older.read(first, &mut [0; 2 * LINE_BYTES]).await);
+    world.run_for(2 * MILLI);
+    world.deliver(&unlock_first);
+    world.stop_intercepting();
+    let have_ended = world.run_until(100 * MILLI, |_| older.is_done() && younger.is_done());
+    assert!(have_ended, "they wait for each other");
 }

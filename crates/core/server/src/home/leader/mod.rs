@@ -406,6 +406,7 @@ impl Leader {
         self.calls.lapse(Facts::new(&self.interests.busy, state, cx));
         let (reads, mut source) = self.reading();
         reads.expire_waiting(&mut source, state, cx);
+        reads.tell_places(&mut source, cx);
         self.latecomers.challenge(cx);
         self.forgetting.tick(&state.books.commits, self.clock.time(), cx);
         self.allowances.tick(&cx.timers, cx.clock.now);

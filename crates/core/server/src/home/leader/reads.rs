@@ -246,13 +246,17 @@ impl Reads {
         }
     }
 
-    pub fn serve_waiting(&mut self, source: &mut Source, state: &State, cx: &mut Host) {
-        for waiter in std::mem::take(&mut source.interests.claims.dismissed) {
+    fn note_dismissals(&mut self, claims: &mut Claims) {
+        for waiter in std::mem::take(&mut claims.dismissed) {
             if let Some(parked) = self.requests.get_mut(&waiter) {
                 parked.dismissed = true;
                 self.stirred.push(waiter);
             }
         }
+    }
+
+    pub fn serve_waiting(&mut self, source: &mut Source, state: &State, cx: &mut Host) {
+        self.note_dismissals(&mut source.interests.claims);
         let mut pages = std::mem::take(&mut source.interests.claims.stirred);
         pages.sort_unstable();
         pages.dedup();
@@ -264,6 +268,16 @@ impl Reads {
             if let Some(parked) = self.take(waiter) {
                 self.attempt(waiter, parked, source, state, cx);
             }
+        }
+    }
+
+    /// An older section may have come since a read began to wait, or the lock that was in doubt may have gone. Nothing tries that read
+    /// again, so its section would keep its other turns, and the older one may be waiting for just those.
+    pub fn tell_places(&mut self, source: &mut Source, cx: &mut Host) {
+        // A read that has just lost its place must not get another.
+        self.note_dismissals(&mut source.interests.claims);
+        for (&waiter, parked) in self.requests.iter_mut().filter(|(_, parked)| parked.told < Told::Queued) {
+            parked.tell_its_place(waiter, source, cx);
         }
     }
 
