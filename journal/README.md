@@ -121,9 +121,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [bad-block-ahead](bug-bad-block-ahead.md), [bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md),
 [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md),
 [commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md), [copy-inside-a-directory](bug-copy-inside-a-directory.md),
-[copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
-[dead-callers-batch-late](bug-dead-callers-batch-late.md), [discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md),
-[dispute-ends-unsettled](bug-dispute-ends-unsettled.md), [disputed-reads](bug-disputed-reads.md), [down-wrong-pid](bug-down-wrong-pid.md),
+[copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md), [crossed-turns](bug-crossed-turns.md),
+[damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md), [dead-callers-batch-late](bug-dead-callers-batch-late.md), [discarded-serve](bug-discarded-serve.md),
+[dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md), [disputed-reads](bug-disputed-reads.md), [down-wrong-pid](bug-down-wrong-pid.md),
 [draft-dropped-for-less](bug-draft-dropped-for-less.md), [edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md),
 [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [endless-copy](bug-endless-copy.md), [executor-static](bug-executor-static.md), [executor-undo](bug-executor-undo.md),
 [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
