@@ -23,7 +23,7 @@ The sum of 1 s and 2 s has no slack, so by reasoning these are left too. None wa
 
 - A `fence_ms` below 3,000, or clocks that run at different rates.
 - A batch whose caller has died: a home other than its witness accepts it for 4 s, which is 1 s past the caller's fence.
-- A beat that ends a long silence, if the root's leader fails before it has logged that, or if a cell's relay answers it while the fence is being logged.
+- A beat that ends a long silence, if the root's leader fails before it has logged that, or if a cell's relay answers it while the fence is being logged. A relay that has stalled for nearly 3 s can also answer a beat with an earlier pulse.
 
 **Test.** `fences::a_program_that_leaves_in_mid_commit_is_not_fenced_while_its_prepare_can_be_accepted`, `a_live_programs_prepare_is_refused_from_the_moment_of_its_fence` and `a_beat_that_comes_too_late_to_stop_the_fence_lets_no_prepare_out`.
 For the rest, `fences::a_prepare_is_refused_from_the_moment_of_its_fence` (the home's clock) and `nor_is_it_just_after` (a copy) are expected to fail.

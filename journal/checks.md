@@ -260,4 +260,17 @@ The last four have had no second reader.
 | three of `forced::`, `twins_that_slept_through_a_force_*` | A write that only one side has | Stricter. The twins' test awaits a whole cluster after its later forces only at its end, since it holds one replica's messages back |
 | `a_dial_that_waits_for_a_greeting_*` | A check moved before the filter is lifted | As strict, with one race fewer |
 | the seeds' salvage (`Runner::force`) | The operator also gives the word that the root waits for | Accepted: only on spoiled nodes, after the oracle has judged, and the demands are the same. The real command would force a leaderless root instead, which these seeds do not do |
+| `a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do` | Restarts every node, not only the home's | Right: whether the root waited depended on whether the survivor's admission had ended, and either outcome is allowed. Every assertion is the same |
+| `holdfast-structure`'s helper for files | Takes an extension | Same |
 | `disks`' two helpers, `Drive::spoils`, `World::thaw` | Parameters and new faults | Same |
+
+### Removed tests that the tables above name only in part
+| removed | what stands for it |
+|---|---|
+| `a_dismissed_member_stands_in_for_one_that_is_given_up` | Nothing: it went with dismissal. |
+| `a_home_that_was_once_forced_on_is_intact_again`, `discarded_replicas_that_are_the_home_again_deny_no_commit_to_a_program`, `a_forced_root_excuses_no_write_from_after_its_home_was_forced_on` | Nothing commits after a `force` any more. `salvage::` demands that, and `--forces` excuses no loss in the real cluster. |
+| `a_receipt_from_before_a_later_runs_zeroes_opens_nothing`, `a_restore_that_never_opened_the_cluster_makes_good_what_a_forced_home_has_lost`, `so_does_one_that_began_after_the_root_was_forced_on` | `a_salvage_of_a_half_restored_cluster_yields_no_backup`. No restore goes into a forced cluster. |
+| `a_try_that_failed_takes_effect_if_only_a_deposed_leader_is_left` | `a_try_that_failed_takes_no_effect_though_only_a_deposed_leader_is_left` |
+| `after_a_force_a_witness_denies_only_the_tries_of_later_epochs` | `a_force_puts_only_the_earlier_epochs_in_doubt`. A salvage tells no outcome. |
+| `forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile`, `forcing_a_lost_home_takes_back_no_slot_that_was_zeroed_meanwhile` | `forcing_a_lost_home_brings_back_its_slot_whatever_was_waiting_to_write_it` |
+| `nor_what_forcing_only_a_home_has` | `a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do` |

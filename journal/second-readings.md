@@ -143,6 +143,7 @@ By reading, unless it says staged. No lost write, wrong answer or new hang was f
 - **End records.** The scrubber cannot take a record that is being written for an old one, since the log holds the recorder meanwhile. A segment's end that is torn, beside a whole first frame of the next, is no hole.
 - **`status` of waits, markers, `up`, salvage's paths, fetches' ages, subtractions and dropped drafts:** nothing found.
 - **Prepares that wait for an answered beat.** No commit is left waiting once a beat is answered.
+- **Reads that are queued at a tick.** Looking again prolongs no claim, and gives no dismissed read a place. It costs the square of the number of shared readers that wait at one page, at each tick; that was not measured.
 - **C++:** the watch's table is never searched while empty or full, and a free drops only its own block's notes.
 - **Collections of layout 1.** The hash and its seeds are the former release's at every depth, also through a split. The test makes its map by changing a handle's version; no backup of the former release was read.
 
