@@ -17,7 +17,7 @@ use super::interests::Interests;
 use super::reply;
 use crate::home::busy::{BusyLines, is_of_call};
 use crate::home::claims::{Claims, Waiter};
-use crate::home::locks::{Access, Mode};
+use crate::home::locks::{Access, Locks, Mode};
 use crate::home::state::State;
 use crate::host::Host;
 
@@ -59,10 +59,8 @@ impl Parked {
         let now = cx.clock.now;
         let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
         // A section that is ahead is alive, but a lock may be in doubt at a home that is lost, and the read must then time out.
-        let may_be_in_doubt = |lines: &Lines| {
-            claims.moved_at(lines.page).is_none_or(|at| now >= at + cx.timers.stall)
-                && all_lines().any(|lines| source.locks.blocks(lines, Mode::Write))
-        };
+        let may_be_in_doubt =
+            |lines: &Lines| stands_still(lines.page, claims, cx) && meets_lock(read, source.locks);
         let behind = all_lines()
             .find(|&lines| claims.is_behind_older(lines, *age, *claim) || executors.is_kept(lines));
         let (told, word) = if let Some(lines) = behind.filter(|lines| !may_be_in_doubt(lines)) {
@@ -81,6 +79,15 @@ impl Parked {
         }
     }
 
+    /// Whether [`Parked::tell_its_place`] is sure to have no news, since a lock may be in doubt. Thousands can wait so for long, and
+    /// to find each one's place would take a pass over its page's whole queue.
+    fn stays_in_doubt(&self, source: &Source, cx: &Host) -> bool {
+        let HomeRequest::Read(_, read) = &self.request else { return false };
+        (self.told == Told::InLine || read.when.claims())
+            && read.extents.iter().all(|extent| stands_still(extent.page, &source.interests.claims, cx))
+            && meets_lock(read, source.locks)
+    }
+
     fn is_due(&self, claims: &Claims, now: Now) -> bool {
         let has_moved = |page| claims.moved_at(page).is_some_and(|at| now < at + MAX_WAIT);
         match &self.request {
@@ -92,6 +99,14 @@ impl Parked {
             _ => true,
         }
     }
+}
+
+fn stands_still(page: PageNo, claims: &Claims, cx: &Host) -> bool {
+    claims.moved_at(page).is_none_or(|at| cx.clock.now >= at + cx.timers.stall)
+}
+
+fn meets_lock(read: &Read, locks: &Locks) -> bool {
+    read.extents.iter().any(|&extent| locks.blocks(extent.into(), Mode::Write))
 }
 
 #[derive(Default)]
@@ -277,7 +292,9 @@ impl Reads {
         // A read that has just lost its place must not get another.
         self.note_dismissals(&mut source.interests.claims);
         for (&waiter, parked) in self.requests.iter_mut().filter(|(_, parked)| parked.told < Told::Queued) {
-            parked.tell_its_place(waiter, source, cx);
+            if !parked.stays_in_doubt(source, cx) {
+                parked.tell_its_place(waiter, source, cx);
+            }
         }
     }
 
