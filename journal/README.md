@@ -102,18 +102,19 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 Each says how the bug showed, its cause, the fix, the test and the cost. [cost-of-fixes](cost-of-fixes.md) sums the costs up, and [second-readings](second-readings.md) has the attempts to break the fixes.
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
-[16-MiB-refused](bug-16-MiB-refused.md), [batched-doubt](bug-batched-doubt.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
-[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
-[false-conflicts](bug-false-conflicts.md), [fenced-by-own-write](bug-fenced-by-own-write.md), [forged-time](bug-forged-time.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
-[id-before-snapshot](bug-id-before-snapshot.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
-[late-machine-failover](bug-late-machine-failover.md), [limping-program-starves](bug-limping-program-starves.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
-[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
-[narrow-link-in-cells](bug-narrow-link-in-cells.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
-[own-allocator-rewound](bug-own-allocator-rewound.md), [procedure-reads-globals](bug-procedure-reads-globals.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md),
-[program-bits-uncapped](bug-program-bits-uncapped.md), [program-oom-aborts](bug-program-oom-aborts.md), [pure-function-misuse](bug-pure-function-misuse.md),
-[reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [refound-from-first-file](bug-refound-from-first-file.md), [rejected-majority](bug-rejected-majority.md),
-[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
-[twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unfenced-sleeper](bug-unfenced-sleeper.md).
+[16-MiB-refused](bug-16-MiB-refused.md), [added-node-never-answers](bug-added-node-never-answers.md), [batched-doubt](bug-batched-doubt.md),
+[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
+[every-section-needs-the-root](bug-every-section-needs-the-root.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
+[forged-time](bug-forged-time.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [id-before-snapshot](bug-id-before-snapshot.md),
+[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-machine-failover](bug-late-machine-failover.md),
+[limping-program-starves](bug-limping-program-starves.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
+[lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
+[node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
+[procedure-reads-globals](bug-procedure-reads-globals.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-bits-uncapped](bug-program-bits-uncapped.md),
+[program-oom-aborts](bug-program-oom-aborts.md), [pure-function-misuse](bug-pure-function-misuse.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
+[refound-from-first-file](bug-refound-from-first-file.md), [rejected-majority](bug-rejected-majority.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
+[slow-link-never-commits](bug-slow-link-never-commits.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
+[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unfenced-sleeper](bug-unfenced-sleeper.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md),
@@ -144,11 +145,11 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [recovery-waits-for-all](bug-recovery-waits-for-all.md), [removed-node-old-disk](bug-removed-node-old-disk.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md),
 [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
 [results-pile-up](bug-results-pile-up.md), [rotten-memory](bug-rotten-memory.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md),
-[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md), [shut-window](bug-shut-window.md),
-[silent-forced-root](bug-silent-forced-root.md), [slow-procedure](bug-slow-procedure.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md),
-[spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stale-end-record](bug-stale-end-record.md), [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md),
-[stale-null](bug-stale-null.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md),
-[started-elsewhere](bug-started-elsewhere.md), [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md),
+[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
+[short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md),
+[slow-procedure](bug-slow-procedure.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stale-end-record](bug-stale-end-record.md),
+[stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md), [stale-null](bug-stale-null.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md),
+[start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md), [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md),
 [suspended-program-commits](bug-suspended-program-commits.md), [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md),
 [test-became-its-own-executor](bug-test-became-its-own-executor.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),
 [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twins-under-forced-root](bug-twins-under-forced-root.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md),

@@ -1,6 +1,6 @@
 # narrow-link-in-cells: with cells, a large section on a narrow link changes its gateway in every try (open)
 
-**How it shows.** With cells, a section that takes a second or more to send never commits. Nothing of it appears.
+**How it shows.** With cells, a section that takes a second or more to send seldom commits. Nothing of a failed try appears.
 
 **Cause.** The link's heartbeats queue behind the data, so the program takes its gateway for silent, and sends the barriers another way.
 

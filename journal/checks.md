@@ -264,6 +264,14 @@ The last four have had no second reader.
 | `holdfast-structure`'s helper for files | Takes an extension | Same |
 | `disks`' two helpers, `Drive::spoils`, `World::thaw` | Parameters and new faults | Same |
 
+### The last changes
+| test | change and why | verdict |
+|---|---|---|
+| `a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do` | Restarts all nodes, not only the home's | The old one was wrong: by condition 5 the root may go on once the survivor's admission has ended. Now no replica has kept running, so it must wait whatever the timing. Every assertion is the same: as strict about salvage. It no longer has running members beside the empty disks; `two_of_five_that_kept_running_go_on_beside_an_empty_disk_once_all_answer` has a like case. Read, not run |
+| `a_call_does_not_run_on_its_commit_by_another_executor` | Restaged | Stricter. It fails with both `has_vouched` and `has_calls_of` taken out. With only the first out it passes |
+| `spawn_raise`, `send_about_x`, the test executor | Made public; one more procedure | Same |
+| `calls::circles` (2), `two_first_tries_*`, `and_one_that_would_have_lapsed_*`, `a_section_that_only_subtracts_*`, `an_empty_peer_does_not_keep_*` | New | Each was seen to pass, and to fail with the fixes switched off. All run on simulated time |
+
 ### Removed tests that the tables above name only in part
 | removed | what stands for it |
 |---|---|

@@ -149,3 +149,14 @@ By reading, unless it says staged. No lost write, wrong answer or new hang was f
 
 **Not reviewed.**
 Nothing ran on real processes, and no C++ was built. After the fix, the simulator's `calls::`, `seeds_with_calls_pass` and `hundreds_of_seeds_*` passed (89 tests); the rest of its suite and `planted::` were not run. The verdicts are from the diffs, but for the first row and the fourth.
+
+## The last changes
+By reading, unless it says staged. No lost write, wrong answer, lost claim or starvation was found.
+- **Reads that are queued at a tick.** Those at the front were tried at each tick already, so the oldest section loses nothing new. Looking again prolongs no claim. Staged: 3,840 and 8,000 sections behind two locks in doubt on one page. Each commits in its first try once the locks go, but see below.
+- **Fetches' ages.** No call has ticket 0, and an urge can only make a fetch older.
+- **Held calls.** One is handed out only after a sending with a young echo. It ends by a withdrawal, a commit or the fence, and counts toward the bound on waiting bytes.
+- **Subtractions and drafts.** Zeroing whole pages needs no credit, and a free that lacks credit is told to try again, never `HF_NO_SPACE`. A replica that has dropped its draft takes a later state, is sent a copy, or reads its disk again.
+
+**Not reviewed.**
+Nothing ran on real processes. `a_draft_that_was_dropped_*` and the test of hung-checkpoint-withholds were not run. The README's "2% of the sections" is in neither the bugs' files nor the list of promises, and was not checked.
+After the fix, 155 tests of the simulator (`fairness`, `calls`, `golden`, `doubts`, `starved`, `regressions`, `lines`), `seeds::`, `planted::` and the server's clippy passed. The rest was not run.

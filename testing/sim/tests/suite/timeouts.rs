@@ -81,3 +81,22 @@ fn a_read_with_a_short_timeout_behind_a_slow_section_does_not_blame_the_home() {
     });
     assert!(matches!(read, Err(Failure::Conflict(_))), "{read:?}");
 }
+
+/// The stamp takes most of the timeout. To call that a conflict would have the section run again, and end the same way, for ever.
+#[test]
+fn a_section_whose_timeout_is_too_short_for_its_stamp_and_its_first_read_ends() {
+    let setup =
+        holdfast_sim::Setup { latency: 40 * MILLI, jitter: false, ..holdfast_sim::Setup::new(5, 2, 3) };
+    let (mut world, a, _) = stage_with(setup);
+    let ends = (100..400).step_by(20).map(|timeout_ms| {
+        let section = world.spawn(a, async move |mut program| {
+            program.timeout = Duration::from_millis(timeout_ms);
+            run(&program, Mode::Writing, async |attempt| get(attempt, Z + timeout_ms * 4096).await).await
+        });
+        assert!(world.run_until(5 * SECOND, |_| section.is_done()), "with {timeout_ms} ms it still runs");
+        world.finish(section)
+    });
+    let ends = Vec::from_iter(ends);
+    assert!(ends.iter().any(|it| matches!(it, Err(Failure::Unavailable(GroupId::Home(_))))), "{ends:?}");
+    assert_eq!(ends.last(), Some(&Ok(0)));
+}
