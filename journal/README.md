@@ -102,7 +102,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 Each says how the bug showed, its cause, the fix, the test and the cost. [cost-of-fixes](cost-of-fixes.md) sums the costs up, and [second-readings](second-readings.md) has the attempts to break the fixes.
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
-[16-MiB-refused](bug-16-MiB-refused.md), [added-node-never-answers](bug-added-node-never-answers.md), [batched-doubt](bug-batched-doubt.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md), [batched-doubt](bug-batched-doubt.md),
 [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
 [every-section-needs-the-root](bug-every-section-needs-the-root.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
 [forged-time](bug-forged-time.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [id-before-snapshot](bug-id-before-snapshot.md),
