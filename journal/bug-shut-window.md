@@ -1,4 +1,4 @@
-# A follower got nothing for seconds after a short cut
+# shut-window: a follower got nothing for seconds after a short cut
 
 **How it showed.** A follower was cut off for 2.5 s. Two seconds after that had healed the other follower died, and a section took 11 s.
 

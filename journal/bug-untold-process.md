@@ -1,4 +1,4 @@
-# A given-up process was never told, and never named
+# untold-process: a given-up process was never told, and never named
 
 **How it showed.** A hung node was given up. The others lost power again, and it woke. All members ran, `status` named nobody, and the root had no leader.
 
