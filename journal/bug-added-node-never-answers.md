@@ -1,9 +1,12 @@
-# added-node-never-answers: with cells, the root waits for a new node that runs (open)
+# added-node-never-answers: the root waited for a new node that ran
 
-**How it shows.** In `--upheavals` seed 80301241, a cluster with three cells has removed seven of its nodes, which are off. Node 12 is added. A tenth of a second later all nodes restart, one voter with an empty disk, which the operator gives up. The root has no leader to the end of the run. No write is lost.
+**How it showed.** In `--upheavals` seed 80301241, node 12 is added to a cluster with cells, and a tenth of a second later all nodes restart. The root had no leader to the end of the run. No write was lost.
 
-**Cause.** Only partly traced. Since [former-three](bug-former-three.md) the root's recovery needs more than half of the nodes that are not its members, and here that is node 12 alone. The candidate probes it twenty times a second, and node 12, which runs, never sends an account. We have not found whether the probes are lost in the cells or ignored, nor whether giving node 12 up would end the wait.
+**Cause.** Since [former-three](bug-former-three.md) the root's recovery needs more than half of the nodes that are not its members, here node 12 alone. Other members had noted that node and the candidate had not. Their accounts told it how many nodes there were, but not where, so its probes went nowhere.
+Without cells the new node's own reports open a connection to the candidate, which hid this.
 
-**Why it is open.** It was found last, and no fix has been tried.
+**Fix.** A probe says how many nodes its sender knows of. A node that knows more sends their addresses, directly and not through the cells.
 
-**Test.** `open::the_root_recovers_in_cells_just_after_a_node_was_added`, which runs that seed. It is expected to fail.
+**Test.** `absentees::the_root_recovers_just_after_a_node_was_added_that_its_candidate_has_not_noted`, with and without cells. It replaces the test that ran the seed. The seed passed too, with nothing but this fix added.
+
+**Cost.** One number in each probe, and a new message in wire version 38.

@@ -1,9 +1,12 @@
-# added-node-not-named: the root waits for a dead new node that `status` does not name (open)
+# added-node-not-named: the root waited for a dead new node that `status` did not name
 
-**How it shows.** In `--repairs` seed 80412109, node 1 of three is dead. Node 3 is added, and later node 4. At that moment all lose power, and node 4 dies again for good. The operator gives up node 1, the only one that is named, and the root has no leader to the end of the run. No write is lost.
+**How it showed.** In `--repairs` seed 80412109, node 4 is added, all lose power at that moment, and node 4 dies for good. The operator gave up the nodes that were named, and the root had no leader to the end of the run. No write was lost.
 
-**Cause.** Only partly traced. Since [former-three](bug-former-three.md) the root's recovery needs more than half of the nodes that are not its members, so here both 3 and 4. The candidate keeps probing node 4, but the list of awaited nodes never has it. We have not found why, nor tried whether giving node 4 up ends the wait.
+**Cause.** Only node 3, which is no member, had noted node 4, and only the candidate asks such nodes. Two members had the same log, and `status` read what the root needs from the one that did not stand.
+Nor could node 4 have been given up: the view that the command was shown lacked it, so it would have said that there is no such node.
 
-**Why it is open.** It was found last, and no fix has been tried.
+**Fix.** The members [learn of such nodes](bug-added-node-never-answers.md) from whomever they probe, the candidate among them, so all need the same. The view that a node shows the operator has those nodes too.
 
-**Test.** `open::the_operator_is_told_of_a_new_node_that_died_before_the_root_recovered`, which runs that seed. It is expected to fail.
+**Test.** `absentees::the_operator_is_told_of_a_new_node_that_died_before_the_root_recovered`. It replaces the test that ran the seed. The seed passed too, with nothing but this fix added.
+
+**Cost.** None besides.

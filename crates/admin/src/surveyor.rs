@@ -253,6 +253,6 @@ fn take_newer(view: &mut View, other: View) {
     if other.version > view.version {
         *view = other;
     } else if view.version == 0 {
-        view.nodes.extend(other.nodes.into_iter().skip(view.nodes.len()));
+        view.learn_of_nodes(&other.nodes);
     }
 }

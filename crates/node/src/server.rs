@@ -46,8 +46,8 @@ pub struct Server {
     metrics: Metrics,
     meter: Meter,
     origin: Instant,
-    /// The version of the view whose addresses the endpoint has.
-    addressed: Option<u64>,
+    /// The version of the view whose addresses the endpoint has, and how many those are.
+    addressed: Option<(u64, usize)>,
     denials_muted_until: Now,
     links_sampled_at: Now,
     has_spare_cores: bool,
@@ -209,7 +209,8 @@ impl Server {
         let endpoint = &mut self.endpoint;
         endpoint.set_history(&self.node.note().history);
         endpoint.set_registered_at(self.node.registered_at());
-        if self.addressed.replace(view.version) != Some(view.version) {
+        let addressed = Some((view.version, view.nodes.len()));
+        if std::mem::replace(&mut self.addressed, addressed) != addressed {
             endpoint.follow_view(view);
         }
         self.node.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));

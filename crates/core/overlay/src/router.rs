@@ -80,6 +80,7 @@ fn goes_by_envelope(message: &Message) -> bool {
     !matches!(
         message,
         Message::Replica(_)
+            | Message::Nodes(_)
             | Message::Probe(_)
             | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. })
     )

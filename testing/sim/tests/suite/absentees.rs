@@ -1010,6 +1010,54 @@ fn members_that_kept_running_outlast_an_outage_beside_a_dead_node_that_is_no_mem
     assert_serves(&mut world, 1);
 }
 
+/// A node is added, and all lose power before the `deaf` ones have noted it.
+fn stage_an_unheard_newcomer(mut world: World, deaf: &'static [NodeId]) -> World {
+    let nodes = world.nodes().len();
+    let is_view = |it: &Envelope| matches!(it.message, Message::FromRoot(_));
+    deaf.iter().for_each(|&node| world.set_note_stuck(node, true));
+    world.intercept(move |it| is_view(it) && deaf.iter().any(|&node| it.to == Peer::Node(node)));
+    resize(&mut world, 1, &[]);
+    assert!(world.run_until(SECOND, |world| world.nodes().len() > nodes));
+    world.run_for(100 * MILLI);
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    deaf.iter().for_each(|&node| world.set_note_stuck(node, false));
+    world
+}
+
+/// The newcomer, node 3, is the only node that is no member. Node 0 stands, and has to learn where it is.
+#[test]
+fn the_root_recovers_just_after_a_node_was_added_that_its_candidate_has_not_noted() {
+    for cells in [0, 2] {
+        let mut setup = Setup::new(3, 2, 3);
+        setup.layout.cells = cells;
+        let (mut world, a, _) = stage_with(setup);
+        write(&mut world, a, X, 1);
+        let mut world = stage_an_unheard_newcomer(world, &[0]);
+        // So that the newcomer dials nobody.
+        world.intercept(|it| it.from == Peer::Node(3) && !matches!(it.message, Message::Replica(_)));
+        start_all(&mut world, 0..4);
+        let is_root_led = |world: &World| world.leader(GroupId::Root).is_some();
+        assert!(world.run_until(5 * SECOND, is_root_led), "{}", world.describe());
+        world.stop_intercepting();
+        assert_serves(&mut world, 1);
+    }
+}
+
+/// Only node 3, which is no member, has noted node 4. So only the candidate is told of it.
+#[test]
+fn the_operator_is_told_of_a_new_node_that_died_before_the_root_recovered() {
+    let mut world = stage_an_unheard_newcomer(stage_four().0, &[0, 1, 2]);
+    start_all(&mut world, 0..4);
+    assert_blocked(&mut world);
+    for node in 0..3 {
+        let shown = world.node(node).unwrap().status(true).view.unwrap();
+        assert_eq!((world.awaited(), shown.nodes.len()), (vec![4], 5));
+    }
+    assert!(world.give_up(&[4], 5 * SECOND), "{}", world.describe());
+    assert_serves(&mut world, 1);
+}
+
 #[test]
 fn words_on_two_nodes_add_up() {
     let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));

@@ -149,19 +149,3 @@ fn sections_on_different_lines_do_not_conflict_across_a_change_of_leader() {
     let result = commit(&mut world, a, attempt);
     known_issue("false-conflicts", "Conflict", || assert_eq!(result, Ok(())));
 }
-
-/// The cause is not staged yet, so a change of the protocol may shift the seed, and hide the bug without fixing it.
-#[test]
-fn the_root_recovers_in_cells_just_after_a_node_was_added() {
-    let options = holdfast_sim::seed::Options { upheavals: true, ..Default::default() };
-    let failure = holdfast_sim::seed::run(80301241, options).failure;
-    known_issue("added-node-never-answers", "the cluster is not whole", || assert_eq!(failure, None));
-}
-
-/// The same holds for this seed.
-#[test]
-fn the_operator_is_told_of_a_new_node_that_died_before_the_root_recovered() {
-    let options = holdfast_sim::seed::Options { repairs: true, ..Default::default() };
-    let failure = holdfast_sim::seed::run(80412109, options).failure;
-    known_issue("added-node-not-named", "the root has no leader", || assert_eq!(failure, None));
-}

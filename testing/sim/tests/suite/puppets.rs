@@ -154,7 +154,7 @@ impl Puppets {
 }
 
 fn probe(candidacy: Option<Candidacy>) -> ReplicaBody {
-    ReplicaBody::Probe { round: 1, candidacy, to_member: true }
+    ReplicaBody::Probe { round: 1, candidacy, to_member: true, nodes: u32::MAX }
 }
 
 fn raft(kind: &str, term: Term, log: Position) -> RaftMessage {
@@ -542,7 +542,7 @@ impl Puppets {
         let mut has_stood = false;
         for _ in 0..200 {
             for (node, message) in self.listen(5 * MILLI) {
-                let ReplicaBody::Probe { round, candidacy, to_member } = message.body else { continue };
+                let ReplicaBody::Probe { round, candidacy, to_member, .. } = message.body else { continue };
                 assert!(candidacy.is_some() || !to_member, "only a candidate makes a node host a replica");
                 has_stood |= candidacy.is_some();
                 if let Some(account) = account_of(node) {
@@ -1204,7 +1204,7 @@ fn a_node_that_is_asked_as_an_outsider_votes_only_for_a_log_with_the_last_change
     it.listen(MILLI);
     for (last, voted_in) in [(it.last, None), (changed_at, Some(9))] {
         let candidacy = Some(Candidacy { term: 9, last, among: 0 });
-        let sent = it.say(2, ReplicaBody::Probe { round: 1, candidacy, to_member: false });
+        let sent = it.say(2, ReplicaBody::Probe { round: 1, candidacy, to_member: false, nodes: u32::MAX });
         assert!(!it.incarnation.is_a_replica());
         assert_eq!(accounts_in(&sent).next().unwrap().voted_in, voted_in);
     }
@@ -1215,7 +1215,7 @@ fn a_vote_that_waits_for_the_disk_is_told_in_the_candidates_own_round() {
     let mut it = Puppets::around_leaderless(1);
     it.world.drive(1).stalled_until = it.world.now() + 100 * MILLI;
     it.votes_for(it.term + 1, it.last);
-    it.say(0, ReplicaBody::Probe { round: 1000, candidacy: None, to_member: false });
+    it.say(0, ReplicaBody::Probe { round: 1000, candidacy: None, to_member: false, nodes: u32::MAX });
     let rounds = it.listen(200 * MILLI).into_iter().filter_map(|(to, message)| match message.body {
         ReplicaBody::Account { round, .. } => Some((to, round)),
         _ => None,

@@ -129,7 +129,7 @@ fn a_probe_makes_a_node_host_a_group_only_if_it_is_asked_as_a_member() {
             batch: 0,
             seen_batch: 0,
             condition: Default::default(),
-            body: ReplicaBody::Probe { round: 0, candidacy: None, to_member },
+            body: ReplicaBody::Probe { round: 0, candidacy: None, to_member, nodes: u32::MAX },
         };
         world.deliver(&Envelope {
             from: Peer::Node(8),

@@ -73,6 +73,9 @@ pub enum Message {
     /// The operator's word that the root's recovery election is to go on without some nodes. Homes hear it by an
     /// [order](crate::view::orders::Step::GiveUp).
     GiveUp(Box<crate::view::absentees::Word>),
+    /// All the nodes that the sender knows of, for a replica of the root that has probed it and knows fewer. Its election may need
+    /// the others, and there is no view to tell it where they are.
+    Nodes(Vec<crate::layout::NodeInfo>),
 }
 
 /// Bytes that are not the encoding of the expected type.

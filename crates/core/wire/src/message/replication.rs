@@ -45,6 +45,8 @@ pub enum ReplicaBody {
         candidacy: Option<Candidacy>,
         /// The candidate counts the receiver among the members, so it needs it to have a replica.
         to_member: bool,
+        /// How many nodes' addresses the sender has. See [`Message::Nodes`](crate::Message::Nodes).
+        nodes: u32,
     },
     /// Answers a `Probe`.
     Account {

@@ -326,6 +326,13 @@ impl View {
         View { nodes: [&layout.nodes, added].concat(), ..View::initial(layout) }
     }
 
+    /// Adds those of another process's nodes that this copy lacks. Returns whether there were any.
+    pub fn learn_of_nodes(&mut self, nodes: &[NodeInfo]) -> bool {
+        let later = nodes.get(self.nodes.len()..).unwrap_or_default();
+        self.nodes.extend_from_slice(later);
+        !later.is_empty()
+    }
+
     /// Whether this may be the cluster that a file with so many nodes was written for.
     ///
     /// Nodes that start with empty directories and an older file, such as removed ones, know nobody who remembers the cluster,
