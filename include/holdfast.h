@@ -1,5 +1,6 @@
 /* Holdfast's C interface: one shared memory space across many machines, updated in
- * failure-atomic sections. Link with -lholdfast. docs/guides/c.md shows how to use it. */
+ * failure-atomic sections. Link with -lholdfast. docs/guides/c.md shows how to use it.
+ * The README's known issues list the open bugs against what is promised here. */
 #ifndef HOLDFAST_H
 #define HOLDFAST_H
 #include <stddef.h>
@@ -49,7 +50,8 @@ const char *hf_status_name(hf_status status);
 /* Waits up to 10 s for the cluster. End all sections before hf_detach. */
 hf_status hf_attach(const char *cluster_file, hf_space **space);
 void hf_detach(hf_space *space);
-/* The longest that any one call waits. 10,000 unless set. */
+/* The longest that any one call waits. 10,000 unless set. hf_run, hf_call and hf_each_* have it for
+ * each step. A commit that is in doubt gets 2 s more, and an hf_call as long as it takes. */
 void hf_set_timeout_ms(hf_space *space, uint32_t ms);
 /* The home of a page by this node's own map, with no network, numbered as in `holdfast status`.
  * UINT32_MAX outside the space. */

@@ -13,6 +13,7 @@ import sys
 OK, CONFLICT, FENCED, UNAVAILABLE, UNKNOWN, INVALID, NO_SPACE, DENIED, FORGOTTEN, CANCELLED = range(10)
 SHARED, COUNTERS = 64, 8
 GROUPS = [set(range(first, first + 4)) for first in (SHARED, SHARED + 4)]
+COMMON = SHARED + 8 + 32  # with the groups and the quiet ones; the registers above are each one process's own
 SECOND = 1_000_000
 
 Value = collections.namedtuple("Value", "writer version balance added")
@@ -269,10 +270,8 @@ class Check:
             edges[tag].append((clock, index))
             edges[clock, index].append((clock, index + 1))
         for t in tries:
-            if t.read_only or t.tag in self.committed:
-                earlier = bisect.bisect_left(returned, (t.begin - error, 0))
-                if earlier:
-                    edges[clock, earlier - 1].append(t.tag)
+            if earlier := bisect.bisect_left(returned, (t.begin - error, 0)):
+                edges[clock, earlier - 1].append(t.tag)
 
     def statuses(self):
         for t in self.tries.values():
@@ -332,7 +331,7 @@ class Check:
                 continue
             struck = fault["processes"]
             keys = {key for t in self.tries.values() for key in t.writes
-                    if t.process in struck and t.id and key < SHARED and t.sent < fault["in_force"]
+                    if t.process in struck and t.id and key < COMMON and t.sent < fault["in_force"]
                     and (t.end is None or t.end > fault["in_force"])}
             self.by_fault[fault["name"]]["registers_left_in_commit"] = len(keys)
             for t in self.tries.values():

@@ -76,6 +76,13 @@ def read_a_consistent_past(record, faults):
     reader.end += SECOND // 2
 
 
+def show_a_failed_writer_the_past(record, faults):
+    writer = transfer(record)
+    failed = some(record, lambda t: t.status == CONFLICT and not t.read_only and not t.call)
+    failed.reads = dict(writer.reads)
+    failed.begin = writer.end + SECOND // 2
+
+
 def deny_a_commit(record, faults):
     t = transfer(record)
     record.outcomes.append(Outcome(t.tag, t.end, t.end, CONFLICT))
@@ -91,9 +98,9 @@ def never_rejoin(record, faults):
     record.sections = [s for s in record.sections if s.process not in fault["processes"] or s.begin < fault["begin"]]
 
 
-def keep_an_orphans_locks(record, faults):
+def keep_an_orphans_locks(record, faults, wanted=lambda t: t.kind == "transfer"):
     fault = long_silence(faults)
-    orphan = some(record, lambda t: t.process in fault["processes"] and t.kind == "transfer" and t.id and t.sent < fault["begin"])
+    orphan = some(record, lambda t: t.process in fault["processes"] and wanted(t) and t.id and t.sent < fault["begin"])
     orphan.end = fault["end"]
     for t in record.tries.values():
         if fault["begin"] < t.begin < fault["begin"] + 5 * SECOND:
@@ -135,7 +142,12 @@ def commit_on_a_stale_cached_line(record, faults):
         lookup.reads[key] = previous(record, key, lookup.reads[key])
 
 
+def keep_an_orphaned_calls_locks(record, faults):
+    keep_an_orphans_locks(record, faults, lambda t: t.call and t.reads.keys() in GROUPS)
+
+
 WIDE_FORGERIES = {
+    keep_an_orphaned_calls_locks: "settled",
     hand_over_another_calls_output: "calls-exactly-once",
     save_a_run_that_was_undone: "failed-tries-leave-nothing",
     show_half_a_call_to_an_undone_run: "runs-see-one-state",
@@ -151,6 +163,7 @@ FORGERIES = {
     commit_a_retried_body_twice: "no-lost-update",
     apply_a_refused_try: "failed-tries-leave-nothing",
     read_a_consistent_past: "real-time",
+    show_a_failed_writer_the_past: "real-time",
     deny_a_commit: "outcomes",
     commit_across_a_fence: "fenced",
     never_rejoin: "rejoins",
