@@ -1,32 +1,30 @@
-# late-fenced-write: a prepare is accepted just after its fence (partly open)
+# late-fenced-write: a prepare is accepted just after its fence (open where a home's clock stands still)
 
-**How it showed.** A program left with a prepare on its way, and was fenced at once. For 2 s, a home that had not heard of that accepted the prepare.
-The same happened to a live program whose beats were lost while its stamps got through.
+**How it showed.** For up to 2 s after a fence, a home that had not heard of it accepted the program's prepare. That happened when a program left, when only its beats were lost, and when it had copies.
+These races were then staged too, and each let a prepare in: a dead caller's batch, a beat that the root's leader died without logging, a beat that a relay answered while the fence was being logged,
+and a program whose clock stood still for under a second.
 
-**Cause.** The news of a fence takes time to reach a home. Until then the home goes by the prepare's age and its lease. That orders the write before the fence, but does not reject it.
+**Cause.** A home that cannot hear the root goes by the prepare's age, and allows 2 s. Nothing saw to it that a fence came later than that. A first fix let a program send prepares for a second after an answered beat.
+But that second was measured by the program's clock, the answer was one node's word, and the sum of 1 s and 2 s left no slack. Fences of leavers and copies did not wait at all.
 
-**Fix, for a program that leaves.** One that has a commit or a call on its way no longer tells the root. It is fenced after 3 s of silence, like one that crashed, and by then every home refuses the prepare for its age.
+**Fix.** One rule for all of these, in [the document](../docs/internals/clients.md#how-soon). A stamp, which a majority of the root confirms, lists the epochs that may be fenced within 2.25 s.
+A program echoes a home's reading only after a stamp that it asked for later has left it off that list, and the callers of its batch too. That needs no clock at the program, and a relay has no say in it.
+Leavers and copies go on the list, and are fenced 2.25 s later. A home checks a prepare's age again as it votes. A cluster file with a `fence_ms` below 3,000 is refused.
 
-**Fix, for a live program.** The root's answer to a beat now says which beat it answers, unless the root has already decided on the fence. A program sends a prepare, or speaks up for a late one,
-only within 1 s of sending a beat that was answered so (`Stamper::may_fence_be_near`). A home accepts the prepare for 2 s more, and the fence comes no sooner than 3 s after that beat.
+Nodes and programs also read `CLOCK_MONOTONIC`, which stands still while a machine is suspended. They now read `CLOCK_BOOTTIME`, which does not.
 
-A first plan was to have the root wait 3 s more before it tells of a fence, which would break P3's 5 s. But the two waits can be the same 3 s. No fence comes later than it did.
+**Still open, and no fix can exist.** A hypervisor can stop all of a guest's clocks, or slow them by more than a tenth. The home then takes an old prepare for young, and applies the write, unless a try that began after the fence has looked there.
+To a home that is cut off from the root, this run is the same as one in which no time has passed and the program lives, and there P5 makes it accept. To have it ask the root first only moves the gap: it may be stopped just after the answer.
+The root could hold the fence back until every home has heard, but then one home that is cut off would block all fences, against P3.
 
-**Still open.** In these cases a home that has not heard of the fence applies the write, unless a try that began after the fence has looked at that home.
+**Test.** In `fences`: `nor_is_it_just_after` and `nor_when_copies_are_found_out` (copies), `a_beat_that_the_root_has_not_logged_lets_no_prepare_out`, `nor_does_one_that_a_relay_answers_while_the_fence_is_being_logged`,
+`a_program_whose_clock_is_slow_sends_no_prepare_that_outlasts_its_fence`, `a_home_whose_clock_is_a_tenth_slower_accepts_no_prepare_after_its_fence` and `a_live_programs_prepare_is_refused_from_the_moment_of_its_fence`.
+For batches, `calls::aftermath::nor_from_the_moment_of_its_callers_fence`. For the clock, `the_time_that_a_machine_was_suspended_counts` in the transport.
+`fences::a_prepare_is_refused_from_the_moment_of_its_fence` stops the home's clock, and is expected to fail.
 
-- *The home's clock stands still,* so it takes any prepare for young. No fix exists. To a home that is cut off from the root, this run is the same as one in which no time has passed and the program lives,
-  and there P5 makes it accept. To have it ask the root first only moves the gap: its machine may be suspended just after the answer. The root could hold the fence back until every home has heard, but then one home that is cut off would block all fences, against P3.
-- *The prepare is a copy's,* and the original leaves, or the root finds the copies out. Those fences come at once, so the prepare has up to 2 s left. The cure is to put every such fence off by 3 s, and so also
-  each orderly exit, and each copy's new epoch. That was not built.
-
-The sum of 1 s and 2 s has no slack, so by reasoning these are left too. None was staged.
-
-- A `fence_ms` below 3,000, or clocks that run at different rates.
-- A batch whose caller has died: a home other than its witness accepts it for 4 s, which is 1 s past the caller's fence.
-- A beat that ends a long silence, if the root's leader fails before it has logged that, or if a cell's relay answers it while the fence is being logged. A relay that has stalled for nearly 3 s can also answer a beat with an earlier pulse.
-
-**Test.** `fences::a_program_that_leaves_in_mid_commit_is_not_fenced_while_its_prepare_can_be_accepted`, `a_live_programs_prepare_is_refused_from_the_moment_of_its_fence` and `a_beat_that_comes_too_late_to_stop_the_fence_lets_no_prepare_out`.
-For the rest, `fences::a_prepare_is_refused_from_the_moment_of_its_fence` (the home's clock) and `nor_is_it_just_after` (a copy) are expected to fail.
-
-**Cost.** A program that detaches in mid-commit, or after an `HF_UNKNOWN`, stays in `status` for 3 s more. Wire version 37: a few more bytes in the answer to a beat.
-After a second without such an answer, as after a long failover, commits wait for one more round trip to the root. A program whose round trip to the root takes over 0.9 s is held up, where the limit was 1 s.
+**Cost.**
+- A program that leaves stays in `status` for 2.25 s, and a restore cannot begin until then. Its own exit does not wait.
+- Copies that are found out commit nothing for 2.25 s, until they have epochs of their own.
+- A commit waits for one more stamp if its program has not used that home for a second, if it is large, or if it was challenged.
+- A program whose beats are held up for 0.75 s commits nothing until one gets through, where the limit was 1 s. Its calls are handed back.
+- Wire version 38: a stamp has the list, which is usually empty.

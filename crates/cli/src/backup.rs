@@ -22,7 +22,7 @@ use crate::progress::meter;
 const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A program that has just ended may be in the view for this long.
-const LEAVING_TIME: Duration = Duration::from_secs(2);
+const LEAVING_TIME: Duration = Duration::from_millis(4_250);
 /// Another backup holds its lock only for a rename.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";

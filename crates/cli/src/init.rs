@@ -60,7 +60,7 @@ struct TimingArgs {
     /// Settle a prepared section that has had no decision for this long
     #[arg(long, value_name = "MS", default_value_t = Timing::default().settle_ms)]
     settle_ms: u64,
-    /// Fence a compute node that has been silent for this long
+    /// Fence a compute node that has been silent for this long (at least 3000)
     #[arg(long, value_name = "MS", default_value_t = Timing::default().fence_ms)]
     fence_ms: u64,
     /// Rebuild elsewhere the replicas of a node that has been silent for this long

@@ -13,12 +13,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use holdfast_client::{
     Cache, ClaimBound, Completion, Config, Coordinator, Failure, Note, Port, Request, Scratch, Shared,
 };
-use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal, spawn_without_signals};
+use holdfast_transport::{
+    ClusterFile, Counters, Endpoint, Event, Pacer, Refusal, spawn_without_signals, uptime,
+};
 use holdfast_wire::prefetch::prefetch_to_write;
 use holdfast_wire::{NodeId, Now};
 
@@ -50,7 +52,8 @@ pub(crate) struct Lane {
     ports: Apart<AtomicUsize>,
     timeout_us: Arc<AtomicU64>,
     claim_bound: ClaimBound,
-    origin: Instant,
+    /// The machine's uptime when the lane began.
+    origin: Duration,
     inbox: Apart<Mutex<Inbox>>,
     waker: holdfast_transport::Waker,
     bell: Apart<Bell>,
@@ -98,7 +101,7 @@ impl Lane {
             ports: Apart::default(),
             timeout_us,
             claim_bound,
-            origin: Instant::now(),
+            origin: uptime(),
             inbox: Apart::default(),
             bell: Apart(Bell::new(cores())),
             waker: endpoint.waker(),
@@ -131,7 +134,7 @@ impl Lane {
                 inbox.asleep = false;
                 inbox.closed
             };
-            let now = self.origin.elapsed();
+            let now = uptime().saturating_sub(self.origin);
             coordinator.stir(unshared());
             coordinator.set_newest_name(endpoint.newest_name());
             submit(&mut submissions, &mut coordinator, now);
@@ -169,7 +172,10 @@ impl Lane {
             inbox.asleep
         };
         let timeout = if may_sleep {
-            coordinator.next_wake().saturating_sub(self.origin.elapsed()).min(self.bell.0.timeout())
+            coordinator
+                .next_wake()
+                .saturating_sub(uptime().saturating_sub(self.origin))
+                .min(self.bell.0.timeout())
         } else {
             Duration::ZERO
         };
@@ -178,7 +184,7 @@ impl Lane {
             let now = *woke_at.get_or_insert_with(|| {
                 lock(&self.inbox.0).asleep = false;
                 coordinator.stir(unshared());
-                self.origin.elapsed()
+                uptime().saturating_sub(self.origin)
             });
             match event {
                 Event::Message(from, message) => coordinator.handle_message(now, from, message),
@@ -220,7 +226,7 @@ impl Lane {
 
     /// Its coordinator's clock.
     pub(crate) fn now(&self) -> Now {
-        self.origin.elapsed()
+        uptime().saturating_sub(self.origin)
     }
 
     pub(crate) fn load(&self) -> usize {
@@ -311,7 +317,7 @@ impl Drop for LanePort {
 
 impl Port for LanePort {
     fn now(&self) -> Now {
-        self.lane.origin.elapsed()
+        uptime().saturating_sub(self.lane.origin)
     }
 
     fn timeout(&self) -> Duration {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_server::node::{self, Config, Node, Restore};
 use holdfast_storage::{Identity, Meter, RealDisk, Storage};
-use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
+use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer, uptime};
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::{Message, NodeId, Now};
 
@@ -45,7 +45,6 @@ pub struct Server {
     markers: Option<Markers>,
     metrics: Metrics,
     meter: Meter,
-    origin: Instant,
     /// The version of the view whose addresses the endpoint has, and how many those are.
     addressed: Option<(u64, usize)>,
     denials_muted_until: Now,
@@ -68,7 +67,7 @@ impl Server {
             memory_budget_bytes,
             log_limit_bytes,
         } = options;
-        let origin = Instant::now();
+        let began = Instant::now();
         let mut cluster = ClusterFile::load(&cluster_file)?;
         let (mut note_file, mut note) = NoteFile::recall(&dir);
         // The marker is the real cluster's, and a salvage founds nothing.
@@ -110,7 +109,7 @@ impl Server {
         let storage = RealDisk::open(&dir)
             .and_then(|disk| Storage::open(disk, identity, limits, &mut restore))
             .map_err(|cause| Error::Storage { dir: dir.clone(), cause })?;
-        let mut node = restore.finish(origin.elapsed()).map_err(Error::Memory)?;
+        let mut node = restore.finish(uptime()).map_err(Error::Memory)?;
         if cluster.salvage {
             node.begin_salvage();
         }
@@ -123,7 +122,7 @@ impl Server {
         let meter = storage.meter.clone();
         let metrics = Metrics::new(meter.clone());
         let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
-        let start_ms = origin.elapsed().as_millis();
+        let start_ms = began.elapsed().as_millis();
         tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, memory_limit_bytes, "listening");
         Ok(Server {
             node,
@@ -137,7 +136,6 @@ impl Server {
             markers,
             metrics,
             meter,
-            origin,
             addressed: None,
             denials_muted_until: Now::ZERO,
             links_sampled_at: Now::ZERO,
@@ -189,14 +187,14 @@ impl Server {
         self.node.handle_room(self.meter.room());
         let woke = self.take_in();
         while let Some(event) = self.disk.next_event()? {
-            self.node.handle_disk(self.origin.elapsed(), event);
+            self.node.handle_disk(uptime(), event);
         }
         if woke >= self.links_sampled_at + LinkSample::INTERVAL {
             self.links_sampled_at = woke;
-            self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
+            self.node.handle_link_samples(uptime(), self.endpoint.sample_links());
             self.endpoint.packet_interval().into_iter().for_each(|it| self.node.note_packet_interval(it));
         }
-        self.node.advance(self.origin.elapsed());
+        self.node.advance(uptime());
 
         self.markers.iter_mut().for_each(|markers| markers.follow(self.node.note(), woke));
         if self.note.follow(self.node.note(), woke) {
@@ -217,7 +215,7 @@ impl Server {
         endpoint.flush();
         self.node.drain_tasks().for_each(|(rank, task)| self.helpers.assign(rank, task));
 
-        let took = self.origin.elapsed() - woke;
+        let took = uptime() - woke;
         self.last_round = took;
         self.node.note_round(took);
         self.metrics.note_round(took, self.disk.unflushed_bytes(), endpoint.counters());
@@ -226,12 +224,12 @@ impl Server {
 
     /// Waits for messages, the disk or a timer, and hands the messages over. Returns when the wait ended.
     fn take_in(&mut self) -> Now {
-        let wait = self.node.next_wake().saturating_sub(self.origin.elapsed()).min(LONGEST_WAIT);
+        let wait = self.node.next_wake().saturating_sub(uptime()).min(LONGEST_WAIT);
         if self.disk.is_swamped() {
             // To its peers the node is now cut off, so they go on without it.
             self.endpoint.flush();
             std::thread::sleep(wait.min(SWAMPED_WAIT));
-            return self.origin.elapsed();
+            return uptime();
         }
         let mut woke = None;
         let mut now = Now::ZERO;
@@ -245,7 +243,7 @@ impl Server {
             if count % EVENTS_PER_CLOCK_READING == 0
                 || matches!(event, Event::Message(_, Message::MessageBatch(_)))
             {
-                now = self.origin.elapsed();
+                now = uptime();
                 woke.get_or_insert(now);
             }
             count += 1;
@@ -261,11 +259,11 @@ impl Server {
                 Event::Replaced => self.node.handle_replaced(),
             }
         });
-        let now = self.origin.elapsed();
+        let now = uptime();
         self.endpoint.heard().iter().for_each(|&node| self.node.handle_progress(now, node));
         // Only now, since the rest of the poll came over connections of the old one. The round closes those.
         later_history.iter().for_each(|history| self.node.handle_history(history));
-        woke.unwrap_or_else(|| self.origin.elapsed())
+        woke.unwrap_or_else(uptime)
     }
 }
 

@@ -64,6 +64,8 @@ pub struct Setup {
     pub max_unflushed_bytes: Option<usize>,
     /// Whether homes go by the age of a prepare. If not, as where their clocks stand still, only leases keep a fenced one out.
     pub ages_prepares: bool,
+    /// Whether a fence waits until the homes refuse the epoch's prepares for their age, if they do. Without that, only the leases keep them out.
+    pub gives_notice: bool,
     /// The size of a compute node's cache.
     pub cache_bytes: usize,
     /// All compute nodes have one cache, as the lanes of one process do.
@@ -99,6 +101,7 @@ impl Setup {
             age_step: None,
             max_unflushed_bytes: None,
             ages_prepares: true,
+            gives_notice: true,
             cache_bytes: 1 << 20,
             shares_cache: false,
             shares_machines: false,
@@ -191,6 +194,11 @@ impl Setup {
             age_step: self.age_step.unwrap_or(real.age_step),
             max_unflushed_bytes: self.max_unflushed_bytes.unwrap_or(real.max_unflushed_bytes),
             max_echo_age: if self.ages_prepares { real.max_echo_age } else { Duration::MAX },
+            fence_notice: if self.ages_prepares && self.gives_notice {
+                real.fence_notice
+            } else {
+                Duration::ZERO
+            },
             memory_budget_bytes: self.memory_budget_bytes,
             memory_limit_bytes: self.memory_limit_bytes,
             chunk_bytes: self.chunk_bytes,

@@ -68,6 +68,7 @@ fn refuses_nonsense_and_writes_nothing() {
         ("12", "12 --replicas 0", "replicas must be"),
         ("12", "12 --domains x,y", "one for each node"),
         ("12", "12 --failover-ms 1", "each timing"),
+        ("12", "12 --fence-ms 2999", "fence_ms must be at least 3000"),
         ("8GiB", "3TiB", "at most 2 TiB"),
         ("8GiB", "0", "whole number of 4 KiB pages"),
         ("cluster.toml", "missing/cluster.toml", "cannot write"),

@@ -44,8 +44,6 @@ struct Ask {
 struct Listener {
     address: Address,
     view_version: u64,
-    /// Of its last beat. None for a node.
-    beat_sent_at_ms: Option<u64>,
 }
 
 /// What a gateway has gathered from its cell for the root, and who waits for the answers.
@@ -112,15 +110,13 @@ impl Relay {
                 self.askers.push(Asker { address, ask, epoch });
             }
             (peer @ Peer::Compute(_), RootRequest::Beat(mut beat)) if has_room => {
-                let beat_sent_at_ms = Some(beat.sent_at_ms);
-                self.listeners
-                    .insert(peer, Listener { address, view_version: beat.view_version, beat_sent_at_ms });
+                self.listeners.insert(peer, Listener { address, view_version: beat.view_version });
                 self.gathered.activity.add(&std::mem::take(&mut beat.activity));
                 self.gathered.beats.push(beat);
             }
             (peer @ Peer::Node(node), RootRequest::Report(report)) if has_room => {
                 let view_version = report.view_version;
-                self.listeners.insert(peer, Listener { address, view_version, beat_sent_at_ms: None });
+                self.listeners.insert(peer, Listener { address, view_version });
                 self.gathered.reports.push((node, report));
             }
             _ => {}
@@ -216,14 +212,11 @@ impl Relay {
         self.answered_at = Some(now);
         self.latest = pulse.latest.time();
         self.hand_out_stamps(view);
-        for (peer, Listener { address, view_version, beat_sent_at_ms }) in std::mem::take(&mut self.listeners)
-        {
+        for (peer, Listener { address, view_version }) in std::mem::take(&mut self.listeners) {
             let latest = pulse.latest;
             let view = self.recent.update_after(view, view_version);
             let reply = match peer {
-                Peer::Compute(_) => {
-                    RootReply::Beaten { beat_sent_at_ms, latest, view, usual_delay: pulse.usual_delay }
-                }
+                Peer::Compute(_) => RootReply::Beaten { latest, view, usual_delay: pulse.usual_delay },
                 Peer::Node(_) => {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();

@@ -55,6 +55,7 @@ mod tests {
             view_version: 1,
             map_version: 1,
             fenced: false,
+            at_risk: Vec::new(),
         };
         let mut tally = Tally::default();
         let mandate = Mandate { term: 5, ..Mandate::default() };

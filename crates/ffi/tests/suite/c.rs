@@ -130,7 +130,7 @@ fn other_homes_go_on_without_one() {
 
 #[test]
 fn two_copies_resume_from_one_snapshot_before_its_fence_and_after() {
-    for (fence_ms, asleep_s) in [(60_000, "0"), (1_000, "3")] {
+    for (fence_ms, asleep_s) in [(60_000, "0"), (3_000, "5")] {
         let cluster = Cluster::start_with(3, 2, |layout| layout.timing.fence_ms = fence_ms);
         let printed = run(&cluster, &compile_c(&cluster, "copies"), &[asleep_s]);
         assert_eq!(printed, "its count is right\n".repeat(2));

@@ -297,6 +297,13 @@ pub fn check_layout(layout: &Layout) -> Result<(), InvalidLayout> {
         (1..=MAX_SPACE_BYTES).contains(space_bytes) && space_bytes.is_multiple_of(PAGE_BYTES as u64),
         format!("the space must be a whole number of 4 KiB pages and at most 2 TiB, not {space_bytes} bytes"),
     )?;
+    let least_fence_ms = holdfast_wire::layout::Timing::default().fence_ms;
+    require(
+        timing.fence_ms >= least_fence_ms,
+        format!(
+            "fence_ms must be at least {least_fence_ms}, or a fenced program's write could still be accepted"
+        ),
+    )?;
     let timeouts = [timing.failover_ms, timing.settle_ms, timing.fence_ms, timing.repair_ms];
     require(
         timeouts.iter().all(|ms| (MIN_TIMEOUT_MS..=u32::MAX.into()).contains(ms)),

@@ -15,6 +15,7 @@
 
 #![deny(missing_docs)]
 
+mod clock;
 mod cluster_file;
 mod connection;
 mod counters;
@@ -36,6 +37,7 @@ mod threads;
 mod tls;
 mod waker;
 
+pub use clock::uptime;
 pub use cluster_file::{
     ClusterFile, ClusterFileError, ClusterId, InvalidLayout, check_layout, split_address,
 };

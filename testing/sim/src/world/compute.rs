@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use holdfast_client::{Cache, ClaimBound, Config, Coordinator};
-use holdfast_wire::message::RootRequest;
 use holdfast_wire::view::restores::Purpose;
-use holdfast_wire::{GroupId, Message, Peer};
+use holdfast_wire::{Message, Peer};
 
 use super::clock::Clock;
 use super::program::{Errand, Program, TIMEOUT, Ticket};
@@ -181,16 +180,6 @@ impl World {
         let last_words = compute.coordinator.drain_messages().collect();
         self.send(peer, last_words);
         self.kill(peer, Death::Killed);
-    }
-
-    /// Likewise, but the root is told even if the program has a write on its way. So it is when a copy of it leaves.
-    pub fn detach_at_once(&mut self, peer: Peer) {
-        if let Some(epoch) = self.epoch_of(peer) {
-            let leave = |node| (Peer::Node(node), Message::ToRoot(RootRequest::Leave(epoch)));
-            let last_words = self.leader(GroupId::Root).map(leave).into_iter().collect();
-            self.send(peer, last_words);
-        }
-        self.detach(peer);
     }
 
     /// Starts a thread on a compute node.

@@ -31,6 +31,11 @@ fn nine_without_clocks() -> Setup {
     Setup { ages_prepares: false, ..Setup::new(9, 3, 3) }
 }
 
+/// A program that leaves is fenced at once, so its prepare is still young, and only the leases can keep it out.
+pub fn nine_without_notice() -> Setup {
+    Setup { gives_notice: false, ..Setup::new(9, 3, 3) }
+}
+
 fn stage_nine() -> (World, Peer, Peer) {
     stage_word(nine_without_clocks())
 }
@@ -53,6 +58,10 @@ fn is_entry_of_root(envelope: &Envelope) -> bool {
         }
         _ => false,
     }
+}
+
+fn is_first_epochs_prepare(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::ToHome(2, HomeRequest::Prepare(prepare)) if prepare.key.epoch == EPOCH)
 }
 
 pub fn is_fenced(world: &World) -> bool {
@@ -322,7 +331,7 @@ fn a_word_that_was_cached_before_a_fence_is_not_read_after_it_without_closing_it
     let open = open_with_a_stamp(&mut world, b);
     world.intercept(|it| matches!(it.message, Message::FromHome(2, HomeReply::Notice(..))));
     look_beside(&mut world, b, near, W);
-    world.detach_at_once(a);
+    world.detach(a);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, b, X, 7);
     let notices = world.stop_intercepting();
@@ -373,7 +382,7 @@ fn nor_is_a_word_that_was_fetched_before_a_fence_first_read_after_it_without_clo
             assert!(attempt.glance(W, &mut [0; 8]));
             attempt
         });
-        world.detach_at_once(a);
+        world.detach(a);
         assert!(world.run_until(100 * MILLI, is_fenced));
         write(&mut world, b, X, 7);
         assert_eq!(world.perform(b, async move |_| get(&mut attempt, W).await), Ok(5));
@@ -468,7 +477,7 @@ fn a_program_that_leaves_in_mid_commit_is_fenced_like_any_other() {
     let (mut world, a, b) = stage_nine();
     let prepare = hold_a_prepare(&mut world, a);
     part_home_2_from_the_root(&mut world);
-    world.detach_at_once(a);
+    world.detach(a);
     assert!(world.run_until(SECOND, is_fenced));
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
     assert_too_late(&mut world, &prepare);
@@ -491,7 +500,7 @@ fn a_program_that_leaves_in_mid_commit_is_not_fenced_while_its_prepare_can_be_ac
 fn a_live_programs_prepare_is_refused_from_the_moment_of_its_fence() {
     for cells in [1, 3] {
         let mut prepares = 0;
-        for commits_at in (0..3_000).step_by(245).map(|ms| ms * MILLI) {
+        for commits_at in (0..3_000).step_by(163).map(|ms| ms * MILLI) {
             let mut setup = Setup::new(9, 3, 3);
             setup.layout.cells = cells;
             let (mut world, a, b) = stage_word(setup);
@@ -514,7 +523,8 @@ fn a_live_programs_prepare_is_refused_from_the_moment_of_its_fence() {
             });
             assert!(world.run_until(P3_BOUND - commits_at, is_fenced));
             assert_eq!(get_and_drop(&mut world, b, reader, W), 5);
-            if let Some(prepare) = world.intercepted().iter().find(|it| is_prepare(it, 2)).cloned() {
+            if let Some(prepare) = world.intercepted().iter().find(|it| is_first_epochs_prepare(it)).cloned()
+            {
                 prepares += 1;
                 assert_too_late(&mut world, &prepare);
             }
@@ -649,12 +659,128 @@ fn a_dead_copys_write_is_not_applied_long_after_the_original_has_left() {
 
 #[test]
 fn nor_is_it_just_after() {
-    known_issue("late-fenced-write", "a dead program's prepare was accepted", || {
-        let (mut world, ..) = stage_word(Setup::new(9, 3, 3));
-        let (epoch, prepare) = hold_a_dead_copys_prepare(&mut world);
-        assert!(world.run_until(P3_BOUND, |world| world.view().unwrap().is_fenced(epoch)));
-        assert_too_late(&mut world, &prepare);
+    let (mut world, ..) = stage_word(Setup::new(9, 3, 3));
+    let (epoch, prepare) = hold_a_dead_copys_prepare(&mut world);
+    assert!(world.run_until(P3_BOUND, |world| world.view().unwrap().is_fenced(epoch)));
+    assert_too_late(&mut world, &prepare);
+}
+
+/// Has `peer` commit a 1 to [`W`], and holds every prepare back, beside what `is_lost`.
+fn commit_in_vain(world: &mut World, peer: Peer, is_lost: impl Fn(&Envelope) -> bool + 'static) {
+    world.intercept(move |it| is_lost(it) || is_settling(it) || is_prepare(it, 2));
+    world.spawn(peer, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, W, 1);
+        attempt.commit().await
     });
+}
+
+/// Waits for the first program's fence, and then delivers whatever prepares were held back. Returns how many.
+fn assert_all_too_late_at_the_fence(world: &mut World) -> usize {
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    let prepares =
+        Vec::from_iter(world.intercepted().iter().filter(|it| is_first_epochs_prepare(it)).cloned());
+    prepares.iter().for_each(|prepare| assert_too_late(world, prepare));
+    prepares.len()
+}
+
+/// Somebody speaks in the program's name with another voice, as a copy would.
+#[test]
+fn nor_when_copies_are_found_out() {
+    let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+    part_home_2_from_the_root(&mut world);
+    let is_beat =
+        move |it: &Envelope| it.from == a && matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
+    commit_in_vain(&mut world, a, |_| false);
+    let mut copys_beat = world.run_until_sent(SECOND, is_beat).unwrap();
+    world.run_for(10 * MILLI);
+    let Message::ToRoot(RootRequest::Beat(beat)) = &mut copys_beat.message else { unreachable!() };
+    beat.voice.name += 1;
+    world.deliver(&copys_beat);
+    assert_eq!(assert_all_too_late_at_the_fence(&mut world), 1);
+}
+
+/// The root's leader hears the beat that ends the silence, and dies before it can log that. Its successor hears no more of the program.
+#[test]
+fn a_beat_that_the_root_has_not_logged_lets_no_prepare_out() {
+    let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+    part_home_2_from_the_root(&mut world);
+    world.pause(a);
+    world.run_for(2_600 * MILLI);
+    world.resume(a);
+    commit_in_vain(&mut world, a, is_entry_of_root);
+    world.run_for(100 * MILLI);
+    world.kill(a, Death::PowerLoss);
+    kill_root_leader(&mut world);
+    world.intercept(|it| is_settling(it) || is_prepare(it, 2));
+    assert_all_too_late_at_the_fence(&mut world);
+}
+
+/// The root's leader has decided on the fence. A relay still has pulses, and passes the program's beats on.
+#[test]
+fn nor_does_one_that_a_relay_answers_while_the_fence_is_being_logged() {
+    let mut setup = Setup::new(9, 3, 3);
+    setup.layout.cells = 3;
+    let (mut world, a, _) = stage_word(setup);
+    let members = world.view().unwrap().homes[2].members.clone();
+    let leader = Peer::Node(world.leader(GroupId::Home(2)).unwrap());
+    assert!(members.iter().any(|&node| Peer::Node(node) == leader));
+    let is_news = move |it: &Envelope| is_news_from_root(it) && it.to == leader;
+    world.pause(a);
+    world.run_for(2_800 * MILLI);
+    world.intercept(is_entry_of_root);
+    world.run_for(400 * MILLI);
+    world.resume(a);
+    commit_in_vain(&mut world, a, is_entry_of_root);
+    world.run_for(300 * MILLI);
+    assert!(!is_fenced(&world));
+    world.intercept(move |it| is_news(it) || is_settling(it) || is_prepare(it, 2));
+    assert_all_too_late_at_the_fence(&mut world);
+}
+
+/// The program's clock stands still for a moment. Its beats are lost meanwhile.
+#[test]
+fn a_program_whose_clock_is_slow_sends_no_prepare_that_outlasts_its_fence() {
+    for naps in 1..=3 {
+        let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+        part_home_2_from_the_root(&mut world);
+        let is_beat =
+            move |it: &Envelope| it.from == a && matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
+        world.intercept(is_beat);
+        world.run_for(700 * MILLI);
+        let paused_at = world.now();
+        world.pause(a);
+        world.run_for(naps * 600 * MILLI);
+        world.thaw(a, paused_at);
+        world.run_for(60 * MILLI);
+        assert_eq!(read(&mut world, a, [W]), Ok([5]));
+        commit_in_vain(&mut world, a, is_beat);
+        assert_all_too_late_at_the_fence(&mut world);
+    }
+}
+
+/// The home's clocks lose a tenth. The program's beats are lost, and it commits as late as it may.
+#[test]
+fn a_home_whose_clock_is_a_tenth_slower_accepts_no_prepare_after_its_fence() {
+    for commits_at in (500..1_000).step_by(60).map(|ms| ms * MILLI) {
+        let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+        part_home_2_from_the_root(&mut world);
+        world.run_for(2 * SECOND);
+        let is_beat =
+            move |it: &Envelope| it.from == a && matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
+        world.run_until_sent(SECOND, is_beat).unwrap();
+        world.intercept(is_beat);
+        world.run_for(commits_at);
+        commit_in_vain(&mut world, a, is_beat);
+        let leader = Peer::Node(world.leader(GroupId::Home(2)).unwrap());
+        while !world.run_until(9 * MILLI, is_fenced) {
+            let paused_at = world.now();
+            world.pause(leader);
+            world.run_for(MILLI);
+            world.thaw(leader, paused_at);
+        }
+        assert_all_too_late_at_the_fence(&mut world);
+    }
 }
 
 /// The stamps pass the try's own lease while its prepare is on the way, as they may for a large one on a narrow link.
@@ -712,7 +838,7 @@ fn no_replica_of_the_root_shows_a_fence_before_the_stamps_have_leapt() {
         world.run_for(10 * MILLI);
     }
     world.run_for(50 * MILLI);
-    world.detach_at_once(a);
+    world.detach(a);
     let shows_fence =
         |world: &World, node| world.node(node).unwrap().status(true).view.unwrap().is_fenced(EPOCH);
     assert!(world.run_until(50 * MILLI, |world| world.nodes().any(|node| shows_fence(world, node))));

@@ -130,6 +130,7 @@ pub fn a_twins_term_backs_no_stamp() {
         view_version: 1,
         map_version: 1,
         fenced: false,
+        at_risk: Vec::new(),
     };
     let (mut tally, by) = (Tally::default(), |admitted_at| Mandate { term: 1, admitted_at });
     assert_eq!(tally.count(0, by(present), Some(grant)), None);

@@ -164,12 +164,10 @@ impl Membership {
         self.has_resigned = true;
     }
 
-    /// Tells the root, so that it need not wait for the beats to stop. But a write that `may_arrive` yet could then reach its home
-    /// ahead of the news of the fence. By the time that silence brings one, homes refuse it for its age. Returns whether there is an
-    /// epoch to end.
-    pub fn leave(&mut self, may_arrive: bool, clock: &Clock, router: &mut Router) -> bool {
+    /// Tells the root, so that it need not wait for the beats to stop. Returns whether there is an epoch to end.
+    pub fn leave(&mut self, clock: &Clock, router: &mut Router) -> bool {
         self.has_left = true;
-        if let Some(epoch) = self.epoch.filter(|_| !may_arrive) {
+        if let Some(epoch) = self.epoch {
             self.tell_root(RootRequest::Leave(epoch), clock, router);
         }
         self.epoch.is_some()

@@ -25,6 +25,7 @@ mod clock;
 mod commits;
 mod completions;
 mod config;
+mod echoes;
 mod lateness;
 mod limit;
 mod listener;
@@ -47,7 +48,6 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use holdfast_overlay::Uplink;
-use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, NodeId, Peer, TryId, TryKey};
 use holdfast_wire::message::{
     Contents, HomeReply, HomeRequest, Message, MessageBatch, Refusal, RequestId, RootReply, ToCaller, Vote,
@@ -62,6 +62,7 @@ use self::clock::Clock;
 use self::commits::{Ended, Lack, Ready, Unsent, Verdict, Voting, Waiting};
 use self::completions::Completions;
 pub use self::config::{Config, Direct};
+use self::echoes::Owed;
 use self::lateness::Lateness;
 use self::listener::Listener;
 use self::membership::{Joiners, Membership};
@@ -87,6 +88,7 @@ pub struct Coordinator<T> {
     lateness: Lateness,
     stamper: Stamper,
     stamp_waiters: Vec<StampWaiter<T>>,
+    owed: Owed,
     tries: OpenTries,
     admission: Admission<T>,
     rounds: Rounds<T>,
@@ -122,6 +124,7 @@ impl<T> Coordinator<T> {
             lateness: Lateness::new(timers),
             stamper: Stamper::new(config.stamp_asks_in_flight),
             stamp_waiters: Vec::new(),
+            owed: Owed::default(),
             tries: OpenTries::new(config.tries_in_flight),
             admission: Admission::new(),
             rounds: Rounds::new(),
@@ -204,8 +207,13 @@ impl<T> Coordinator<T> {
             Message::FromHome(home, reply) if is_home(home) => self.handle_home(from, home, reply),
             Message::FromRoot(reply) => self.handle_root(from, reply),
             Message::Leads(GroupId::Home(home), term, reading) if is_home(home) => {
-                self.compare_clocks(home, from, reading);
-                self.router.handle_leads(from, home, term, reading, &mut self.clock)
+                self.router.handle_leads(from, home, term, reading, &self.stamper, &mut self.clock);
+                // An open try may be about to commit there.
+                if self.tries.len() > 0
+                    && self.router.readings(home).awaited_ask(&self.stamper) == self.stamper.next_ask()
+                {
+                    self.stamper.want();
+                }
             }
             Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => {
                 self.router.handle_not_leader(from, home, hint, &mut self.clock)
@@ -287,6 +295,7 @@ impl<T> Coordinator<T> {
         let is_idle = self.joiners.is_idle()
             && !self.stamper.is_wanted()
             && self.stamp_waiters.is_empty()
+            && self.owed.is_idle()
             && self.admission.is_idle()
             && self.rounds.is_idle()
             && self.calls.is_idle()
@@ -314,8 +323,7 @@ impl<T> Coordinator<T> {
 
     /// Ends the epoch for good. Only the messages are still to be drained.
     pub fn leave(&mut self) {
-        let may_arrive = self.has_writes_on_their_way() || self.calls.has_sent();
-        if self.membership.leave(may_arrive, &self.clock, &mut self.router) {
+        if self.membership.leave(&self.clock, &mut self.router) {
             self.fence();
         }
         self.outcomes.flush(None, &self.clock, &mut self.router);
@@ -421,6 +429,9 @@ impl<T> Coordinator<T> {
     }
 
     fn send_when_ready(&mut self, unsent: Unsent<T>) {
+        if !unsent.commit.batch.is_empty() && self.stamper.is_ahead_of(self.router.view()) {
+            self.membership.beat_now(&self.clock);
+        }
         let latest = self.shared.latest();
         match self.waiting.check(
             unsent,
@@ -439,19 +450,9 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// A batch that is ready has no caller that this view fences. Its lease lets a home that cannot hear the root accept it.
-    fn vouch_for_callers(&mut self, ready: &mut Ready<T>) {
-        if self.stamper.is_lease_covered_by(self.router.view()) || planted(Bug::ExecutorVouchesByOldView) {
-            ready.unsent.commit.batch.iter_mut().for_each(|part| part.callers_lease = ready.lease);
-        } else {
-            self.membership.beat_now(&self.clock);
-        }
-    }
-
     fn send_prepares(&mut self, mut ready: Ready<T>) {
-        if !ready.unsent.commit.batch.is_empty() {
-            self.vouch_for_callers(&mut ready);
-        }
+        // A batch that is ready has no caller that its stamp leaves out. The lease lets a home that cannot hear the root accept it.
+        ready.unsent.commit.batch.iter_mut().for_each(|part| part.callers_lease = ready.lease);
         let Unsent { caller, commit, .. } = &ready.unsent;
         let live = self.membership.epoch();
         assert_eq!(live, Some(caller.epoch), "a try must not commit under the lease of a later epoch");
@@ -461,7 +462,8 @@ impl<T> Coordinator<T> {
             self.tries.renew_to_the_bound(caller.number, &self.clock, &mut self.router);
         }
         self.tries.note_prepares(caller.number, &commit.shares);
-        let key = self.voting.prepare(ready, self.membership.voice(), &self.clock, &mut self.router);
+        let key =
+            self.voting.prepare(ready, self.membership.voice(), &self.stamper, &self.clock, &mut self.router);
         self.waiting.take_room(key, len_bytes, &self.clock);
     }
 
@@ -570,7 +572,6 @@ impl<T> Coordinator<T> {
                 }
             }
             HomeReply::Passed(key, reading) => {
-                self.compare_clocks(home, from, reading);
                 self.voting.handle_passed(home, key, reading);
                 self.release_staged();
             }
@@ -610,32 +611,27 @@ impl<T> Coordinator<T> {
         self.rounds.give_way(request, &mut self.tries, &self.clock, &mut self.router);
     }
 
-    /// To echo a reading is to say that the epoch was live a second before it at most. Call before one is kept.
-    fn compare_clocks(&mut self, home: HomeId, node: NodeId, reading: Reading) {
-        if self.router.compare_clocks(home, node, reading, &self.clock) {
-            self.stamper.distrust_clock();
-        }
-    }
-
-    /// Only a young stamp shows that the epoch lives: any other word of the root may have waited out a pause. Without one this
-    /// gets one for the home's next challenge, unless the root is silent.
     fn handle_challenge(&mut self, node: NodeId, home: HomeId, reading: Reading) {
-        self.compare_clocks(home, node, reading);
         if self.voting.defers_echo(home, reading) {
             return self.release_staged();
         }
-        let live = self.membership.epoch_if_root_is_heard(&self.clock);
-        if live.is_none() || self.stamper.keep_young(self.clock.now()) {
-            self.router.outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, live)));
+        match self.membership.epoch_if_root_is_heard(&self.clock) {
+            Some(_) => self.owed.add(node, home, reading, &mut self.stamper),
+            None => self.router.outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, None))),
         }
     }
 
     fn release_staged(&mut self) {
-        if self.voting.has_staged_try_arrived()
-            && let Some(epoch) = self.membership.epoch()
-            && self.stamper.keep_young(self.clock.now())
-        {
-            self.voting.release_staged(epoch, &self.clock, &mut self.router);
+        for (home, reading) in self.voting.release_staged(&self.clock) {
+            if let Some(leader) = self.router.leader(home).filter(|_| self.membership.epoch().is_some()) {
+                self.owed.add(leader, home, reading, &mut self.stamper);
+            }
+        }
+    }
+
+    fn send_echoes(&mut self) {
+        if let Some(epoch) = self.membership.epoch() {
+            self.owed.send(epoch, &mut self.stamper, &self.clock, &mut self.router.outbox);
         }
     }
 }
@@ -663,7 +659,7 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.handle_joined(epoch);
             }
-            RootReply::Beaten { beat_sent_at_ms, latest, view, usual_delay } => {
+            RootReply::Beaten { latest, view, usual_delay } => {
                 self.note_touch();
                 self.lateness.usual = usual_delay;
                 self.membership.follow_root(Some(from), &self.clock);
@@ -671,12 +667,6 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.membership.handle_beaten(self.router.view(), &mut self.clock);
                 self.outcomes.hear_root(&self.clock);
-                if let Some(sent_at) = beat_sent_at_ms.map(Now::from_millis)
-                    && self.stamper.note_answered_beat(sent_at, self.clock.now())
-                {
-                    self.recheck_commits(Lack::Stamp);
-                    self.release_staged();
-                }
             }
             RootReply::Hearsay(view) => {
                 if self.membership.handle_hearsay(&view, self.router.view(), &self.clock) {
@@ -703,7 +693,7 @@ impl<T> Coordinator<T> {
 
     fn handle_stamp(&mut self, answer: Answer) {
         self.note_touch();
-        if answer.map_version > self.view().map_version || self.stamper.may_fence_be_near(self.clock.now()) {
+        if answer.map_version > self.view().map_version {
             self.membership.beat_now(&self.clock);
         }
         self.membership.follow_root(Some(answer.leader), &self.clock);
@@ -712,8 +702,8 @@ impl<T> Coordinator<T> {
         self.lateness.note_stamp(self.clock.since(answer.asked_at));
         self.shared.cache.leaps.note_lease(stamp, answer.lease);
         self.serve_stamp_waiters();
+        self.send_echoes();
         self.recheck_commits(Lack::Stamp);
-        self.release_staged();
     }
 
     fn handle_joined(&mut self, epoch: Epoch) {
@@ -731,6 +721,7 @@ impl<T> Coordinator<T> {
             if self.membership.epoch().is_some_and(|epoch| self.view().is_fenced(epoch)) {
                 self.fence();
             }
+            self.recheck_commits(Lack::Stamp);
         }
     }
 
@@ -741,6 +732,7 @@ impl<T> Coordinator<T> {
             self.record_loss(id);
         }
         self.stamper.reset();
+        self.owed = Owed::default();
         self.clock.sweep_now();
     }
 }
@@ -752,6 +744,7 @@ impl<T> Coordinator<T> {
         let live = self.membership.epoch();
         self.joiners.sweep(&self.membership, &self.clock, &mut self.completions);
         self.serve_stamp_waiters();
+        self.send_echoes();
         self.shared.freshness.set_lag(self.clock.timeouts.lag());
         self.tries.end_lapsed_turns(&self.clock);
         self.admission.sweep(&self.clock, &mut self.completions);

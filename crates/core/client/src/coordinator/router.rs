@@ -18,9 +18,10 @@ use holdfast_wire::time::{Now, Reading};
 use holdfast_wire::view::{View, ViewUpdate};
 
 use super::clock::Clock;
+use super::echoes::Readings;
 use super::outbox::Outbox;
+use super::stamper::Stamper;
 use crate::Shared;
-use crate::port::STAMP_LIFE;
 
 /// Decisions kept for a home's next leader, which otherwise has to settle those tries before it unlocks.
 const MAX_KEPT_DECISIONS: usize = 1024;
@@ -42,11 +43,9 @@ struct Route {
     term: Term,
     /// Changes whenever `leader` or `term` does.
     generation: u32,
-    /// The latest of the leader's clock, and never one from another term.
-    reading: Option<Reading>,
+    /// Of the leader's clock, and never from another term.
+    readings: Readings,
     ask_reading_at: Now,
-    /// The last reading in any message of the home's, whose clock it was of, and when it came.
-    compared: Option<(NodeId, Reading, Now)>,
     /// When the leader of this term last spoke.
     heard_at: Option<Now>,
     probed_at: Option<Now>,
@@ -87,16 +86,12 @@ impl Router {
     }
 
     #[inline]
-    pub fn reading(&self, home: HomeId) -> Option<Reading> {
-        self.routes[home as usize].reading
+    pub fn readings(&self, home: HomeId) -> &Readings {
+        &self.routes[home as usize].readings
     }
 
-    /// Whether this process's clock may have stood still since the home's last reading, as that of a suspended machine does.
-    pub fn compare_clocks(&mut self, home: HomeId, node: NodeId, reading: Reading, clock: &Clock) -> bool {
-        let last = self.routes[home as usize].compared.replace((node, reading, clock.now()));
-        last.is_some_and(|(other, earlier, at)| {
-            other != node || reading.since(earlier) > clock.since(at) + STAMP_LIFE
-        })
+    pub fn leader(&self, home: HomeId) -> Option<NodeId> {
+        self.routes[home as usize].leader
     }
 
     /// Whether the home has a leader that has spoken lately.
@@ -176,6 +171,7 @@ impl Router {
         home: HomeId,
         term: Term,
         reading: Reading,
+        stamper: &Stamper,
         clock: &mut Clock,
     ) {
         let route = &self.routes[home as usize];
@@ -197,7 +193,7 @@ impl Router {
         }
         self.heard_from(node, home, clock);
         let route = &mut self.routes[home as usize];
-        route.reading = Some(reading);
+        route.readings.note(reading, stamper);
         route.ask_reading_at = clock.now() + READING_INTERVAL;
     }
 
@@ -268,7 +264,7 @@ impl Router {
         let route = &mut self.routes[home as usize];
         if route.term != term {
             route.heard_at = None;
-            route.reading = None;
+            route.readings = Readings::default();
             route.ask_reading_at = clock.now();
         }
         route.leader = leader;

@@ -120,11 +120,6 @@ impl<T> SentCalls<T> {
         self.is_idle
     }
 
-    /// Whether some call may yet commit.
-    pub fn has_sent(&self) -> bool {
-        self.accounts.values().any(|account| !account.sent.is_empty())
-    }
-
     pub fn send(&mut self, ticket: T, deadline: Now, call: NewCall, around: &mut Surroundings<T>) {
         let Some(epoch) = around.live else { return around.tell(ticket, WITHDRAWN) };
         let witness = call.witness;

@@ -7,8 +7,7 @@
 //! numbered. A try notes the number of the next ask when the coordinator first hears of it, and may use the stamp of that
 //! ask or of any later one. Every try waits for its stamp before its first read.
 //!
-//! A stamp is also leave to send prepares, for a second. A home accepts a prepare for 2 s more, and a fence takes 3 s without a beat. So
-//! if the root has also answered a beat of the last second, no fence for silence can overtake the prepare.
+//! A stamp also says whether it *spares* the epoch, which is what the [echoes](super::echoes) wait for.
 
 use std::collections::VecDeque;
 
@@ -35,10 +34,10 @@ pub struct Stamper {
     asks: VecDeque<Ask>,
     /// The answer to the latest ask that has one. Always of the live epoch.
     granted: Option<Granted>,
-    /// No earlier ask's stamp is young, whatever this process's clock says.
-    first_trusted_ask: u64,
-    /// When the latest beat was sent that the root has answered.
-    answered_beat_at: Option<Now>,
+    /// The latest ask whose stamp has spared the live epoch, or 0.
+    spared_ask: u64,
+    /// As of the ask that is `granted`.
+    at_risk: Vec<Epoch>,
     /// When the last ask counts as lost.
     ask_again_at: Now,
     /// More asks than this are out only if some count as lost.
@@ -47,6 +46,7 @@ pub struct Stamper {
 
 struct Ask {
     number: u64,
+    epoch: Epoch,
     /// What the root is told, and answers by. A [copy](holdfast_wire::copies)'s ask has the same number, but not this.
     token: u64,
     sent_at: Now,
@@ -84,8 +84,8 @@ impl Stamper {
             wanted: 0,
             asks: VecDeque::new(),
             granted: None,
-            first_trusted_ask: 0,
-            answered_beat_at: None,
+            spared_ask: 0,
+            at_risk: Vec::new(),
             ask_again_at: Now::ZERO,
             asks_in_flight,
         }
@@ -102,43 +102,47 @@ impl Stamper {
     #[inline]
     pub fn stamp_for(&mut self, first_ask: u64, now: Now) -> Option<Time> {
         let granted = self.granted.filter(|granted| granted.ask >= first_ask || planted(Bug::StampReused))?;
-        let is_young =
-            now.saturating_sub(granted.sent_at) < STAMP_LIFE && granted.ask >= self.first_trusted_ask;
+        let is_young = now.saturating_sub(granted.sent_at) < STAMP_LIFE;
         if !is_young && self.wanted <= granted.ask {
             self.want();
         }
         is_young.then_some(granted.stamp)
     }
 
-    /// This process's clock may have stood still, so the stamps that it has asked for may be of any age.
-    pub fn distrust_clock(&mut self) {
-        self.first_trusted_ask = self.next_ask;
-    }
-
-    /// The root has answered the beat that was sent then. Returns whether prepares may have been waiting for that.
-    pub fn note_answered_beat(&mut self, sent_at: Now, now: Now) -> bool {
-        let was_near = self.may_fence_be_near(now);
-        // A later one is a copy's.
-        self.answered_beat_at = self.answered_beat_at.max(Some(sent_at).filter(|&at| at <= now));
-        was_near
-    }
-
-    /// The root has answered no beat of the last second.
+    /// What has reached this process by now did so before this ask, and all later ones.
     #[inline]
-    pub fn may_fence_be_near(&self, now: Now) -> bool {
-        self.answered_beat_at.is_none_or(|at| now.saturating_sub(at) >= STAMP_LIFE)
+    pub fn next_ask(&self) -> u64 {
+        self.next_ask
     }
 
-    /// Whether there is a young stamp, and no fence is near. If there is no stamp, one is on its way.
-    pub fn keep_young(&mut self, now: Now) -> bool {
-        if self.granted.is_none() && !self.is_wanted() {
+    #[inline]
+    pub fn spared_ask(&self) -> u64 {
+        self.spared_ask
+    }
+
+    /// Whether the last stamp has left the epoch unspared.
+    #[inline]
+    pub fn is_at_risk(&self, epoch: Epoch) -> bool {
+        self.at_risk.binary_search(&epoch).is_ok()
+    }
+
+    /// Whether the stamp of `first_ask` or a later one has spared the epoch, and the last one too. If not, another is on its way,
+    /// though no sooner than a tick after one that did not.
+    #[inline]
+    pub fn is_spared_since(&mut self, first_ask: u64, clock: &Clock) -> bool {
+        let last = self.granted.filter(|granted| granted.ask >= first_ask);
+        let is_spared = last.is_some_and(|granted| granted.ask == self.spared_ask);
+        let needs_ask = match last {
+            Some(last) => !is_spared && !self.is_wanted() && clock.since(last.sent_at) >= clock.timers().tick,
+            None => self.wanted < first_ask,
+        };
+        if needs_ask {
             self.want();
         }
-        self.stamp_for(0, now).is_some() && !self.may_fence_be_near(now)
+        is_spared
     }
 
     /// Like [`Stamper::stamp_for`], with the end of a lease. The homes would refuse one that time has `reached` already.
-    /// None while a fence may be near.
     #[inline]
     pub fn lease_for(&mut self, first_ask: u64, reached: Time, now: Now) -> Option<(Time, Time)> {
         let stamp = self.stamp_for(first_ask, now)?;
@@ -148,7 +152,7 @@ impl Stamper {
         if is_over && self.wanted <= granted.ask {
             self.want();
         }
-        (!is_over && !self.may_fence_be_near(now)).then_some((stamp, granted.lease))
+        (!is_over).then_some((stamp, granted.lease))
     }
 
     /// The version of the slot map that the present stamp was issued under.
@@ -156,9 +160,9 @@ impl Stamper {
         self.granted.map(|granted| granted.map_version)
     }
 
-    /// Whether the view has every fence that the last lease leaves out. If so, that lease holds for all the view's live epochs.
-    pub fn is_lease_covered_by(&self, view: &View) -> bool {
-        self.granted.is_some_and(|granted| granted.view_version <= view.version)
+    /// Whether the view may lack a fence that the last stamp leaves out. If not, what that says holds for all the view's live epochs.
+    pub fn is_ahead_of(&self, view: &View) -> bool {
+        self.granted.is_some_and(|granted| granted.view_version > view.version)
     }
 
     /// No stamp that is yet to be handed out is below this, if any ask is out. One that `has_waiters` may still be.
@@ -181,6 +185,7 @@ impl Stamper {
     pub fn reset(&mut self) {
         self.wanted = 0;
         self.granted = None;
+        self.spared_ask = 0;
         self.asks.clear();
     }
 
@@ -202,7 +207,14 @@ impl Stamper {
         let number = self.next_ask;
         self.next_ask += 1;
         let token = number ^ router.outbox.random;
-        self.asks.push_back(Ask { number, token, sent_at: clock.now(), floor, tally: Tally::default() });
+        self.asks.push_back(Ask {
+            number,
+            epoch,
+            token,
+            sent_at: clock.now(),
+            floor,
+            tally: Tally::default(),
+        });
         let request = RootRequest::AskStamp { ask: token, epoch: Some(epoch), above: floor };
         router.send_to_root_replicas(&Message::ToRoot(request));
     }
@@ -220,6 +232,7 @@ impl Stamper {
         let number = ask.number;
         let (leader, grant) = ask.tally.count(from, mandate, grant)?;
         let asked_at = ask.sent_at;
+        let epoch = ask.epoch;
         let map_version = grant.map_version;
         let lease = grant.lease.until.time();
         if grant.fenced {
@@ -234,6 +247,10 @@ impl Stamper {
         self.granted =
             Some(Granted { ask: number, sent_at: ask.sent_at, stamp, lease, map_version, view_version });
         self.asks.drain(..=place);
+        self.at_risk = grant.at_risk;
+        if !self.is_at_risk(epoch) {
+            self.spared_ask = number;
+        }
         Some(Answer { leader, asked_at, map_version, stamp: Some(stamp), lease })
     }
 }

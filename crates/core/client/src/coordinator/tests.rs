@@ -70,7 +70,6 @@ impl World {
                 self.readers = beat.readers;
                 self.stamps += 1;
                 Message::FromRoot(RootReply::Beaten {
-                    beat_sent_at_ms: Some(beat.sent_at_ms),
                     usual_delay: None,
                     latest: forged_promise(Time::of_stamp(self.stamps)),
                     view,
@@ -88,6 +87,7 @@ impl World {
                     view_version: 0,
                     map_version: 0,
                     fenced: false,
+                    at_risk: Vec::new(),
                 };
                 Message::FromRoot(RootReply::Stamp { ask, mandate: Default::default(), grant: Some(grant) })
             }

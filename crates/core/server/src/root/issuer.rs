@@ -65,6 +65,7 @@ impl Issuer {
         &mut self,
         epoch: Option<Epoch>,
         above: Time,
+        at_risk: Vec<Epoch>,
         leadership: &Leadership,
         state: &State,
     ) -> Option<Grant> {
@@ -86,6 +87,7 @@ impl Issuer {
             view_version: state.view.version,
             map_version: state.view.map_version,
             fenced: epoch.is_some_and(|epoch| state.view.is_fenced(epoch)),
+            at_risk,
         })
     }
 

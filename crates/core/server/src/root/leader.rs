@@ -59,6 +59,7 @@ impl Leader {
     pub fn applied(&mut self, command: &Command, state: &State, cx: &mut Host) {
         match command {
             Command::Ceiling(_) => self.issuer.note_ceiling(),
+            Command::Silences(_) => self.members.note_silences_applied(),
             Command::Change(change) => {
                 self.issuer.note_change(change, state);
                 self.log.note_applied(change);
@@ -82,7 +83,7 @@ impl Leader {
                 self.join(peer, &name, purpose, view_version, state)
             }
             (Peer::Compute(peer), RootRequest::Leave(epoch)) => {
-                self.members.handle_leave(peer, epoch, state);
+                self.members.handle_leave(peer, epoch, state, cx);
                 None
             }
             (_, RootRequest::MoveSlot { slot, to }) if !state.view.moves.contains_key(&slot) => {
@@ -96,11 +97,8 @@ impl Leader {
             }
             (Peer::Compute(_), RootRequest::Beat(beat)) => {
                 let view = state.update_after(beat.view_version);
-                let (sent_at_ms, fence) = (beat.sent_at_ms, Change::Fenced(beat.epoch));
                 self.handle_beat(beat, state, cx);
-                let beat_sent_at_ms = (!self.log.is_pending(&fence)).then_some(sent_at_ms);
                 Some(RootReply::Beaten {
-                    beat_sent_at_ms,
                     latest: self.issuer.promised(state),
                     view,
                     usual_delay: self.members.usual_delay,
@@ -133,7 +131,10 @@ impl Leader {
         view_version: u64,
         state: &State,
     ) -> Option<RootReply> {
-        if let Some(joined) = state.joined(peer, view_version) {
+        // One that has given up its epoch need not wait for the fence to get another.
+        if let Some(joined @ RootReply::Joined { epoch, .. }) = state.joined(peer, view_version)
+            && !self.members.is_ending(epoch)
+        {
             return Some(joined);
         }
         // No home could serve it. It asks again, as when the root has no leader.
@@ -142,7 +143,6 @@ impl Leader {
         }
         if !state.view.admits(purpose) {
             return Some(RootReply::Beaten {
-                beat_sent_at_ms: None,
                 latest: self.issuer.promised(state),
                 view: state.update_after(view_version),
                 usual_delay: None,
@@ -154,7 +154,7 @@ impl Leader {
 
     fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Host) {
         self.activity.add(&beat.activity);
-        self.members.handle_beat(beat, &mut self.issuer, &mut self.log, state, cx);
+        self.members.handle_beat(beat, &mut self.issuer, state, cx);
     }
 
     fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Host) {

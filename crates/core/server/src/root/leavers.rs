@@ -1,10 +1,12 @@
-//! When to end the epochs of compute nodes that have said that they leave.
+//! When to end the epochs of compute nodes that have said that they leave, or that have turned out to be copies.
 //!
 //! Such an epoch is fenced like any other, since a prepare of the leaver, or of a [copy](holdfast_wire::copies) of it, may still be on its
-//! way. But each fence makes the stamps [leap](holdfast_wire::lease), which uses them up and costs others the tries that it overtakes. So
+//! way. So the stamps stop sparing it at once, and the fence waits until every home would refuse that prepare for its age.
+//!
+//! Each fence makes the stamps [leap](holdfast_wire::lease), which uses them up and costs others the tries that it overtakes. So
 //! where programs come and go all the time, their epochs end in batches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::time::Now;
@@ -15,23 +17,45 @@ const BURST: u32 = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Leavers {
-    waiting: BTreeSet<Epoch>,
+    /// Until their fences are applied.
+    ending: BTreeSet<Epoch>,
+    /// Those that are in no batch yet, each with when it may be. The earliest is first.
+    waiting: VecDeque<(Now, Epoch)>,
     /// When the batches so far would be over, had each taken an interval.
     paid_until: Now,
 }
 
 impl Leavers {
-    pub fn add(&mut self, epoch: Epoch) {
-        self.waiting.insert(epoch);
+    pub fn add(&mut self, epoch: Epoch, not_before: Now) {
+        if self.ending.insert(epoch) {
+            self.waiting.push_back((not_before, epoch));
+        }
+    }
+
+    pub fn has(&self, epoch: Epoch) -> bool {
+        self.ending.contains(&epoch)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Epoch> {
+        self.ending.iter().copied()
+    }
+
+    pub fn retain(&mut self, is_live: impl Fn(Epoch) -> bool) {
+        self.ending.retain(|&epoch| is_live(epoch));
     }
 
     /// The epochs to end now.
-    pub fn take_batch(&mut self, now: Now) -> BTreeSet<Epoch> {
-        if self.waiting.is_empty() || self.paid_until >= now + CHORE_INTERVAL * BURST {
-            return BTreeSet::new();
+    pub fn take_batch(&mut self, now: Now) -> Vec<Epoch> {
+        let due = self.waiting.partition_point(|&(not_before, _)| not_before <= now);
+        if due == 0 || self.paid_until >= now + CHORE_INTERVAL * BURST {
+            return Vec::new();
         }
         self.paid_until = self.paid_until.max(now) + CHORE_INTERVAL;
-        std::mem::take(&mut self.waiting)
+        self.waiting
+            .drain(..due)
+            .map(|(_, epoch)| epoch)
+            .filter(|epoch| self.ending.contains(epoch))
+            .collect()
     }
 }
 
@@ -44,7 +68,7 @@ mod tests {
         let mut leavers = Leavers::default();
         let mut batches = 0;
         for epoch in 0..6_000 {
-            leavers.add(epoch);
+            leavers.add(epoch, Now::ZERO);
             let batch = leavers.take_batch(Now::from_millis(10 * epoch));
             assert!(batch.len() <= 101 && (epoch >= BURST.into() || batch.len() == 1));
             batches += u32::from(!batch.is_empty());

@@ -53,9 +53,15 @@ pub(super) struct Members {
 
 impl Members {
     pub fn new(state: &State, cx: &Host) -> Members {
+        let config = &cx.shared.config;
         Members {
             members: BTreeMap::new(),
-            silences: Silences::new(&state.silences, cx.shared.config.layout.timing.fence(), cx.clock.now),
+            silences: Silences::new(
+                &state.silences,
+                config.layout.timing.fence(),
+                config.fence_notice,
+                cx.clock.now,
+            ),
             leavers: Leavers::default(),
             next_fences_at: cx.clock.now,
             joining: BTreeMap::new(),
@@ -81,21 +87,30 @@ impl Members {
     }
 
     /// Only an epoch's own process may end it.
-    pub fn handle_leave(&mut self, peer: u64, epoch: Epoch, state: &State) {
+    pub fn handle_leave(&mut self, peer: u64, epoch: Epoch, state: &State, cx: &Host) {
         if state.view.computes.get(&epoch).is_some_and(|compute| process_of(compute.peer) == process_of(peer))
         {
-            self.leavers.add(epoch);
+            self.leavers.add(epoch, cx.clock.now + cx.shared.config.fence_notice);
         }
     }
 
-    pub fn handle_beat(
-        &mut self,
-        beat: Beat,
-        issuer: &mut Issuer,
-        log: &mut Proposals,
-        state: &State,
-        cx: &Host,
-    ) {
+    pub fn is_ending(&self, epoch: Epoch) -> bool {
+        self.leavers.has(epoch)
+    }
+
+    /// The epochs that a stamp cannot spare, since this leader or a later one may fence them within the notice.
+    pub fn at_risk(&mut self, now: Now) -> Vec<Epoch> {
+        let mut epochs = Vec::from_iter(self.silences.at_risk(now).iter().copied().chain(self.leavers.all()));
+        epochs.sort_unstable();
+        epochs.dedup();
+        epochs
+    }
+
+    pub fn note_silences_applied(&mut self) {
+        self.silences.note_applied();
+    }
+
+    pub fn handle_beat(&mut self, beat: Beat, issuer: &mut Issuer, state: &State, cx: &Host) {
         if state.view.computes.contains_key(&beat.epoch)
             && !beat.readers.horizon.is_wild_beside(issuer.latest())
         {
@@ -112,9 +127,9 @@ impl Members {
             if member.voice.is_none_or(|known| known.until < beat.voice.until) {
                 member.voice = Some(beat.voice);
             }
-            if is_copied && !planted(Bug::CopiesShareEpoch) {
+            if is_copied && !self.leavers.has(beat.epoch) && !planted(Bug::CopiesShareEpoch) {
                 tracing::warn!(epoch = beat.epoch, "fencing an epoch that copies of one program share");
-                log.propose(Change::Fenced(beat.epoch));
+                self.leavers.add(beat.epoch, cx.clock.now + cx.shared.config.fence_notice);
             }
         }
     }
@@ -127,6 +142,7 @@ impl Members {
 
     pub fn fence_the_silent(&mut self, issuer: &mut Issuer, log: &mut Proposals, state: &State, cx: &Host) {
         self.members.retain(|epoch, _| state.view.computes.contains_key(epoch));
+        self.leavers.retain(|epoch| state.view.computes.contains_key(&epoch));
         let may_fence = cx.clock.now >= self.next_fences_at;
         for (&epoch, compute) in &state.view.computes {
             // One that has not yet been heard may have readers of any age.
@@ -139,6 +155,7 @@ impl Members {
             } else if may_fence {
                 tracing::warn!(epoch, name = compute.name, "fencing a silent compute node");
                 self.next_fences_at = cx.clock.now + BETWEEN_FENCES;
+                self.silences.condemn(epoch);
                 log.propose(Change::Fenced(epoch));
             }
         }

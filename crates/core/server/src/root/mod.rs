@@ -187,8 +187,16 @@ impl Root {
         time.is_wild_beside(self.state.ceiling.time())
     }
 
-    pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, leadership: &Leadership) -> Option<Grant> {
-        self.leader.as_mut()?.issuer.grant(epoch, above, leadership, &self.state)
+    pub fn grant(
+        &mut self,
+        epoch: Option<Epoch>,
+        above: Time,
+        leadership: &Leadership,
+        cx: &Host,
+    ) -> Option<Grant> {
+        let leader = self.leader.as_mut()?;
+        let at_risk = leader.members.at_risk(cx.clock.now);
+        leader.issuer.grant(epoch, above, at_risk, leadership, &self.state)
     }
 
     pub fn handle_request(&mut self, from: Peer, request: RootRequest, cx: &mut Host) {

@@ -39,7 +39,7 @@ pub struct Timing {
     pub failover_ms: u64,
     /// A home settles a prepared try that has had no decision for this long, or sooner where machines have been punctual.
     pub settle_ms: u64,
-    /// The root fences a compute node that has been silent for this long.
+    /// The root fences a compute node that has been silent for this long. No cluster file may make it shorter than the default.
     pub fence_ms: u64,
     /// The root rebuilds elsewhere the replicas of a node that has been silent for this long.
     pub repair_ms: u64,

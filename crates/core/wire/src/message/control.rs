@@ -88,8 +88,6 @@ pub enum RootReply {
     /// The view tells whether the epoch is fenced. `latest` is the last stamp issued: a lower bound on
     /// later stamps, and no substitute for one.
     Beaten {
-        /// The [`Beat::sent_at_ms`] of the beat that has put the fence off. None for a `Join`, or if the fence is on its way.
-        beat_sent_at_ms: Option<u64>,
         /// The last stamp issued. Every later one is greater.
         latest: Promised,
         /// What the receiver's copy of the view lacks.
@@ -130,6 +128,9 @@ pub struct Grant {
     pub map_version: u64,
     /// The asker's epoch has ended.
     pub fenced: bool,
+    /// The live epochs that may be fenced soon, in ascending order. The grant *spares* all others: no leader of the root will fence
+    /// them within [`FENCE_NOTICE`](super::FENCE_NOTICE) of when it was asked for.
+    pub at_risk: Vec<Epoch>,
 }
 
 /// A compute node's sign of life.

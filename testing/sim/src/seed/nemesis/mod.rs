@@ -396,7 +396,7 @@ impl Nemesis {
                 };
                 let caller = world.run_until_sent(SECOND, is_a_call).map(|envelope| envelope.from);
                 caller.filter(|&caller| world.is_up(caller)).map(|caller| {
-                    world.detach_at_once(caller);
+                    world.detach(caller);
                     Remedy::Attach
                 })
             }

@@ -121,7 +121,7 @@ impl Nemesis {
                 world.kill(victim, death);
             }
             _ => {
-                world.detach_at_once(victim);
+                world.detach(victim);
                 silence = 0;
             }
         }

@@ -8,14 +8,14 @@ use holdfast_wire::outcome::Outcome;
 
 use super::*;
 use crate::fences::{
-    W, assert_too_late, get_and_drop, hold_a_prepare, is_fenced, open_with_a_stamp,
+    W, assert_too_late, get_and_drop, hold_a_prepare, is_fenced, nine_without_notice, open_with_a_stamp,
     part_home_2_from_the_root, stage_word,
 };
 
 /// The caller hears nothing from the root, so only the result can tell it how late it is.
 #[test]
 fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
-    let (mut world, worker, caller) = stage_word(Setup::new(9, 3, 3));
+    let (mut world, worker, caller) = stage_word(nine_without_notice());
     let heir = attach(&mut world);
     start_executor(&mut world, heir);
     let open = open_with_a_stamp(&mut world, caller);
@@ -25,7 +25,7 @@ fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
         let is_to_home_2 = matches!(it.message, Message::ToHome(2, _));
         it.to == caller && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
     });
-    world.detach_at_once(worker);
+    world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     assert_eq!(world.perform(heir, async |program| run_here(&program, false).await), Ok(1));
     assert_eq!(call(&mut world, caller), Ok(Some(2)));
@@ -90,7 +90,7 @@ impl Looker {
 /// The executor's process hears nothing from the root, so only the line can tell it how late it is. The call came before the fence.
 #[test]
 fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() {
-    let (mut world, worker, heir) = stage_word(Setup::new(9, 3, 3));
+    let (mut world, worker, heir) = stage_word(nine_without_notice());
     let executor = attach(&mut world);
     let looker = Looker::start(&mut world, executor);
     let open = open_with_a_stamp(&mut world, executor);
@@ -102,7 +102,7 @@ fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() 
         let is_to_home_2 = matches!(it.message, Message::ToHome(2, _));
         it.to == executor && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
     });
-    world.detach_at_once(worker);
+    world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, heir, X, 7);
     assert!(world.run_until(100 * MILLI, |_| looker.seen.get() == Some(7)));
@@ -112,7 +112,7 @@ fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() 
 
 /// The executor has had the word since before the fence, and shares it, so no hold keeps the prepare out.
 fn stage_shared_word() -> (World, [Peer; 3], Looker, Envelope) {
-    let (mut world, worker, caller) = stage_word(Setup::new(9, 3, 3));
+    let (mut world, worker, caller) = stage_word(nine_without_notice());
     let executor = attach(&mut world);
     let looker = Looker::start(&mut world, executor);
     for _ in 0..2 {
@@ -129,7 +129,7 @@ fn stage_shared_word() -> (World, [Peer; 3], Looker, Envelope) {
 fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home() {
     let (mut world, [worker, caller, executor], looker, prepare) = stage_shared_word();
     world.intercept(move |it| it.from == caller && matches!(it.message, Message::ToHome(2, _)));
-    world.detach_at_once(worker);
+    world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
     looker.dithers.set(true);
@@ -147,7 +147,7 @@ fn nor_if_its_executor_was_still_catching_up_with_an_earlier_call() {
     world.intercept(move |it| is_answer(it) || is_from_caller(it));
     assert_eq!(looker.look(&mut world, caller, Y), None);
     world.intercept(move |it| is_answer(it) || matches!(it.message, Message::ToHome(2, _)));
-    world.detach_at_once(worker);
+    world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
     looker.dithers.set(true);
@@ -183,6 +183,34 @@ fn a_batch_is_not_accepted_long_after_its_caller_has_died() {
     world.run_for(P3_BOUND);
     members.iter().for_each(|&node| world.resume(Peer::Node(node)));
     assert_too_late(&mut world, &prepare);
+}
+
+/// The executor runs the call as late as the witness still wants it. Home 2 only takes part, and does not hear of the fence.
+#[test]
+fn nor_from_the_moment_of_its_callers_fence() {
+    let mut batches = 0;
+    for runs_after in (100..2_000).step_by(300).map(|ms| ms * MILLI) {
+        let (mut world, caller, _) = stage_word(Setup::new(9, 3, 3));
+        let executor = attach(&mut world);
+        let looker = Looker::start(&mut world, executor);
+        let is_held = |it: &Envelope| is_batch(it, 2) || is_settling(it);
+        part_home_2_from_the_root(&mut world);
+        world.intercept(is_held);
+        looker.dithers.set(true);
+        assert_eq!(looker.look(&mut world, caller, W), Some(5));
+        world.kill(caller, Death::PowerLoss);
+        world.run_for(runs_after);
+        looker.dithers.set(false);
+        world.run_for(100 * MILLI);
+        // Or the executor's own visits would close the home.
+        world.intercept(move |it| is_held(it) || matches!(it.message, Message::ToHome(2, _)));
+        assert!(world.run_until(P3_BOUND, is_fenced));
+        if let Some(prepare) = world.intercepted().iter().find(|it| is_batch(it, 2)).cloned() {
+            batches += 1;
+            assert_too_late(&mut world, &prepare);
+        }
+    }
+    assert!(batches >= 2, "a call outlives its caller for a while");
 }
 
 /// Home 1's leader sleeps while it is replaced. `behind` has [`Y`] in its cache, and hears nothing of that.

@@ -20,6 +20,11 @@ fn warm_stage() -> (World, Peer, Peer, Bumper) {
     warm(stage())
 }
 
+/// A caller that leaves is fenced at once, while its batch is still young.
+fn warm_stage_without_notice() -> (World, Peer, Peer, Bumper) {
+    warm(stage_with(Setup { gives_notice: false, ..Setup::new(5, 2, 3) }))
+}
+
 fn warm((mut world, executor, caller): (World, Peer, Peer)) -> (World, Peer, Peer, Bumper) {
     let bumper = start_executor(&mut world, executor);
     assert_eq!(call(&mut world, caller), Ok(Some(1)));
@@ -251,7 +256,7 @@ fn fence_a_caller_in_mid_batch(world: &mut World, caller: Peer, hears_root: bool
     send(world, caller);
     await_batch(world);
     world.run_for(10 * MILLI);
-    world.detach_at_once(caller);
+    world.detach(caller);
     await_fence(world, epoch);
     world.run_for(300 * MILLI);
     (world.intercepted().iter().find(|envelope| is_batch(envelope, 1)).unwrap().clone(), reader)
@@ -259,7 +264,7 @@ fn fence_a_caller_in_mid_batch(world: &mut World, caller: Peer, hears_root: bool
 
 #[test]
 pub fn a_callers_fence_stops_a_batch_at_every_participant() {
-    let (mut world, _, caller, _) = warm_stage();
+    let (mut world, _, caller, _) = warm_stage_without_notice();
     let epoch = world.epoch_of(caller).unwrap();
     let (prepare, reader) = fence_a_caller_in_mid_batch(&mut world, caller, true);
     assert_eq!(read(&mut world, reader, [Y]), Ok([1]));
@@ -272,7 +277,7 @@ pub fn a_callers_fence_stops_a_batch_at_every_participant() {
 /// The executor's own lease is made to last, so that only its callers' can keep the batch out.
 #[test]
 pub fn so_it_does_at_one_that_cannot_hear_the_root() {
-    let (mut world, _, caller, _) = warm(stage_with(Setup::new(9, 3, 3).on_machines(3)));
+    let (mut world, _, caller, _) = warm(stage_with(crate::fences::nine_without_notice().on_machines(3)));
     let (mut prepare, reader) = fence_a_caller_in_mid_batch(&mut world, caller, false);
     assert_eq!(read(&mut world, reader, [Y]), Ok([1]));
     let Message::ToHome(_, HomeRequest::Prepare(inside)) = &mut prepare.message else { unreachable!() };
@@ -286,7 +291,8 @@ pub fn so_it_does_at_one_that_cannot_hear_the_root() {
 /// The call touches only home 1, which does not hear of the fence. The executor only gets a stamp from after it.
 #[test]
 pub fn an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease() {
-    let (mut world, executor, caller, _) = warm(stage_with(Setup::new(9, 3, 3).on_machines(3)));
+    let (mut world, executor, caller, _) =
+        warm(stage_with(crate::fences::nine_without_notice().on_machines(3)));
     let epoch = world.epoch_of(caller).unwrap();
     let is_news = move |envelope: &Envelope| match envelope.message {
         Message::FromRoot(RootReply::Pulse(_)) => matches!(envelope.to, Peer::Node(3..)),
@@ -299,10 +305,10 @@ pub fn an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease() 
         send_call(&mut program, &shared, BUMP_Y, Y, Bytes::new(), Vec::new(), || {}).await
     });
     let handing_out = world.run_until_sent(SECOND, is_handing_out).unwrap();
-    world.detach_at_once(caller);
+    world.detach(caller);
     await_fence(&mut world, epoch);
     world.deliver(&handing_out);
-    assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
+    assert!(world.run_until_sent(SECOND, is_batch_anywhere).is_none(), "the batch waits for the view");
     world.stop_intercepting();
     world.run_for(P3_BOUND);
     assert_eq!(count(&mut world), 1);
@@ -310,7 +316,7 @@ pub fn an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease() 
 
 #[test]
 fn a_fenced_callers_call_takes_nothing_from_the_others_in_its_batch() {
-    let (mut world, _, caller, _) = warm_stage();
+    let (mut world, _, caller, _) = warm_stage_without_notice();
     let other = attach(&mut world);
     assert_eq!(call(&mut world, other), Ok(Some(2)));
     world.run_for(10 * MILLI);
@@ -323,7 +329,7 @@ fn a_fenced_callers_call_takes_nothing_from_the_others_in_its_batch() {
     world.intercept(is_batch_anywhere);
     calls.iter().for_each(|envelope| world.deliver(envelope));
     await_batch(&mut world);
-    world.detach_at_once(caller);
+    world.detach(caller);
     await_fence(&mut world, epoch);
     world.run_for(150 * MILLI);
     world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));

@@ -31,6 +31,7 @@ use crate::Shared;
 use crate::coordinator::clock::Clock;
 use crate::coordinator::config::Direct;
 use crate::coordinator::router::Router;
+use crate::coordinator::stamper::Stamper;
 use crate::port::{Caller, Commit, Done, Failure};
 
 /// With no more commits than this under way, latency matters more than the number of messages.
@@ -126,7 +127,14 @@ impl<T> Voting<T> {
     }
 
     /// The first phase: sends each participant its share.
-    pub fn prepare(&mut self, ready: Ready<T>, voice: &Voice, clock: &Clock, router: &mut Router) -> TryKey {
+    pub fn prepare(
+        &mut self,
+        ready: Ready<T>,
+        voice: &Voice,
+        stamper: &Stamper,
+        clock: &Clock,
+        router: &mut Router,
+    ) -> TryKey {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
         let Commit { id, salt, is_named, read_at, shares, ops, map_version, batch, kept, .. } = commit;
         let result_bytes: usize = batch.iter().flat_map(|part| &part.returns).map(|it| it.result.len()).sum();
@@ -168,7 +176,7 @@ impl<T> Voting<T> {
                 participants: participants.clone(),
                 after,
                 lease,
-                echo: router.reading(home).filter(|_| echoes),
+                echo: router.readings(home).echo(stamper).filter(|_| echoes),
                 read_at,
                 age: caller.age,
                 witness: (home == id.witness).then_some(Witness { serial: id.serial, salt, is_named }),
@@ -244,19 +252,15 @@ impl<T> Voting<T> {
         self.staged.values_mut().fold(false, |defers, staging| staging.defers_echo(home, reading) | defers)
     }
 
-    pub fn has_staged_try_arrived(&self) -> bool {
-        self.staged.values().any(Staging::is_complete)
-    }
-
-    /// Lets the homes vote on the large tries that they all have. The caller knows that the epoch lives.
-    pub fn release_staged(&mut self, epoch: Epoch, clock: &Clock, router: &mut Router) {
+    /// The echoes that let the homes vote on the large tries which they all have.
+    pub fn release_staged(&mut self, clock: &Clock) -> Vec<(HomeId, Reading)> {
+        let mut echoes = Vec::new();
         while let Some((&key, _)) = self.staged.iter().find(|(_, staging)| staging.is_complete()) {
             let sent = self.sent.get_mut(&key).expect("only a try that is sent is staged");
             sent.settle_at = clock.now() + sent.timeout;
-            for (home, reading) in self.staged.remove(&key).into_iter().flat_map(Staging::into_echoes) {
-                router.send(home, HomeRequest::Echo(reading, Some(epoch)), clock);
-            }
+            echoes.extend(self.staged.remove(&key).into_iter().flat_map(Staging::into_echoes));
         }
+        echoes
     }
 
     /// Counts a replica that holds the prepare. Returns whether a quorum does, which is as good as the leader's yes.

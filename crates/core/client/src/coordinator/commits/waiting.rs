@@ -1,9 +1,10 @@
 //! Before the prepares: commits that wait until they can get through.
 //!
 //! A prepare locks lines at its home. If another participant had no leader, those locks would stay until the try was
-//! settled, and its program would be in doubt. So nothing is sent until the try has a young stamp and every participant a
+//! settled, and its program would be in doubt. So nothing is sent until the try has a young stamp that spares its epoch, and every participant a
 //! leader that is alive. A try that cannot get these fails cleanly, and has locked nothing.
 
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{GroupId, TryId, TryKey};
 use holdfast_wire::time::{Now, Time};
 
@@ -80,13 +81,18 @@ impl<T> Waiting<T> {
         let Some(first_ask) = tries.get(unsent.caller.number).map(|open| open.first_ask()) else {
             return unsent.fail(Failure::Fenced);
         };
+        // The stamp that vouches for a batch's echoes must spare its callers too.
         let mut callers = unsent.commit.batch.first().into_iter().flat_map(|batch| &batch.callers);
-        if let Some(&epoch) = callers.find(|&&epoch| router.view().is_fenced(epoch)) {
+        if let Some(&epoch) =
+            callers.find(|&&epoch| router.view().is_fenced(epoch) || stamper.is_at_risk(epoch))
+        {
             return unsent.fail(Failure::CallerFenced(epoch));
         }
         let mut missing = None;
         let mut is_needed = false;
+        let mut sparing_ask = first_ask;
         for &(home, len_bytes) in &unsent.commit.shares {
+            sparing_ask = sparing_ask.max(router.readings(home).awaited_ask(stamper));
             if !router.is_alive(home, clock) {
                 router.probe(home, clock);
                 missing = Some(home);
@@ -97,7 +103,13 @@ impl<T> Waiting<T> {
         let expired = clock.has_passed(unsent.deadline);
         let reached = latest.max(unsent.commit.read_at.unwrap_or_default());
         let has_room = self.has_room_for(unsent.commit.ops.len());
-        match (missing, stamper.lease_for(first_ask, reached, clock.now())) {
+        let lease = stamper.lease_for(first_ask, reached, clock.now());
+        // A stamp lists no caller that is fenced already. Only a view as new as the stamp shows those.
+        let knows_callers = unsent.commit.batch.is_empty()
+            || !stamper.is_ahead_of(router.view())
+            || planted(Bug::ExecutorVouchesByOldView);
+        let is_spared = stamper.is_spared_since(sparing_ask, clock) && knows_callers;
+        match (missing, lease.filter(|_| is_spared)) {
             (None, Some((stamp, lease))) if has_room => Verdict::Ready(Ready { unsent, stamp, lease }),
             // A stamp grows old while its try waits for room, and the root is not to blame for that.
             (None, _) if expired && !has_room => unsent.fail(Failure::Overloaded),

@@ -15,7 +15,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, Peer, TryKey};
 use holdfast_wire::message::{Decision, HomeReply, Prepare, Refusal, SETTLE_DELAY_STEP, Vote};
 use holdfast_wire::space::{Lines, PAGE_BYTES};
-use holdfast_wire::time::Time;
+use holdfast_wire::time::{Reading, Time};
 
 use super::growth::Appetite;
 use super::latecomers::is_young;
@@ -33,8 +33,8 @@ impl Leader {
     #[inline]
     pub(super) fn receive_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Host) {
         let epoch = prepare.key.epoch;
-        if prepare.echo.is_some_and(|echo| is_young(echo, cx)) {
-            self.admit_latecomers(from, Some(epoch), state, cx);
+        if let Some(echo) = prepare.echo.filter(|&echo| is_young(echo, cx)) {
+            self.admit_latecomers(from, echo, Some(epoch), state, cx);
         } else if self.is_named_in(&prepare) && !cx.view.is_fenced(epoch) {
             return self.latecomers.keep(from, prepare, cx);
         }
@@ -47,9 +47,20 @@ impl Leader {
 
     /// The coordinator has shown that it is alive, in the epoch `live`. Its prepares of any other epoch are dropped.
     #[inline]
-    pub(super) fn admit_latecomers(&mut self, from: Peer, live: Option<Epoch>, state: &State, cx: &mut Host) {
+    pub(super) fn admit_latecomers(
+        &mut self,
+        from: Peer,
+        echo: Reading,
+        live: Option<Epoch>,
+        state: &State,
+        cx: &mut Host,
+    ) {
         let Some(prepares) = self.latecomers.take(from) else { return };
-        for prepare in prepares.into_iter().filter(|prepare| Some(prepare.key.epoch) == live) {
+        for mut prepare in prepares.into_iter().filter(|prepare| Some(prepare.key.epoch) == live) {
+            // An executor can show that it lives, but not that its callers do.
+            if prepare.batch.is_none() {
+                prepare.echo = Some(echo);
+            }
             self.take_first_look(from, prepare, state, cx);
         }
     }
@@ -148,8 +159,8 @@ impl Leader {
         {
             return Err(Refusal::Stale);
         }
-        // An executor can show that it lives, but not that its callers do. So a batch is never a latecomer.
-        if prepare.batch.is_some() && !prepare.echo.is_some_and(|echo| is_young(echo, cx)) {
+        // It is a batch that came late, or it has grown old while it was set aside.
+        if !prepare.echo.is_some_and(|echo| is_young(echo, cx)) {
             return Err(Refusal::Stale);
         }
         match &prepare.batch {

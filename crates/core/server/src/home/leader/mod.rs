@@ -203,7 +203,7 @@ impl Leader {
             }
             HomeRequest::Prepare(prepare) => self.receive_prepare(from, prepare, state, cx),
             HomeRequest::Echo(echo, live) if is_young(echo, cx) => {
-                self.admit_latecomers(from, live, state, cx)
+                self.admit_latecomers(from, echo, live, state, cx)
             }
             HomeRequest::Echo(..) => {}
             HomeRequest::Barrier(key) => reply(self.home, from, HomeReply::Passed(key, cx.clock.reading), cx),

@@ -251,6 +251,7 @@ fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
         view_version: 0,
         map_version: 0,
         fenced: false,
+        at_risk: Vec::new(),
     };
     home.handle_stamp(0, ask, Mandate::default(), Some(grant));
     home.advance(&Leadership::default(), true, &mut cx);
