@@ -5,7 +5,7 @@
 **Cause.** Its claim lapsed on the way. Renewals stop once the prepares are sent, and would only have queued behind them.
 
 **Fix.** A try of 128 KiB or more sends a last renewal ahead of its prepares, which holds until the claims' bound. Silence then no longer ends those claims, so a fence of their epoch does.
-A link so narrow that the program counts as limping still starves it: see [limping-program-starves](bug-limping-program-starves.md).
+For a link so narrow that the program counted as limping, see [limping-program-starves](bug-limping-program-starves.md).
 
 **Test.** `starved::a_large_section_keeps_its_claims_while_it_is_on_its_way`, and for the fence `starved::but_not_once_its_program_is_fenced`.
 

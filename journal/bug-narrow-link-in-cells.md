@@ -1,9 +1,11 @@
-# narrow-link-in-cells: with cells, a large section on a narrow link changes its gateway in every try (open)
+# narrow-link-in-cells: with cells, a large section on a narrow link changed its gateway in every try
 
-**How it shows.** With cells, a section that takes a second or more to send seldom commits. Nothing of a failed try appears.
+**How it showed.** With cells, a section that took a second or more to send seldom committed. Nothing of a failed try appeared.
 
-**Cause.** The link's heartbeats queue behind the data, so the program takes its gateway for silent, and sends the barriers another way.
+**Cause.** The link's heartbeats queued behind the data, so the program took its gateway for silent, and sent the barriers another way.
 
-**Why it is open.** No fix has been tried yet. It has the same cause as [fenced-by-own-write](bug-fenced-by-own-write.md), and should have the same cure.
+**Fix.** That of [fenced-by-own-write](bug-fenced-by-own-write.md). The pieces travel as envelopes, and their receipts come from the home's node. So the gateway hears a message batch with each piece, and no link on the way fills up.
 
-**Test.** `starved::a_large_section_commits_over_a_narrow_link_into_the_cells`. It is expected to fail.
+**Test.** `starved::a_large_section_commits_over_a_narrow_link_into_the_cells`.
+
+**Cost.** As there.

@@ -1,6 +1,6 @@
 # slow-body-holds-others: a slow section holds up the others for as long as it takes (open)
 
-**How it shows.** A section whose body takes 3 s, on a busy line, makes the others on that line wait for 3 s.
+**How it shows.** A section whose body takes 3 s, on a busy line, makes the others on that line wait for 3 s. So does one that takes that long to send, or a [starved one](bug-limping-program-starves.md) in a program that limps.
 
 **Cause.** Its claims last twice as long after each lapse, so that it commits in the end.
 

@@ -17,6 +17,7 @@ mod calls;
 mod claim_bound;
 mod coordinator;
 pub mod executor;
+mod last_resort;
 mod leaps;
 mod port;
 mod shared;

@@ -118,6 +118,8 @@ pub(super) struct Caller {
     pub role: Role,
     /// The section's last try lost a line to another section, and not to a failover or a moving slot.
     pub was_beaten: bool,
+    /// Its process limps, and it claims as a last resort.
+    pub is_starved: bool,
     /// For a retry, how long its claims last.
     pub claim_bound_ms: u32,
     /// For a retry, the thread that began it.
@@ -126,7 +128,16 @@ pub(super) struct Caller {
 
 impl Caller {
     pub fn new(number: TryNo, epoch: Epoch, age: Age, role: Role) -> Caller {
-        Caller { number, epoch, age, role, was_beaten: false, claim_bound_ms: 0, thread: 0 }
+        Caller {
+            number,
+            epoch,
+            age,
+            role,
+            was_beaten: false,
+            is_starved: false,
+            claim_bound_ms: 0,
+            thread: 0,
+        }
     }
 
     pub fn claim_bound(&self) -> Duration {

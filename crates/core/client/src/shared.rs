@@ -14,6 +14,7 @@ use holdfast_wire::timers::Timers;
 use holdfast_wire::view::{Moved, View};
 
 use crate::cache::Freshness;
+use crate::last_resort::LastResort;
 use crate::port::{self, Failure, Port, Task, TryNo};
 use crate::{Cache, SlowLog, Totals};
 
@@ -42,6 +43,7 @@ pub struct Shared {
     /// In microseconds: how long this process must wait between two sections that claim. Zero unless it limps.
     claim_interval_us: AtomicU64,
     claimed_at: Mutex<Now>,
+    last_resort: Mutex<LastResort>,
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
     pub(super) tally: Tally,
@@ -113,6 +115,7 @@ impl Shared {
             root_heard_at: Mutex::new(Now::ZERO),
             asleep_at: Mutex::new(Now::ZERO),
             claim_interval_us: AtomicU64::new(0),
+            last_resort: Mutex::default(),
             claimed_at: Mutex::new(Now::ZERO),
             cache,
             freshness: Freshness::new(view.homes.len()),
@@ -285,6 +288,11 @@ impl Shared {
             *claimed_at = now;
         }
         is_due
+    }
+
+    /// The same for a starved one, which `began` then and would keep its claims for `bound`.
+    pub(super) fn take_last_resort(&self, began: Now, bound: Duration, now: Now) -> bool {
+        self.last_resort.lock().unwrap_or_else(PoisonError::into_inner).take(began, bound, &self.timers, now)
     }
 
     /// Some home that seems to be up, if any does. Different numbers spread over the homes.

@@ -12,13 +12,13 @@ fn message_in(body: &[u8]) -> Option<Message> {
     }
 }
 
-/// The messages in a message batch that are for this node itself.
-pub(super) fn arriving(message_batch: &MessageBatch, node: NodeId) -> impl Iterator<Item = Message> {
+/// The messages in a message batch that are for this node itself, with their senders.
+pub(super) fn arriving(message_batch: &MessageBatch, node: NodeId) -> impl Iterator<Item = (Peer, Message)> {
     let is_for_it = move |label: &Label| label.to.is_some_and(|to| to.peer() == Peer::Node(node));
     message_batch
         .envelopes()
         .filter(move |(label, _)| is_for_it(label))
-        .filter_map(|(_, body)| message_in(body))
+        .filter_map(|(label, body)| Some((label.from.peer(), message_in(body)?)))
 }
 
 impl World {

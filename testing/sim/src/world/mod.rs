@@ -391,8 +391,10 @@ impl World {
                 Input::Packet(from, packet) => unpack(&packet, |message| {
                     match &message {
                         Message::MessageBatch(message_batch) => message_batches::arriving(message_batch, id)
-                            .for_each(|message| self.wiretap.see_arrive(&message, node.view())),
-                        _ => self.wiretap.see_arrive(&message, node.view()),
+                            .for_each(|(from, message)| {
+                                self.wiretap.see_arrive(from, Peer::Node(id), &message, node.view())
+                            }),
+                        _ => self.wiretap.see_arrive(from, Peer::Node(id), &message, node.view()),
                     }
                     node.handle_message(now, self.names.at(id, from), message);
                 }),
@@ -466,7 +468,7 @@ impl World {
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
     }
 
-    /// Shows a message to all who listen. Returns false if it is intercepted.
+    /// Shows a message to all who listen. Returns false if it is intercepted. One that goes in pieces is shown with the last.
     fn lets_pass(&mut self, envelope: &Envelope) -> bool {
         let &Envelope { from, to, ref message } = envelope;
         self.say(format_args!("{} > {} {}", Brief(from), Brief(to), Brief(message)));
@@ -477,7 +479,8 @@ impl World {
         }
         self.oracle.iter_mut().for_each(|oracle| oracle.hear(envelope, self.now));
         self.traffic.iter_mut().for_each(|traffic| traffic.count_message(envelope));
-        !self.waylay(envelope)
+        let whole = self.wiretap.assemble(from, to, message).map(|message| Envelope { from, to, message });
+        whole.is_none_or(|whole| self.lets_pass(&whole)) && !self.waylay(envelope)
     }
 
     fn post(&mut self, from: Peer, to: Peer, packet: Vec<u8>) {

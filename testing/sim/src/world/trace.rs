@@ -147,6 +147,16 @@ impl fmt::Display for Brief<&Message> {
                 let (envelopes, ago) = (message_batch.envelopes().count(), message_batch.heard_ms_ago);
                 write!(f, "MessageBatch of {envelopes}, heard {ago:?} ms ago, {:?}", message_batch.offer)
             }
+            Message::Piece(it) => {
+                write!(
+                    f,
+                    "Piece {}: {} bytes at {} of {}",
+                    it.number,
+                    it.bytes.len(),
+                    it.offset,
+                    it.whole_bytes
+                )
+            }
             other => write!(f, "{other:?}"),
         }
     }

@@ -6,11 +6,11 @@
 use holdfast_wire::identity::Incarnation;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
-    CallOutcome, Decision, Event, FromExecutor, HomeReply, HomeRequest, Order, Refusal, RepairMessage,
-    ReplicaBody, RequestId, StatePart, Testimony, ToCaller, ToExecutor, Vote,
+    Assembler, CallOutcome, Decision, Event, FromExecutor, HomeReply, HomeRequest, Order, Refusal,
+    RepairMessage, ReplicaBody, RequestId, StatePart, Testimony, ToCaller, ToExecutor, Vote,
 };
 use holdfast_wire::outcome::Outcome;
-use holdfast_wire::{GroupId, HomeId, Message, Peer, Term, Time, View};
+use holdfast_wire::{GroupId, HomeId, Message, Now, Peer, Term, Time, View};
 use rustc_hash::FxHashMap;
 
 use super::raft_kind;
@@ -28,6 +28,9 @@ pub struct Wiretap {
     proposals: FxHashMap<(TryKey, HomeId), Time>,
     /// Whether the node knew the epoch to be fenced when the prepare first reached it.
     came_fenced: FxHashMap<(TryKey, HomeId), bool>,
+    /// The pieces that were sent to each node, and those that have reached it.
+    sent_pieces: FxHashMap<Peer, Assembler>,
+    arrived_pieces: FxHashMap<Peer, Assembler>,
     keys: FxHashMap<TryId, TryKey>,
     questions: FxHashMap<(Peer, RequestId), TryId>,
     /// Whether the witness has said that the try committed.
@@ -111,7 +114,19 @@ impl Wiretap {
     }
 
     /// A node whose view is `view` is about to handle the message.
-    pub fn see_arrive(&mut self, message: &Message, view: &View) {
+    /// The message that this one completes, if it is a piece.
+    pub fn assemble(&mut self, from: Peer, to: Peer, message: &Message) -> Option<Message> {
+        let Message::Piece(piece) = message else { return None };
+        self.sent_pieces.entry(to).or_default().add(from, piece.clone(), Now::ZERO)
+    }
+
+    pub fn see_arrive(&mut self, from: Peer, to: Peer, message: &Message, view: &View) {
+        if let Message::Piece(piece) = message
+            && let Some(whole) =
+                self.arrived_pieces.entry(to).or_default().add(from, piece.clone(), Now::ZERO)
+        {
+            self.see_arrive(from, to, &whole, view);
+        }
         if let Message::ToHome(home, HomeRequest::Prepare(prepare)) = message {
             self.came_fenced.entry((prepare.key, *home)).or_insert(view.is_fenced(prepare.key.epoch));
         }

@@ -4,11 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_known::known_issue;
-use holdfast_sim::world::{Job, Limp, Program};
+use holdfast_sim::world::{Envelope, Job, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
-use holdfast_wire::message::HomeRequest;
-use holdfast_wire::space::{LINE_BYTES, RUN_BYTES};
+use holdfast_wire::message::{HomeRequest, RootRequest};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{Message, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -119,17 +118,55 @@ fn beside_a_quick_one() -> (World, Peer, Peer) {
     (world, a, b)
 }
 
-/// Its shares take 1.6 s to send. Its stamps wait behind them, so it counts as limping, and gets no longer claims for that.
+/// Its shares take 1.6 s to send. That must not make it count as limping, or it would get no longer claims.
 #[test]
 fn a_large_section_on_a_narrow_link_gets_past_a_quick_one() {
     let (mut world, a, _) = beside_a_quick_one();
     world.limp(&[a], Limp::Narrow(500_000));
-    known_issue("limping-program-starves", "has not committed", || {
-        demand_commit(&mut world, a, 60 * SECOND, async |attempt| {
-            count_up(attempt).await?;
-            write_much(attempt)
-        })
+    demand_commit(&mut world, a, 60 * SECOND, async |attempt| {
+        count_up(attempt).await?;
+        write_much(attempt)
     });
+}
+
+/// It reads [`X`] and so many other pages, one after another, and writes at two homes.
+fn demand_commit_when_late(by: Micros, reads: u64) {
+    let (mut world, a, b) = roomy(3, 2, 0);
+    for other in [b, world.attach()] {
+        keep_running(&mut world, other, 1, 200 * MILLI, async |attempt, _| count_up(attempt).await);
+    }
+    world.limp(&[a], Limp::Late(by));
+    let pages = Cell::new(64);
+    demand_commit(&mut world, a, 180 * SECOND, async move |attempt| {
+        count_up(attempt).await?;
+        for _ in 0..reads {
+            get(attempt, pages.replace(pages.get() + 2) * PAGE_BYTES as u64).await?;
+        }
+        attempt.write(Y, &[1])
+    });
+}
+
+#[test]
+fn a_late_program_that_needs_many_round_trips_gets_a_busy_line_in_the_end() {
+    demand_commit_when_late(120 * MILLI, 24);
+}
+
+#[test]
+fn so_does_one_whose_round_trips_take_over_half_a_second() {
+    demand_commit_when_late(700 * MILLI, 0);
+    demand_commit_when_late(700 * MILLI, 3);
+}
+
+/// Its stamps overtake the bulk. Its small sections do not, and their claims would grow to last as long as that takes.
+#[test]
+fn a_program_whose_small_sections_wait_behind_its_bulk_yields_to_the_others() {
+    let (mut world, a, _) = beside_a_quick_one();
+    world.limp(&[a], Limp::Narrow(300_000));
+    keep_running(&mut world, a, 1, 0, async |attempt, _| write_much(attempt));
+    keep_running(&mut world, a, 1, 0, async |attempt, _| count_up(attempt).await);
+    let says_that_it_limps =
+        |it: &Envelope| matches!(&it.message, Message::ToRoot(RootRequest::Beat(beat)) if beat.limps);
+    assert!(world.run_until_sent(10 * SECOND, says_that_it_limps).is_some());
 }
 
 /// A section loses so many slow tries, and then commits a large one. Its prepares and barriers are held back.
@@ -173,26 +210,72 @@ fn but_not_once_its_program_is_fenced() {
     demand_commit(&mut world, b, 5 * SECOND, async |attempt| attempt.write(X, &[1]));
 }
 
-/// Its shares take 2.6 s to send, and the link's heartbeats queue behind them.
+/// Its shares take 2.6 s to send, and the link's heartbeats must not queue behind them.
 #[test]
 fn a_large_section_commits_over_a_narrow_link_into_the_cells() {
     let (mut world, a, _) = roomy(4, 6, 2);
     world.run_for(2 * SECOND);
     world.limp(&[a], Limp::Narrow(300_000));
-    known_issue("narrow-link-in-cells", "has not committed", || {
-        // One may get through by luck, if its barriers happen to follow its shares.
-        (0..10).for_each(|_| demand_commit(&mut world, a, 40 * SECOND, async |attempt| write_much(attempt)))
-    });
+    // One may get through by luck, if its barriers happen to follow its shares.
+    (0..10).for_each(|_| demand_commit(&mut world, a, 40 * SECOND, async |attempt| write_much(attempt)));
 }
 
-/// Its shares take 6.5 s to send, and the program's beats queue behind them.
+/// Its shares take 6.5 s to send, and the program's beats must not queue behind them.
 #[test]
 fn a_large_section_does_not_get_its_own_program_fenced() {
     let (mut world, a, _) = roomy(3, 6, 0);
     world.limp(&[a], Limp::Narrow(120_000));
-    known_issue("fenced-by-own-write", "has not committed", || {
-        demand_commit(&mut world, a, 60 * SECOND, async |attempt| write_much(attempt))
-    });
+    demand_commit(&mut world, a, 60 * SECOND, async |attempt| write_much(attempt));
+}
+
+/// Whatever the link's rate, and however often the windows are begun afresh. A stamp and a read at another node measure the queue.
+#[test]
+fn an_upload_fills_its_link_and_keeps_the_queue_short() {
+    for (cells, bytes_per_s, mebibytes) in
+        [(0, 150_000, 1), (2, 150_000, 1), (0, 600_000, 4), (2, 2_500_000, 12)]
+    {
+        let (mut world, a, _) = roomy(4, 6, cells);
+        world.run_for(2 * SECOND);
+        world.limp(&[a], Limp::Narrow(bytes_per_s));
+        let began = world.now();
+        let upload = world.spawn(a, async move |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            for nth in 0..(mebibytes << 20) / RUN_BYTES {
+                attempt.write(6 * nth * RUN_BYTES, &vec![1; RUN_BYTES as usize])?;
+            }
+            attempt.commit().await?;
+            Ok::<_, Failure>(program.true_time())
+        });
+        for line in (0..).take_while(|_| !upload.is_done()) {
+            let asked_at = world.now();
+            assert_eq!(read(&mut world, a, [Y + line * LINE]), Ok([0]));
+            let took = world.now() - asked_at;
+            assert!(took < 1200 * MILLI, "two trips took {took} us at {bytes_per_s} bytes a second");
+        }
+        let (took, least) = (world.finish(upload).unwrap() - began, (mebibytes << 20) * SECOND / bytes_per_s);
+        assert!(took < least * 11 / 10 + 300 * MILLI, "{took} us at {bytes_per_s} bytes a second");
+    }
+}
+
+/// The windows must grow with the round trip.
+#[test]
+fn a_large_section_commits_over_a_wide_link_that_is_late() {
+    let (mut world, a, _) = roomy(3, 6, 0);
+    world.limp(&[a], Limp::Late(300 * MILLI));
+    demand_commit(&mut world, a, 7 * SECOND, async |attempt| attempt.write(0, &vec![1; 8 << 20]));
+}
+
+/// No further piece may leave until one is acknowledged.
+#[test]
+fn a_large_section_commits_though_a_whole_window_of_it_is_lost() {
+    let (mut world, a, _) = roomy(3, 6, 0);
+    world.intercept(|it| matches!(it.message, Message::Piece(_)));
+    let section =
+        world.spawn(a, async |program| run(&program, Mode::Writing, async |it| write_much(it)).await);
+    world.run_for(100 * MILLI);
+    assert!(!world.stop_intercepting().is_empty());
+    assert!(world.run_until(P6_BOUND, |_| section.is_done()));
+    assert_eq!(world.finish(section), Ok(()));
 }
 
 /// Each read takes the link 2.9 s. If it asked again meanwhile, the next read would wait behind the copies.

@@ -311,10 +311,16 @@ impl<P: Port> Try<P> {
         let now = self.port.now();
         // A home counts from its own grant, which may be as early as the try's beginning.
         let has_lapsed = now >= if was_queued { lapse_at } else { began + caller.claim_bound() };
-        // The others wait for a slow body, but for a bad link only so long.
+        // The others wait for a slow body, but for a bad link only as a last resort.
         let in_body = now.saturating_sub(began + waited);
         has_lapsed
-            && (!self.shared.limps() || caller.claim_bound() <= self.port.claim_bound().first + in_body)
+            && (!self.shared.limps()
+                || caller.claim_bound() <= self.port.claim_bound().first + in_body
+                || self.is_starved())
+    }
+
+    fn is_starved(&self) -> bool {
+        crate::last_resort::is_starved(self.began, &self.shared.timers, self.port.now())
     }
 
     fn end(&mut self) {
@@ -443,8 +449,17 @@ impl<P: Port> Try<P> {
         }
         let deadline = self.port.now().saturating_add(self.port.timeout() / 2);
         while self.shared.limps() && self.port.now() < deadline {
-            if self.shared.take_right_to_claim(self.port.now()) {
-                self.history.has_right_to_claim = true;
+            self.history.has_right_to_claim = if self.is_starved() {
+                let bound_ms = self.port.claim_bound().after(self.history.lapses);
+                self.shared.take_last_resort(
+                    self.began,
+                    Duration::from_millis(bound_ms.into()),
+                    self.port.now(),
+                )
+            } else {
+                self.shared.take_right_to_claim(self.port.now())
+            };
+            if self.history.has_right_to_claim {
                 break;
             }
             let until = deadline.min(self.port.now() + BEAT_INTERVAL);
@@ -497,6 +512,7 @@ impl<P: Port> Try<P> {
         } else {
             self.this.caller.claim_bound_ms = self.port.claim_bound().after(self.history.lapses);
             self.this.caller.thread = self.port.thread();
+            self.this.caller.is_starved = self.history.has_right_to_claim && self.is_starved();
         }
         if is_call {
             self.mark_as_call();

@@ -45,11 +45,18 @@ impl Lateness {
         self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
     }
 
-    /// Call once a beat, with how long the oldest ask has been out. Returns what to tell the root: nothing from an idle process,
+    /// Call once a beat, with how long the oldest ask has been out, and how long a small section has been `held_up` behind the process's
+    /// own [bulk](super::backlog), which stamps overtake. Returns what to tell the root: nothing from an idle process,
     /// whose delay may be out of date.
-    pub fn sample(&mut self, under_way: Option<Duration>, now: Now) -> Option<Duration> {
+    pub fn sample(
+        &mut self,
+        under_way: Option<Duration>,
+        held_up: Option<Duration>,
+        now: Now,
+    ) -> Option<Duration> {
         // Few stamps get through a narrow link. A shorter wait may be for the root's election.
-        if let Some(round_trip) = self.round_trip.take().or(under_way.filter(|&it| it > self.timers.stall)) {
+        let of_stamps = self.round_trip.take().or(under_way.filter(|&it| it > self.timers.stall));
+        if let Some(round_trip) = of_stamps.max(held_up) {
             self.delay.note(round_trip);
             self.sampled_at = Some(now);
         }

@@ -18,9 +18,10 @@
 //! Reads go through [`questions`], and the cache is kept coherent by [`notices`]. An executor hears from the homes
 //! through the [`listener`], and [`sent_calls`] follows the calls that this process has sent away.
 //! Below them all are [`membership`], which holds the
-//! epoch, the [`router`] with its [`outbox`], and the [`clock`].
+//! epoch, the [`router`] with its [`outbox`] and [`backlog`], and the [`clock`].
 
 mod admission;
+mod backlog;
 mod clock;
 mod commits;
 mod completions;
@@ -107,8 +108,8 @@ impl<T> Coordinator<T> {
     pub fn new(config: Config, cache: Arc<Cache>, now: Now) -> Coordinator<T> {
         let view = View::knowing(&config.layout, &config.added);
         let lot = FxBuildHasher.hash_one(&config.name);
-        let outbox = Outbox::new(Uplink::new(&config.layout, &view, config.local_node, lot, now));
         let timers = config.layout.timing.timers();
+        let outbox = Outbox::new(Uplink::new(&config.layout, &view, config.local_node, lot, now), timers);
         let shared = Arc::new(Shared::new(&view, cache, timers, config.slow_log));
         Coordinator {
             clock: Clock::new(timers, now),
@@ -226,6 +227,7 @@ impl<T> Coordinator<T> {
                 self.membership.handle_not_root(from, hint, self.router.view(), &self.clock)
             }
             Message::MessageBatch(message_batch) => self.handle_message_batch(from, &message_batch),
+            Message::PieceReceipt(number) => self.router.outbox.backlog.handle_receipt(from, number, now),
             _ => {}
         }
     }
@@ -237,6 +239,7 @@ impl<T> Coordinator<T> {
             uplink.handle_link_down(peer);
         }
         if let Peer::Node(node) = peer {
+            self.router.outbox.backlog.lose(node);
             self.router.lose_node(node, &mut self.clock);
             self.membership.handle_not_root(node, None, self.router.view(), &self.clock);
         }
@@ -328,6 +331,7 @@ impl<T> Coordinator<T> {
         }
         self.outcomes.flush(None, &self.clock, &mut self.router);
         self.calls.leave(&self.clock, &mut self.router);
+        self.router.outbox.close();
     }
 }
 
@@ -699,7 +703,9 @@ impl<T> Coordinator<T> {
         self.membership.follow_root(Some(answer.leader), &self.clock);
         let Some(stamp) = answer.stamp else { return self.fence() };
         self.shared.learn_time(stamp);
-        self.lateness.note_stamp(self.clock.since(answer.asked_at));
+        self.lateness.note_stamp(
+            self.clock.since(answer.asked_at).saturating_sub(self.router.outbox.backlog.queueing()),
+        );
         self.shared.cache.leaps.note_lease(stamp, answer.lease);
         self.serve_stamp_waiters();
         self.send_echoes();
@@ -766,12 +772,14 @@ impl<T> Coordinator<T> {
 
     fn beat(&mut self) {
         let under_way = self.stamper.asking_since().map(|at| self.clock.since(at));
-        let delay = self.lateness.sample(under_way, self.clock.now());
+        let held_up = self.router.outbox.backlog.holds_up_since().map(|at| self.clock.since(at));
+        let delay = self.lateness.sample(under_way, held_up, self.clock.now());
         let limped = self.shared.limps();
         self.shared.set_claim_interval(self.lateness.claim_interval());
         if self.shared.limps() && !limped {
             tracing::warn!(?delay, "this program limps, and yields to the others");
-            self.tries.stand_all_aside(&self.clock, &mut self.router);
+            // While the others wait for a starved section they report no delays, so the verdict may waver.
+            self.tries.stand_all_aside(|caller| !caller.is_starved, &self.clock, &mut self.router);
             self.rounds.give_up_claims();
         }
         // Only stamps measure the delay. A late process needs few, and none while all its sections wait for the right to claim. Nor does

@@ -224,14 +224,20 @@ impl OpenTries {
 
     /// The epoch is over. Returns the ids that will now never commit.
     pub fn end_all(&mut self, clock: &Clock, router: &mut Router) -> Vec<TryId> {
-        self.stand_all_aside(clock, router);
+        self.stand_all_aside(|_| true, clock, router);
         assert!(self.turns.is_empty(), "a turn has outlived its try");
         self.renewed_at = Now::ZERO;
         std::mem::take(&mut self.open).values().filter_map(|open| open.id).collect()
     }
 
-    pub fn stand_all_aside(&mut self, clock: &Clock, router: &mut Router) {
-        let numbers: Vec<TryNo> = self.open.keys().copied().collect();
+    pub fn stand_all_aside(
+        &mut self,
+        is_meant: impl Fn(&Caller) -> bool,
+        clock: &Clock,
+        router: &mut Router,
+    ) {
+        let numbers: Vec<TryNo> =
+            self.open.iter().filter(|it| is_meant(&it.1.caller)).map(|it| *it.0).collect();
         numbers.into_iter().for_each(|number| self.stand_aside(number, clock, router));
     }
 
@@ -261,8 +267,10 @@ impl OpenTries {
     /// must not be kept waiting too. Returns whether it has waited too long, and has stood aside.
     #[inline]
     pub fn note_stall(&mut self, caller: Caller, since: Now, clock: &Clock, router: &mut Router) -> bool {
-        let is_stalled =
-            clock.has_passed(since + clock.timeouts.stalled_after()) && !clock.is_in_grace(since);
+        // Over a starved section's link every group seems silent. Its claims still have their bound.
+        let is_stalled = !caller.is_starved
+            && clock.has_passed(since + clock.timeouts.stalled_after())
+            && !clock.is_in_grace(since);
         if is_stalled {
             self.turns.limit.note_stall();
             self.stand_aside(caller.number, clock, router);

@@ -7,7 +7,9 @@ use holdfast_overlay::Uplink;
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::message::{Message, RequestId};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 
+use super::backlog::Backlog;
 use crate::port::MAX_QUESTIONS;
 
 pub struct Outbox {
@@ -15,6 +17,7 @@ pub struct Outbox {
     messages: Vec<(Peer, Message)>,
     /// These bypass the cells, whose gateways may all be gone.
     direct_messages: Vec<(Peer, Message)>,
+    pub backlog: Backlog,
     /// There is one exactly if the cluster has cells.
     pub uplink: Option<Uplink>,
     /// Never reset, so an answer that outlives an epoch matches no later request.
@@ -24,15 +27,15 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(uplink: Option<Uplink>) -> Outbox {
-        Outbox { messages: Vec::new(), direct_messages: Vec::new(), uplink, requests: 0, random: 0 }
+    pub fn new(uplink: Option<Uplink>, timers: Timers) -> Outbox {
+        let backlog = Backlog::new(timers);
+        Outbox { messages: Vec::new(), direct_messages: Vec::new(), backlog, uplink, requests: 0, random: 0 }
     }
 
     /// A request id, with room in its low bits for the place of a question.
     #[inline]
     pub fn new_request(&mut self) -> RequestId {
-        self.requests += 1;
-        RequestId::from(self.random) << u64::BITS | RequestId::from(self.requests * MAX_QUESTIONS as u64)
+        next_request(&mut self.requests, self.random)
     }
 
     #[inline]
@@ -44,11 +47,23 @@ impl Outbox {
         self.direct_messages.push((Peer::Node(to), message));
     }
 
+    /// The next drain is the last.
+    pub fn close(&mut self) {
+        self.backlog.abandon(&mut self.messages);
+    }
+
     pub fn drain(&mut self, now: Now) -> impl Iterator<Item = (Peer, Message)> {
+        self.backlog.pace(&mut self.messages, || next_request(&mut self.requests, self.random), now);
         if let Some(uplink) = &mut self.uplink {
             uplink.pack(&mut self.messages, now);
         }
         self.messages.append(&mut self.direct_messages);
         self.messages.drain(..)
     }
+}
+
+#[inline]
+fn next_request(requests: &mut u64, random: u64) -> RequestId {
+    *requests += 1;
+    RequestId::from(random) << u64::BITS | RequestId::from(*requests * MAX_QUESTIONS as u64)
 }

@@ -91,9 +91,10 @@ impl<T> Rounds<T> {
         self.rounds.insert(first, round);
     }
 
-    /// The reads that are out take no place in line when they are repeated.
+    /// The reads that are out take no place in line when they are repeated, except a starved section's.
     pub fn give_up_claims(&mut self) {
-        for question in self.rounds.values_mut().flat_map(|round| &mut round.asked.questions) {
+        let yielding = self.rounds.values_mut().filter(|round| round.caller.is_none_or(|it| !it.is_starved));
+        for question in yielding.flat_map(|round| &mut round.asked.questions) {
             if let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = &mut question.query {
                 *claim = Claim::Never;
             }

@@ -12,7 +12,9 @@ use holdfast_wire::ids::Tag;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::lease::Lease;
-use holdfast_wire::message::{Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
+use holdfast_wire::message::{
+    Assembler, Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote,
+};
 use holdfast_wire::ops::Op;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::serials::Serials;
@@ -29,6 +31,7 @@ struct World {
     coordinator: Coordinator<()>,
     now: Now,
     stamps: u64,
+    assembler: Assembler,
     prepares: Vec<Prepare>,
     readers: Readers,
     silent_home: Option<HomeId>,
@@ -52,11 +55,25 @@ impl World {
     fn step(&mut self) {
         self.now += STEP;
         self.coordinator.advance(self.now);
+        while self.exchange() {}
+    }
+
+    /// Returns whether pieces were among the messages. The link has no limit, so the next follow at once.
+    fn exchange(&mut self) -> bool {
+        let mut had_pieces = false;
         for (from, message) in self.coordinator.drain_messages().collect::<Vec<_>>() {
-            if let Some(reply) = self.answer(message) {
+            let whole = if let Message::Piece(piece) = message {
+                had_pieces = true;
+                self.coordinator.handle_message(self.now, from, Message::PieceReceipt(piece.number));
+                self.assembler.add(from, piece, self.now)
+            } else {
+                Some(message)
+            };
+            if let Some(reply) = whole.and_then(|message| self.answer(message)) {
                 self.coordinator.handle_message(self.now, from, reply);
             }
         }
+        had_pieces
     }
 
     fn answer(&mut self, message: Message) -> Option<Message> {
@@ -157,6 +174,7 @@ impl Bench {
             Coordinator::new(Config::new(layout, String::new()), Arc::new(Cache::new(2, 0)), Now::ZERO);
         let (prepares, readers) = Default::default();
         let world = World {
+            assembler: Assembler::default(),
             coordinator,
             now: Now::ZERO,
             stamps: 0,

@@ -7,6 +7,7 @@ mod caching;
 mod calls;
 mod control;
 mod message_batch;
+mod pieces;
 mod repair;
 mod replication;
 mod section;
@@ -23,6 +24,7 @@ pub use caching::*;
 pub use calls::*;
 pub use control::*;
 pub use message_batch::*;
+pub use pieces::*;
 pub use repair::*;
 pub use replication::*;
 pub use section::*;
@@ -76,6 +78,10 @@ pub enum Message {
     /// All the nodes that the sender knows of, for a replica of the root that has probed it and knows fewer. Its election may need
     /// the others, and there is no view to tell it where they are.
     Nodes(Vec<crate::layout::NodeInfo>),
+    /// From a compute node: part of a large message. Answered by `PieceReceipt`.
+    Piece(Piece),
+    /// The piece with this [number](Piece::number) has arrived.
+    PieceReceipt(u64),
 }
 
 /// Bytes that are not the encoding of the expected type.
