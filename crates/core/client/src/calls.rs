@@ -57,6 +57,7 @@ pub async fn send_call(
         stats.round_trips = 1;
     });
     let mut first_witness = None;
+    let mut lost_executors = 0;
     loop {
         let deadline = port::deadline(port);
         if shared.epoch().is_none() {
@@ -65,13 +66,17 @@ pub async fn send_call(
         // Even if the line has moved. An executor then hears that the last sending is cancelled before it gets the next.
         let witness = *first_witness.get_or_insert_with(|| shared.home_of(about_line / PAGE_BYTES as u64));
         let reads = std::mem::take(&mut reads);
-        let call = NewCall { witness, procedure, about: about_line, input: input.clone(), reads };
+        let call =
+            NewCall { witness, procedure, about: about_line, input: input.clone(), reads, lost_executors };
         let mut task = Task::Call(Box::new(call));
         let sent_at = port.now();
         let outcome = loop {
             let news = port::call(port, deadline, task).await;
-            let has_timed_out =
-                matches!(news, Err(Failure::Unavailable(_)) | Ok(Done::Call(CallNews::TimedOut)));
+            let mut has_timed_out = matches!(news, Err(Failure::Unavailable(_)));
+            if let Ok(Done::Call(CallNews::Void { has_timed_out: is_late, lost_executors: lost })) = news {
+                has_timed_out = is_late;
+                lost_executors = lost_executors.max(lost);
+            }
             if has_timed_out && shared.has_slept_through(port, deadline) {
                 break CallOutcome::Withdrawn;
             }
@@ -81,7 +86,10 @@ pub async fn send_call(
                     task = Task::AwaitCall(id);
                 }
                 Done::Call(CallNews::Ended(outcome)) => break outcome,
-                Done::Call(CallNews::TimedOut) => return Err(Failure::Unavailable(GroupId::Home(witness))),
+                Done::Call(CallNews::Void { .. }) if has_timed_out => {
+                    return Err(Failure::Unavailable(GroupId::Home(witness)));
+                }
+                Done::Call(CallNews::Void { .. }) => break CallOutcome::Withdrawn,
                 _ => unreachable!("a call was sent"),
             }
         };

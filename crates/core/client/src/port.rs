@@ -207,13 +207,19 @@ pub(super) struct NewCall {
     pub about: u64,
     pub input: Bytes,
     pub reads: Vec<Lines>,
+    /// How many executors may have died with it under earlier ids.
+    pub lost_executors: u8,
 }
 
 #[derive(Debug)]
 pub(super) enum CallNews {
     Ended(CallOutcome),
-    /// It has had no effect and never will, and its time is up.
-    TimedOut,
+    /// It has had no effect and never will, so it may have another id.
+    Void {
+        has_timed_out: bool,
+        /// It was sent, and this many executors may have died with it. Otherwise zero.
+        lost_executors: u8,
+    },
     /// It goes on waiting, for an executor that this process should start.
     Volunteer(CallId),
 }

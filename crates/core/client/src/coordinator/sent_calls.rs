@@ -24,8 +24,8 @@ use crate::port::{CallNews, Done, Failure, NewCall};
 const ENDED_CALLS_PER_POLL: usize = 256;
 /// Or once their results come to this. If the process then exits without a word, the witness keeps them for good.
 const RESULT_BYTES_PER_POLL: usize = 32 << 10;
-/// For a call that is to be sent again under the next epoch.
-const WITHDRAWN: CallNews = CallNews::Ended(CallOutcome::Withdrawn);
+/// For a call that has not been sent, and is to be under the next epoch.
+const WITHDRAWN: CallNews = CallNews::Void { has_timed_out: false, lost_executors: 0 };
 
 /// The coordinator's other parts.
 pub struct Surroundings<'a, T> {
@@ -189,10 +189,13 @@ impl<T> SentCalls<T> {
         {
             account.poll(around.clock, around.router);
         }
+        // The last executor that had it may have died unnoticed.
+        let lost_executors = outstanding.lost_executors.saturating_add(1);
+        let void = |has_timed_out| CallNews::Void { has_timed_out, lost_executors };
         let news = match outcome {
-            CallOutcome::Withdrawn | CallOutcome::Taken if outstanding.has_timed_out => CallNews::TimedOut,
+            CallOutcome::Withdrawn | CallOutcome::Taken => void(outstanding.has_timed_out),
             // Executors decline the calls of a fenced epoch, with which nothing else is wrong.
-            CallOutcome::Declined if around.live != Some(id.id.epoch) => WITHDRAWN,
+            CallOutcome::Declined if around.live != Some(id.id.epoch) => void(false),
             outcome => CallNews::Ended(outcome),
         };
         match outstanding.ticket {
@@ -266,20 +269,21 @@ impl<T> Account<T> {
     }
 
     fn send(&mut self, unsent: Unsent<T>, echo: Reading, around: &mut Surroundings<T>) {
-        let Unsent { ticket, deadline, call: NewCall { witness, procedure, about, input, reads } } = unsent;
+        let Unsent { ticket, deadline, call } = unsent;
+        let NewCall { witness, procedure, about, input, reads, lost_executors } = call;
         let id = TryId { epoch: self.epoch, witness, serial: self.next_serial };
         self.next_serial += 1;
         let tag = try_tag(id, &input, around.voice, around.clock.now(), around.router.outbox.random)
             ^ procedure.0 as Tag;
         let call = Call { id: CallId { id, tag }, procedure, about, input, reads };
-        around.send(witness, FromCaller::Send { call: call.clone(), echo, lost_executors: 0 });
+        around.send(witness, FromCaller::Send { call: call.clone(), echo, lost_executors });
         let outstanding = Outstanding {
             ticket: Some(ticket),
             call,
             deadline,
             sent_after_round: self.round,
             has_timed_out: false,
-            lost_executors: 0,
+            lost_executors,
             generation: around.router.generation(witness),
         };
         self.sent.insert(id.serial, outstanding);

@@ -531,6 +531,62 @@ fn and_one_that_would_have_lapsed_before_its_caller_heard_of_the_first() {
     assert_eq!((world.finish(job), survivor.runs.get()), (Ok(None), 0));
 }
 
+/// The victim dies of the call in the moment in which the witness drops it, since its caller is deaf.
+fn lapse_as_one_dies(place_of_victim: usize) {
+    let (mut world, first, caller, of_first) = warm_stage();
+    let [second, third] = [(); 2].map(|()| attach(&mut world));
+    let [of_second, survivor] = [second, third].map(|peer| start_executor(&mut world, peer));
+    [of_first, of_second].iter().for_each(|bumper| bumper.is_stuck.set(true));
+    let job = send(&mut world, caller);
+    for (place, victim) in [first, second].into_iter().enumerate() {
+        assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, victim);
+        if place == place_of_victim {
+            world.intercept(|it| matches!(it.message, Message::FromHome(0, HomeReply::Caller(..))));
+            world.run_until_sent(P3_BOUND, is_cancelling).expect("the call lapses");
+        }
+        world.kill(victim, Death::Killed);
+        if place == place_of_victim {
+            world.run_for(100 * MILLI);
+            world.stop_intercepting();
+        }
+    }
+    assert_eq!((world.finish(job), survivor.runs.get()), (Ok(None), 0), "a third executor has run the call");
+}
+
+fn is_cancelling(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::FromHome(_, HomeReply::Executor(ToExecutor::Events(_, events)))
+        if events.items().iter().any(|event| matches!(event, Event::Cancel(_))))
+}
+
+#[test]
+fn and_one_that_lapses_just_as_the_first_dies() {
+    lapse_as_one_dies(0);
+}
+
+#[test]
+fn and_one_that_lapses_just_as_the_second_dies() {
+    lapse_as_one_dies(1);
+}
+
+#[test]
+fn and_one_whose_caller_was_fenced_between_the_two() {
+    let (mut world, first, caller, _) = warm_stage();
+    let [second, third] = [(); 2].map(|()| attach(&mut world));
+    let [_, survivor] = [second, third].map(|peer| start_executor(&mut world, peer));
+    let epoch = world.perform(caller, async |program| program.shared().epoch().unwrap());
+    let job = send(&mut world, caller);
+    assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, first);
+    world.pause(caller);
+    world.kill(first, Death::Killed);
+    await_fence(&mut world, epoch);
+    world.resume(caller);
+    if let Some(handed) = world.run_until_sent(P3_BOUND, is_handing_out) {
+        assert_eq!(handed.to, second);
+        world.kill(second, Death::Killed);
+    }
+    assert_eq!((world.finish(job), survivor.runs.get()), (Ok(None), 0), "a third executor has run the call");
+}
+
 #[test]
 fn no_second_executor_gets_a_call_until_its_caller_has_counted_the_first() {
     let (mut world, first, caller, _) = warm_stage();

@@ -154,6 +154,22 @@ struct Waiting {
     is_held: bool,
 }
 
+impl Waiting {
+    /// The session that may yet die of it.
+    fn endangered(&self) -> Option<SessionId> {
+        self.handed_to.or(self.taken_from)
+    }
+
+    /// That session has died, or nobody will see whether it does.
+    fn lose_executor(&mut self, dispatch: &mut Dispatch) {
+        dispatch.take_back(self);
+        self.handed_to = None;
+        self.taken_from = None;
+        self.lost_executors += 1;
+        self.is_held = true;
+    }
+}
+
 /// A call that is to be closed. The command is in the log, unless the call is in a prepared batch.
 struct Closing {
     call: CallId,
@@ -248,7 +264,9 @@ impl Calls {
             // With another tag it is a copy's call, which learns from the ledger that its id is taken.
             if waiting.call.id == call.id {
                 waiting.peer = peer;
-                if waiting.is_held && lost_executors < waiting.lost_executors {
+                if waiting.lost_executors >= MAX_LOST_EXECUTORS {
+                    self.decline_suspect(key, facts);
+                } else if waiting.is_held && lost_executors < waiting.lost_executors {
                     self.effects.replies.push((peer, ToCaller::Outlived(call.id)));
                 } else if std::mem::take(&mut waiting.is_held) {
                     self.dispatch.requeue(waiting);
@@ -335,12 +353,16 @@ impl Calls {
         self.cancel(key);
         if let Some(earlier) = self.closing.get_mut(&key) {
             *earlier = Closing { closure: earlier.closure, ..closing };
-        } else if facts.has_begun(epoch) && self.closing.len() < MAX_CLOSING_CALLS {
+        } else if self.may_close(epoch, facts) {
             if !self.prepared.contains(&key) || planted(Bug::PreparedCallClosed) {
                 self.effects.commands.push(Command::CloseCall { epoch, serial, closure: closing.closure });
             }
             self.closing.insert(key, closing);
         }
+    }
+
+    fn may_close(&self, epoch: Epoch, facts: Facts) -> bool {
+        facts.has_begun(epoch) && self.closing.len() < MAX_CLOSING_CALLS
     }
 
     /// The ledger has applied a [`Command::CloseCall`].
@@ -363,22 +385,30 @@ impl Calls {
     /// The session's calls go to another executor, or to their callers if they may have killed two.
     pub fn end_session(&mut self, session: SessionId, is_orderly: bool, facts: Facts) {
         let mut suspects = Vec::new();
-        for waiting in self.callers.all().filter(|it| it.handed_to.or(it.taken_from) == Some(session)) {
-            waiting.taken_from = None;
-            self.dispatch.requeue(waiting);
-            waiting.lost_executors += u8::from(!is_orderly);
-            if waiting.lost_executors == MAX_LOST_EXECUTORS {
-                suspects.push(Closing {
-                    call: waiting.call.id,
-                    peer: waiting.peer,
-                    closure: Closure::Declined,
-                });
-            } else if !is_orderly {
-                waiting.is_held = true;
+        for waiting in self.callers.all().filter(|it| it.endangered() == Some(session)) {
+            if is_orderly {
+                waiting.taken_from = None;
+                self.dispatch.requeue(waiting);
+                continue;
+            }
+            waiting.lose_executor(&mut self.dispatch);
+            if waiting.lost_executors >= MAX_LOST_EXECUTORS {
+                suspects.push(key_of(waiting.call.id));
+            } else {
                 self.effects.replies.push((waiting.peer, ToCaller::Outlived(waiting.call.id)));
             }
         }
-        suspects.into_iter().for_each(|closing| self.close(closing, facts));
+        suspects.into_iter().for_each(|key| self.decline_suspect(key, facts));
+    }
+
+    /// If the call cannot be closed yet it stays held, since its caller has not counted the second executor.
+    fn decline_suspect(&mut self, key @ (epoch, _): Key, facts: Facts) {
+        if let Some(waiting) = self.callers.get(key).filter(|_| self.may_close(epoch, facts)) {
+            self.close(
+                Closing { call: waiting.call.id, peer: waiting.peer, closure: Closure::Declined },
+                facts,
+            );
+        }
     }
 
     pub fn note_disconnected(&mut self, peer: Peer) {
@@ -388,17 +418,32 @@ impl Calls {
     }
 
     /// Drops the calls of callers that are fenced or silent. Nothing need be logged: no batch can have a call that does not wait.
-    /// One that is held stays until the fence, or its count would be lost. No batch can have that either.
+    ///
+    /// One that has been with an executor is held until the fence instead, or its count would be lost. No batch can have that either.
+    /// If the executor still has it, that counts as lost: it may be dying of the call just now.
     pub fn lapse(&mut self, facts: Facts) {
         let has_lapsed = |(&epoch, caller): (&Epoch, &Caller)| {
             let is_fenced = facts.view.is_fenced(epoch) && !planted(Bug::CallerFenceIgnored);
-            (is_fenced || !facts.is_young(caller.echo)).then_some((epoch, is_fenced))
+            // An invented epoch is never fenced.
+            let is_invented =
+                !facts.has_begun(epoch) && facts.reading.since(caller.echo) > facts.cx.timers.memory;
+            (is_fenced || !facts.is_young(caller.echo)).then_some((epoch, !is_fenced && !is_invented))
         };
-        for (epoch, is_fenced) in Vec::from_iter(self.callers.0.iter().filter_map(has_lapsed)) {
-            let keeps_held = !is_fenced && facts.has_begun(epoch);
-            let dropped = self.callers.0[&epoch].calls.iter().filter(|(_, it)| !(keeps_held && it.is_held));
-            let serials = Vec::from_iter(dropped.map(|(&serial, _)| serial));
-            serials.into_iter().for_each(|serial| self.cancel((epoch, serial)));
+        for (epoch, may_return) in Vec::from_iter(self.callers.0.iter().filter_map(has_lapsed)) {
+            let mut dropped = Vec::new();
+            for (&serial, waiting) in
+                &mut self.callers.0.get_mut(&epoch).expect("it has just been found").calls
+            {
+                if may_return && waiting.endangered().is_some() {
+                    self.effects
+                        .events
+                        .extend(waiting.handed_to.map(|it| (it, Event::Cancel(waiting.call.id))));
+                    waiting.lose_executor(&mut self.dispatch);
+                } else if !(may_return && waiting.is_held) {
+                    dropped.push(serial);
+                }
+            }
+            dropped.into_iter().for_each(|serial| self.cancel((epoch, serial)));
             if self.callers.0[&epoch].calls.is_empty() {
                 self.callers.0.remove(&epoch);
             }
