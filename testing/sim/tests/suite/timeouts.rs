@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_client::{Failure, Mode};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::{MILLI, Micros, SECOND, World};
 use holdfast_wire::{GroupId, Peer};
 
@@ -99,4 +99,28 @@ fn a_section_whose_timeout_is_too_short_for_its_stamp_and_its_first_read_ends() 
     let ends = Vec::from_iter(ends);
     assert!(ends.iter().any(|it| matches!(it, Err(Failure::Unavailable(GroupId::Home(_))))), "{ends:?}");
     assert_eq!(ends.last(), Some(&Ok(0)));
+}
+
+/// Nor may a later fetch be excused for ever, be it of a word that no try has read before, or of a range that takes several.
+#[test]
+fn so_does_one_that_fetches_more_than_once() {
+    let setup =
+        holdfast_sim::Setup { latency: 40 * MILLI, jitter: false, ..holdfast_sim::Setup::new(5, 2, 3) };
+    let (mut world, a, _) = stage_with(setup);
+    for (stride, pages) in [(0, 1), (4096, 1), (0, 40), (0, 4200)] {
+        for timeout_ms in (90..300).step_by(30) {
+            let section = world.spawn(a, async move |mut program| {
+                program.timeout = Duration::from_millis(timeout_ms);
+                let mut start = (timeout_ms + pages * 300 + stride) << 16;
+                let body = async |attempt: &mut Try<_>| {
+                    start += stride;
+                    get(attempt, start).await?;
+                    attempt.read(start + Y, &mut vec![0; pages as usize * 4096]).await
+                };
+                run(&program, Mode::Writing, body).await
+            });
+            let has_ended = world.run_until(5 * SECOND, |_| section.is_done());
+            assert!(has_ended, "with {timeout_ms} ms, {pages} pages and a stride of {stride} it still runs");
+        }
+    }
 }

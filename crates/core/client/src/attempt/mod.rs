@@ -607,9 +607,9 @@ impl<P: Port> Try<P> {
         self.this.round_trips += 1;
         asked.may_lose = self.this.chosen_deadline.is_none();
         // A call's earlier fetches may have used up its time behind slow sections. That says nothing against this home.
-        // The first has waited only for its stamp, as each retry would again.
+        // Time that went on a stamp or on sheer size would go the same way in each retry.
         let is_hurried = self.mode() == Mode::Writing
-            && self.this.round_trips > 1
+            && self.this.was_queued
             && asked.may_lose
             && self.this.deadline.is_some_and(|at| at < self.port.now() + self.port.timeout() / 2);
         let asked = match self.call(Task::Ask(Some(self.this.caller), asked)).await {
