@@ -1,6 +1,6 @@
 //! What the simulator needs from within a home. The planted bugs themselves are listed in [`holdfast_planted`].
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops, OpsBuilder};
@@ -19,6 +19,20 @@ pub(crate) fn note_commit(key: TryKey, time: Time) {
 /// The commits that this thread's replicas have enacted since the last call. None are kept before the first.
 pub fn take_commits() -> Commits {
     COMMITS.replace(Some(Vec::new())).unwrap_or_default()
+}
+
+thread_local!(static SEARCHES: Cell<u64> = const { Cell::new(0) });
+
+/// A home has looked for a waiting read's place in its page's queue. The simulator counts no processor time, so it counts these.
+pub(crate) fn note_search() {
+    if cfg!(debug_assertions) {
+        SEARCHES.set(SEARCHES.get() + 1);
+    }
+}
+
+/// How many such searches this thread's replicas have made since the last call.
+pub fn take_searches() -> u64 {
+    SEARCHES.take()
 }
 
 /// For [`ReadLocksLostOnFailover`](holdfast_planted::Bug::ReadLocksLostOnFailover).

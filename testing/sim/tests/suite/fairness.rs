@@ -271,3 +271,28 @@ fn two_first_tries_do_not_wait_for_each_other() {
     let have_ended = world.run_until(100 * MILLI, |_| older.is_done() && younger.is_done());
     assert!(have_ended, "they wait for each other");
 }
+
+/// Each search is a pass over the page's queue, and a leader that made one for each read at each tick would have no time for anything else.
+#[test]
+fn ticks_do_not_search_for_the_places_of_reads_behind_a_lock_in_doubt() {
+    const SECTIONS: u64 = 400;
+    let words = [X, X + LINE_BYTES as u64];
+    let (mut world, a, b) = stage();
+    world.intercept(|it| is_decision(it, 0) || is_settling(it));
+    world.perform(a, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [words[0], words[1], Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
+        attempt.commit().await.unwrap();
+    });
+    let sections = (0..SECTIONS as usize)
+        .map(|nth| world.spawn(b, async move |program| bump(&program, &[words[nth % 2]], 0).await));
+    let sections = Vec::from_iter(sections);
+    world.run_for(SECOND);
+    assert!(holdfast_server::planted::take_searches() >= SECTIONS);
+    world.run_for(SECOND);
+    // A read is also looked at whenever its sender asks again.
+    let searches = holdfast_server::planted::take_searches();
+    assert!(searches <= 10 * SECTIONS, "{searches} searches in forty ticks");
+    world.stop_intercepting();
+    assert!(sections.into_iter().all(|section| world.finish(section).1 == 1));
+}

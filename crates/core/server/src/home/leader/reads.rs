@@ -61,6 +61,7 @@ impl Parked {
         // A section that is ahead is alive, but a lock may be in doubt at a home that is lost, and the read must then time out.
         let may_be_in_doubt =
             |lines: &Lines| stands_still(lines.page, claims, cx) && meets_lock(read, source.locks);
+        crate::planted::note_search();
         let behind = all_lines()
             .find(|&lines| claims.is_behind_older(lines, *age, *claim) || executors.is_kept(lines));
         let (told, word) = if let Some(lines) = behind.filter(|lines| !may_be_in_doubt(lines)) {
