@@ -11,7 +11,7 @@ use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashSet;
 
-use super::mixing::Homes;
+use super::mixing::Needs;
 use super::sessions::Sessions;
 use super::store::{LINES_PER_PAGE, Line, LineNo, RunNo, Store, Ticket, as_lines, line_at};
 use super::workspace::{Log, Workspace};
@@ -26,8 +26,7 @@ pub struct Open {
     pub tickets: Vec<Ticket>,
     pub returns: Vec<Return>,
     pub result_bytes: usize,
-    /// Those of its first call.
-    pub homes: Option<Homes>,
+    pub needs: Needs,
 }
 
 /// A batch that takes no more calls.
@@ -62,7 +61,7 @@ enum Access {
     Read,
     /// The offset and the amount.
     Added(u64, i64),
-    /// Stands for a home that takes part as a witness of calls.
+    /// Stands for a home that takes part as a witness, of calls or of the batch.
     Nothing,
 }
 
@@ -83,13 +82,15 @@ impl Sealed {
         now: Now,
     ) -> Sealed {
         let log = workspace.seal();
-        let (shares, ops) = pack(&items(&log, &open.returns), &workspace.store);
+        let last_voter = open.needs.last_voter(caller.number as usize);
+        let (shares, ops) = pack(&items(&log, &open.returns, last_voter), &workspace.store);
         let callers: BTreeSet<Epoch> = open.returns.iter().map(|it| it.call.id.epoch).collect();
         let part = |&(home, _): &(HomeId, u32)| BatchPart {
             session: sessions.id(home).expect("a batch ends with the sessions that it needs"),
             returns: Vec::new(),
             callers: callers.iter().copied().collect(),
             callers_lease: Time::ZERO,
+            votes_last: last_voter == Some(home),
         };
         let mut parts: Vec<BatchPart> = shares.iter().map(part).collect();
         for returned in open.returns {
@@ -103,7 +104,7 @@ impl Sealed {
         let not_before = sessions.aim_at(Time::ZERO);
         let syncs = shares.iter().map(|&(home, _)| (home, sessions.sync(home, now))).collect();
         let map = workspace.map();
-        let id = map.new_id(shares[caller.number as usize % shares.len()].0);
+        let id = map.new_id(last_voter.unwrap_or(shares[caller.number as usize % shares.len()].0));
         let commit = Commit {
             id,
             salt: Default::default(),
@@ -136,7 +137,7 @@ impl Sealed {
 }
 
 /// In the order of packing, and one for each line, but for adds.
-fn items(log: &Log, returns: &[Return]) -> Vec<Item> {
+fn items(log: &Log, returns: &[Return], last_voter: Option<HomeId>) -> Vec<Item> {
     let mut items = Vec::with_capacity(log.len());
     items.extend(log.reads.iter().map(|&(number, home, _)| Item { home, number, access: Access::Read }));
     items.extend(log.writes.iter().filter_map(|undo| {
@@ -152,7 +153,7 @@ fn items(log: &Log, returns: &[Return]) -> Vec<Item> {
         number: line_at(add.offset),
         access: Access::Added(add.offset, add.delta),
     }));
-    let witnesses: BTreeSet<HomeId> = returns.iter().map(|it| it.call.id.witness).collect();
+    let witnesses: BTreeSet<HomeId> = returns.iter().map(|it| it.call.id.witness).chain(last_voter).collect();
     items.extend(witnesses.into_iter().map(|home| Item {
         home,
         number: LineNo::MAX,

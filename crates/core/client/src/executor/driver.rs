@@ -43,6 +43,7 @@ pub async fn execute<P: Port>(
     let mut stamping: Pending = None;
     loop {
         let has_more = executor.work(procedures, || port.now());
+        procedures.end_round().await;
         if executor.progress == Progress::Over || procedures.is_dismissed() {
             break;
         }

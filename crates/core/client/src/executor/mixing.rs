@@ -1,15 +1,16 @@
 //! Which calls may share a batch.
 //!
-//! A batch is in doubt for as long as one of its homes has lost its majority, and keeps its lines locked at all the others. If it held
-//! a call that needs nothing of the lost home, that call's lines would be out of everybody's reach for no reason of their own.
-//! So a batch takes only calls that need the same homes, and the others wait for a batch of their kind.
+//! A section is in doubt for as long as a home that may have voted yes has lost its majority, and keeps its lines locked at all the
+//! others. If a batch held a call that needs nothing of the lost home, that call's lines would be out of everybody's reach for no
+//! reason of their own.
 //!
-//! Batches commit one after another. With very many kinds of call, or slow commits, that would hold calls up for seconds with no
-//! fault at all. So once a call has waited too long for its kind's turn, calls are mixed for a while.
+//! So all calls of a batch need one home in common, and that [votes last](holdfast_wire::message::BatchPart::votes_last). Until then it can
+//! abort the batch without a word from any other, and afterwards it knows that the batch has committed. Only its own loss leaves the
+//! batch in doubt. A call that has no home in common with the others waits for a later batch.
+//!
+//! The oldest call begins each batch, and that takes all who wait for its common home. So a call waits for one batch of each home at most.
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::time::Now;
-use holdfast_wire::timers::Timers;
 use smallvec::SmallVec;
 
 /// The homes that a run has needed, its call's witness among them.
@@ -27,34 +28,38 @@ impl Homes {
     pub fn clear(&mut self) {
         self.0.clear();
     }
+
+    fn contains(&self, home: HomeId) -> bool {
+        self.0.binary_search(&home).is_ok()
+    }
 }
 
-/// A call that has run to its end, and was undone because the open batch was of another kind.
-pub struct PassedOver {
-    /// Its next run will probably need the same.
-    pub homes: Homes,
-    pub since: Now,
+/// What the calls of a batch need.
+#[derive(Default)]
+pub struct Needs {
+    /// The homes that every one of them needs. Empty only while there is no call.
+    common: Homes,
+    /// Some of them need others too.
+    is_mixed: bool,
 }
 
-pub struct Mixing {
-    timers: Timers,
-    mixes_until: Now,
-}
-
-impl Mixing {
-    pub fn new(timers: Timers) -> Mixing {
-        Mixing { timers, mixes_until: Now::ZERO }
+impl Needs {
+    pub fn allows(&self, homes: &Homes) -> bool {
+        self.common.0.is_empty() || self.common.0.iter().any(|&home| homes.contains(home))
     }
 
-    /// Whether a call that needs `homes` may join a batch of the kind `batch`, which is none while that is empty.
-    pub fn allows(&self, homes: &Homes, batch: Option<&Homes>, now: Now) -> bool {
-        batch.is_none_or(|batch| batch == homes) || now < self.mixes_until
-    }
-
-    /// The call is about to be tried again.
-    pub fn note_wait(&mut self, call: &PassedOver, now: Now) {
-        if now >= call.since + self.timers.failover {
-            self.mixes_until = now + self.timers.give_up;
+    /// A call that it [allows](Needs::allows) joins the batch.
+    pub fn add(&mut self, homes: &Homes) {
+        if self.common.0.is_empty() {
+            self.common = homes.clone();
+        } else if self.common != *homes {
+            self.is_mixed = true;
+            self.common.0.retain(|home| homes.contains(*home));
         }
+    }
+
+    /// None if all calls need the same homes, which may then vote at once.
+    pub fn last_voter(&self, turn: usize) -> Option<HomeId> {
+        self.is_mixed.then(|| self.common.0[turn % self.common.0.len()])
     }
 }

@@ -43,7 +43,6 @@ use holdfast_wire::time::{Now, Time};
 use self::batch::{Open, Sealed};
 pub use self::crawl::Geometry;
 pub use self::driver::execute;
-use self::mixing::{Mixing, PassedOver};
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
 use self::starts::Starts;
@@ -81,6 +80,10 @@ pub trait Procedures {
     fn is_dismissed(&self) -> bool;
     /// Comes before each run, for a checker that wants to know what the run should see.
     fn note_vantage(&mut self, _vantage: Vantage) {}
+    /// Comes after each round of runs, for a simulator in which they take no time unless it waits here.
+    fn end_round(&mut self) -> impl Future<Output = ()> {
+        async {}
+    }
 }
 
 /// The state that a run is shown: that at the executor's time, plus those of its earlier calls that were not saved by then.
@@ -122,7 +125,6 @@ struct Executor {
     supply: Supply,
     queue: Queue,
     starts: Starts,
-    mixing: Mixing,
     open: Open,
     sealed: Option<Sealed>,
     /// When a batch's loss was last counted against its calls.
@@ -162,7 +164,6 @@ impl Executor {
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(shared.timers.failover, shared.slow_log),
             starts: Starts::default(),
-            mixing: Mixing::new(shared.timers),
             open: Open::default(),
             sealed: None,
             blamed_at: None,
@@ -473,6 +474,10 @@ impl Executor {
             if map.epoch == self.epoch {
                 self.workspace.map = Some(map);
             }
+            self.queue
+                .take_overdue(self.shared.timers.outage)
+                .into_iter()
+                .for_each(|ticket| self.decline(ticket));
             self.queue.wake(Awaited::Moment);
             self.supply.retry(self.now);
             while let Some(home) = self.sessions.find_stuck(self.now) {
@@ -518,11 +523,8 @@ impl Executor {
         if !self.sessions.has_vouched(witness) {
             return self.queue.park(ticket, Awaited::Home(witness));
         }
-        if let Some(passed_over) = &queued.passed_over {
-            self.mixing.note_wait(passed_over, self.now);
-            if !self.mixing.allows(&passed_over.homes, self.open.homes.as_ref(), self.now) {
-                return self.queue.park(ticket, Awaited::Batch);
-            }
+        if queued.passed_over.as_ref().is_some_and(|homes| !self.open.needs.allows(homes)) {
+            return self.queue.park(ticket, Awaited::Batch);
         }
         self.workspace.begin_run();
         let ran = procedures.run(&queued.call, &mut self.workspace);
@@ -533,10 +535,10 @@ impl Executor {
         };
         let id = queued.call.id;
         self.workspace.homes.insert(witness);
-        if !self.mixing.allows(&self.workspace.homes, self.open.homes.as_ref(), self.now) {
+        if !self.open.needs.allows(&self.workspace.homes) {
             return self.pass_over(ticket);
         }
-        self.open.homes.get_or_insert_with(|| self.workspace.homes.clone());
+        self.open.needs.add(&self.workspace.homes);
         self.queue.note_in_batch(ticket);
         if succeeded {
             self.supply.note_writes_of_run(&self.workspace);
@@ -549,14 +551,13 @@ impl Executor {
         self.follow_hints();
     }
 
-    /// Undoes a run that needs other homes than the open batch does.
+    /// Undoes a run that has no home in common with the open batch's calls.
     fn pass_over(&mut self, ticket: Ticket) {
         let gathered = Vec::from_iter(self.workspace.reads_of_run());
         self.workspace.undo_run();
         self.keep_for(ticket, &gathered);
         let queued = self.queue.get_mut(ticket).expect("it has just run");
-        let since = queued.passed_over.as_ref().map_or(self.now, |earlier| earlier.since);
-        queued.passed_over = Some(PassedOver { homes: self.workspace.homes.clone(), since });
+        queued.passed_over = Some(self.workspace.homes.clone());
         self.queue.park(ticket, Awaited::Batch);
     }
 
@@ -576,7 +577,8 @@ impl Executor {
         queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
-        match stop.filter(|_| queued.stops <= MAX_STOPS && !has_waited_for_room) {
+        let is_too_slow = has_waited_for_room || queued.keeps_lines_for() > self.shared.timers.outage;
+        match stop.filter(|_| queued.stops <= MAX_STOPS && !is_too_slow) {
             Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
             Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),
             Some(Stop::Later) => self.queue.park(ticket, Awaited::Moment),

@@ -12,7 +12,7 @@ use holdfast_wire::time::Now;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::mixing::PassedOver;
+use super::mixing::Homes;
 use super::store::{LineNo, Ticket};
 use super::workspace::Stop;
 use crate::SlowLog;
@@ -23,13 +23,15 @@ const CROWD: u32 = 8;
 /// After an outage there would be hundreds of crowds, and fetching for all at once would leave no time to run any call.
 /// So a crowd must also have this part of the calls that have been taken up. The lesser ones follow as the backlog goes.
 const CROWDS_PART: u32 = 384;
+/// So many plain sections on one line end within half a second, even between machines.
+const MAX_CALLS_TO_DISPERSE: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Awaited {
     Line(LineNo),
     Home(HomeId),
     Moment,
-    /// An open batch that has no calls of another kind.
+    /// An open batch whose calls have a home in common with it.
     Batch,
 }
 
@@ -49,10 +51,12 @@ pub struct Queued {
     last_stop: Option<Stop>,
     got_on_at: Now,
     /// After this long without getting on it counts as stuck. That doubles whenever it proves wrong, or no call would end where
-    /// every miss is slow.
+    /// every miss is slow. Others wait that long for its lines, so it is declined before that gets [too long](Queued::keeps_lines_for).
     patience: Duration,
+    arrived_at: Now,
     pub is_in_batch: bool,
-    pub passed_over: Option<PassedOver>,
+    /// It has run to its end, and was undone since it needed these homes. Its next run will probably need the same.
+    pub passed_over: Option<Homes>,
     /// If the process has a slow log.
     trace: Option<Box<Trace>>,
 }
@@ -71,6 +75,11 @@ impl Queued {
             self.patience *= 1 + u32::from(was_stuck);
             self.got_on_at = now;
         }
+    }
+
+    /// How long it may keep its lines from younger sections without getting on.
+    pub fn keeps_lines_for(&self) -> Duration {
+        self.patience
     }
 
     fn begin(&mut self, next: Step, now: Now) {
@@ -101,6 +110,10 @@ pub struct Queue {
     backlogs: FxHashMap<u64, u32>,
     /// Their sum.
     admitted: u32,
+    /// Like `backlogs`, but with the arrivals.
+    demands: FxHashMap<u64, u32>,
+    /// The last call that [`Queue::take_overdue`] has looked at.
+    last_reviewed: Ticket,
     /// By witness: how many of the calls are its.
     counts: FxHashMap<HomeId, usize>,
     /// By witness: its calls in the last batch that committed with any. It may have handed one out again before it got that
@@ -122,6 +135,15 @@ pub struct Queue {
     /// A call that has waited this long for one line is stuck, behind an older section or a home that is away.
     patience: Duration,
     pub now: Now,
+}
+
+fn count_down(counts: &mut FxHashMap<u64, u32>, about: u64) {
+    if let Entry::Occupied(mut count) = counts.entry(about) {
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+        }
+    }
 }
 
 impl Queue {
@@ -154,6 +176,7 @@ impl Queue {
             return false;
         }
         *self.counts.entry(witness).or_default() += 1;
+        *self.demands.entry(call.about).or_default() += 1;
         self.last_ticket += 1;
         let new_trace =
             |_| Box::new(Trace { timeline: Timeline::new(self.now), step: (Step::Turn, self.now) });
@@ -170,6 +193,7 @@ impl Queue {
                 last_stop: None,
                 got_on_at: self.now,
                 patience: self.patience,
+                arrived_at: self.now,
                 losses: 0,
                 first_postponed_at: None,
                 is_in_batch: false,
@@ -222,16 +246,31 @@ impl Queue {
         }
         self.tickets.remove(&queued.call.id);
         self.counts.entry(queued.call.id.id.witness).and_modify(|count| *count -= 1);
-        if ticket <= self.last_admitted
-            && let Entry::Occupied(mut backlog) = self.backlogs.entry(queued.call.about)
-        {
-            *backlog.get_mut() -= 1;
+        count_down(&mut self.demands, queued.call.about);
+        if ticket <= self.last_admitted {
+            count_down(&mut self.backlogs, queued.call.about);
             self.admitted -= 1;
-            if *backlog.get() == 0 {
-                backlog.remove();
-            }
         }
         Some(queued)
+    }
+
+    /// The calls that have now waited for `limit`, and only for their turn, and that would be quicker in their callers.
+    /// Those of a large crowd would not: they would take turns there too, a commit each.
+    pub fn take_overdue(&mut self, limit: Duration) -> Vec<Ticket> {
+        let unreviewed = self.last_reviewed + 1..=self.last_ticket;
+        let is_young =
+            |ticket: &Ticket| self.calls.get(ticket).is_some_and(|it| self.now < it.arrived_at + limit);
+        let end = unreviewed.clone().find(is_young).unwrap_or(self.last_ticket + 1);
+        self.last_reviewed = end - 1;
+        let ready = std::cell::LazyCell::new(|| FxHashSet::from_iter(self.ready.iter().map(|it| it.0)));
+        let is_overdue = |ticket: &Ticket| {
+            self.calls.get(ticket).is_some_and(|queued| {
+                let is_next = (self.last_admitted + 1..=self.last_current).contains(ticket);
+                self.demands[&queued.call.about] <= MAX_CALLS_TO_DISPERSE
+                    && (is_next || queued.passed_over.is_some() || ready.contains(ticket))
+            })
+        };
+        (*unreviewed.start()..end).filter(is_overdue).collect()
     }
 
     /// A batch has committed with these calls. One that was cancelled meanwhile may be back, with another ticket.

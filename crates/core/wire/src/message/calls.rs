@@ -171,6 +171,9 @@ pub struct BatchPart {
     /// No caller's epoch ends before this time. It is the executor's own [lease](crate::lease), if its view is as new as that and
     /// fences none of them, and otherwise zero.
     pub callers_lease: Time,
+    /// This home is the batch's witness, and is sent its prepare only once every other has durably voted yes, at a time no later
+    /// than that prepare's `after`. So its own yes commits the batch, at its own proposal.
+    pub votes_last: bool,
 }
 
 impl BatchPart {

@@ -218,3 +218,32 @@ fn a_call_that_is_postponed_again_and_again_soon_goes_back_to_its_caller() {
     assert!(world.run_until(SECOND, |_| call.is_done()), "the executor still has the call");
     assert_eq!(world.finish(call), Ok(None));
 }
+
+/// Each line that the call needs is locked for twice as long as the one before, so its misses always end just after it has been given up.
+#[test]
+fn a_call_whose_misses_get_ever_slower_does_not_keep_its_lines_ever_longer() {
+    let (mut world, executor, other) = stage();
+    world.intercept(|it| is_decision(it, 0) || is_settling(it));
+    for nth in 1..=5 {
+        world.perform(other, async move |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            [nth_line(nth), Y + nth_line(nth)].into_iter().for_each(|at| put(&mut attempt, at, 1));
+            attempt.commit().await.unwrap();
+        });
+    }
+    start_executor(&mut world, executor);
+    let decisions = Vec::from_iter(world.intercepted().iter().filter(|it| is_decision(it, 0)).cloned());
+    lost_homes::spawn_raise(&mut world, executor, Vec::from_iter((0..=5).map(nth_line)).leak());
+    for (nth, decision) in decisions[..4].iter().enumerate() {
+        world.run_for((200 << nth) * MILLI + 50 * MILLI);
+        world.deliver(decision);
+    }
+    world.run_for(10 * MILLI);
+    // Having met a later time, the process makes sections that are younger than the call.
+    write(&mut world, other, Y, 1);
+    let section = world.spawn(other, async |program| {
+        run(&program, Mode::Writing, async |attempt| get(attempt, nth_line(0)).await).await
+    });
+    assert!(world.run_until(P6_BOUND, |_| section.is_done()), "the call keeps a line that is not locked");
+    assert_eq!(world.finish(section), Ok(0));
+}

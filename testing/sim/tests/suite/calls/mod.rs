@@ -10,6 +10,7 @@ mod gathering;
 mod leftovers;
 mod lost_homes;
 mod reruns;
+mod saturated;
 pub mod sharing;
 mod steps;
 pub mod traps;
@@ -148,12 +149,13 @@ impl Procedures for Bumper {
     }
 }
 
+fn executor_config(geometry: Box<dyn Geometry>) -> ExecutorConfig {
+    ExecutorConfig { memory_bytes: 1 << 20, geometry, expect_random_access: |_| {} }
+}
+
 async fn run_executor(program: &Program, bumper: &mut Bumper) {
-    let config = ExecutorConfig {
-        memory_bytes: 1 << 20,
-        geometry: if bumper.has_pointers { Box::new(warming::Lined) } else { Box::new(NoPointers) },
-        expect_random_access: |_| {},
-    };
+    let config =
+        executor_config(if bumper.has_pointers { Box::new(warming::Lined) } else { Box::new(NoPointers) });
     execute(|| program.clone(), program.shared(), config, bumper).await;
 }
 

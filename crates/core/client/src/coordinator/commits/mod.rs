@@ -11,6 +11,7 @@
 //!    `------- fails, with nothing locked -----^
 //! ```
 
+mod last_votes;
 mod staging;
 mod voting;
 mod waiting;

@@ -25,6 +25,7 @@ use holdfast_wire::time::{Now, Reading, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::last_votes::HeldBack;
 use super::staging::Staging;
 use super::{Ended, LARGE_BYTES, Ready, Unsent};
 use crate::Shared;
@@ -38,6 +39,8 @@ use crate::port::{Caller, Commit, Done, Failure};
 const LIGHT_LOAD: usize = 4;
 /// How many [`SETTLE_DELAY_STEP`]s each MiB of a try is given to reach the disks. Its homes count one, from when they have it.
 const STEPS_PER_MIB: u32 = 4;
+/// How many a try is given for a second round of votes, besides as many again as slow commits have earned.
+const STEPS_FOR_SECOND_ROUND: u8 = 6;
 
 pub struct Voting<T> {
     /// Each lacks at least one yes.
@@ -48,6 +51,8 @@ pub struct Voting<T> {
     last_key: TryKey,
     /// The large tries in `sent` that are still on their way.
     staged: BTreeMap<TryKey, Staging>,
+    /// The prepares of tries in `sent` that have not gone out.
+    held_back: HeldBack,
     /// The last large try was settled. A small one's echo may have let it in too soon, so they now wait for the next.
     is_narrow: bool,
     /// The last epoch in which a try was given up.
@@ -96,6 +101,7 @@ impl<T> Voting<T> {
             settling: FxHashMap::default(),
             last_key: TryKey { epoch: 0, order: 0, tag: 0 },
             staged: BTreeMap::new(),
+            held_back: HeldBack::default(),
             is_narrow: false,
             given_up_in: None,
             direct,
@@ -141,6 +147,8 @@ impl<T> Voting<T> {
         // An executor has seen to it that its batches are quick, and could not spare the round trip.
         let is_large = ops.len() >= LARGE_BYTES && shares.len() > 1 && batch.is_empty();
         let echoes = !is_large && (!self.is_narrow || self.staged.is_empty());
+        let is_delayed = shares.iter().any(|&(home, _)| self.held_back.delays(home));
+        let later_rounds = u8::from(is_delayed) + u8::from(batch.iter().any(|part| part.votes_last));
         let mut batch = batch.into_iter().map(Box::new);
         let read_at = read_at.unwrap_or(stamp);
         let after = read_at.max(stamp);
@@ -162,6 +170,7 @@ impl<T> Voting<T> {
         // Slow commits earn more time where all are slow. One that alone is late would only keep the others waiting for its locks.
         let lag_steps =
             if self.shared.limps() { 0 } else { clock.timeouts.steps_before_settling(self.settle_after) };
+        let steps_for_rounds = STEPS_FOR_SECOND_ROUND.saturating_add(lag_steps).saturating_mul(later_rounds);
         let direct = match self.direct {
             // Through cells, followers seldom know the way to a compute node.
             Direct::WhenLight => router.outbox.uplink.is_none() && self.is_light(),
@@ -181,14 +190,14 @@ impl<T> Voting<T> {
                 age: caller.age,
                 witness: (home == id.witness).then_some(Witness { serial: id.serial, salt, is_named }),
                 direct,
-                settle_delay: size_mib + lag_steps,
+                settle_delay: (size_mib + lag_steps).saturating_add(steps_for_rounds),
                 lag_steps,
                 map_version,
                 batch: batch.next(),
                 kept: self.subscription(home, &kept),
                 ops: Ops::from_packed(ops),
             };
-            let sent_on = router.send(home, HomeRequest::Prepare(prepare), clock);
+            let sent_on = self.held_back.send(home, prepare, clock, router);
             ballots.push(Ballot { home, sent_on, yes: false, holders: SmallVec::new() });
         }
         assert!(unsent_ops.is_empty(), "a try would commit without some of its writes");
@@ -209,7 +218,7 @@ impl<T> Voting<T> {
             buffer: if ops.len() < LARGE_BYTES { ops } else { Vec::new() },
             time: stamp,
             sent_at: clock.now(),
-            settle_at: clock.now() + timeout,
+            settle_at: clock.now() + timeout * (1 + u32::from(is_delayed)),
             timeout,
             is_large,
             asked: None,
@@ -285,6 +294,13 @@ impl<T> Voting<T> {
         sent.ballot(home)?.yes = true;
         sent.time = sent.time.max(proposal);
         if !sent.is_unanimous() {
+            let last = sent.id.witness;
+            if sent.ballots.iter().all(|ballot| ballot.yes || ballot.home == last)
+                && self.held_back.note_votes(key, last, sent.time)
+            {
+                sent.settle_at = sent.settle_at.max(clock.now() + sent.timeout);
+                self.held_back.release(clock, router);
+            }
             return None;
         }
         self.is_narrow &= !sent.is_large;
@@ -332,12 +348,12 @@ impl<T> Voting<T> {
         self.is_narrow |= self.sent[&key].is_large && outcome == Outcome::Aborted;
         let mut ended = match outcome {
             // Whoever settled it knows the time, and has told the participants.
-            Outcome::Committed => self.finish(key, Ok(Done::Nothing)),
+            Outcome::Committed => self.finish(key, Ok(Done::Nothing), clock, router),
             Outcome::Aborted => {
                 let failure = if live == Some(key.epoch) { Failure::Conflict(None) } else { Failure::Fenced };
                 self.decide(key, Decision::Abort, Err(failure), clock, router)
             }
-            Outcome::Forgotten => self.finish(key, Err(Failure::Unknown)),
+            Outcome::Forgotten => self.finish(key, Err(Failure::Unknown), clock, router),
         }?;
         if outcome != answer {
             // The copy that did commit may still need the witness to remember that.
@@ -370,7 +386,7 @@ impl<T> Voting<T> {
             return self.decide(key, Decision::Abort, Err(Failure::Conflict(None)), clock, router);
         }
         self.given_up_in = self.given_up_in.max(Some(key.epoch));
-        self.finish(key, Err(Failure::Unknown))
+        self.finish(key, Err(Failure::Unknown), clock, router)
     }
 
     /// The second phase: tells each participant.
@@ -389,12 +405,20 @@ impl<T> Voting<T> {
         for ballot in &sent.ballots {
             router.send_decision(ballot.home, key, decision, clock);
         }
-        self.finish(key, result)
+        self.finish(key, result, clock, router)
     }
 
-    fn finish(&mut self, key: TryKey, result: Result<Done, Failure>) -> Option<Ended<T>> {
+    fn finish(
+        &mut self,
+        key: TryKey,
+        result: Result<Done, Failure>,
+        clock: &Clock,
+        router: &mut Router,
+    ) -> Option<Ended<T>> {
         let Sent { ticket, caller, id, asked, .. } = self.sent.remove(&key)?;
         self.staged.remove(&key);
+        self.held_back.discard(key);
+        self.held_back.release(clock, router);
         if let Some((request, _)) = asked {
             self.settling.remove(&request);
         }

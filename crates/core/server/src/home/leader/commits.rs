@@ -253,6 +253,7 @@ impl Leader {
         let settle_delay = self.allowances.grant(&prepare, cx.clock.now);
         let Prepare { key, participants, witness, direct, ops, batch, kept, .. } = prepare;
         let session = batch.as_ref().map(|batch| batch.session);
+        let votes_last = batch.as_ref().is_some_and(|batch| batch.votes_last);
         let returns = batch.map(|batch| batch.returns).unwrap_or_default();
         assert!(proposal > self.clock.time(), "a write must not fall within a span that was promised");
         let report = match from {
@@ -287,7 +288,12 @@ impl Leader {
         }
         self.witness.note_yes(&yes);
         self.calls.note_yes(key, &yes.returns);
-        self.log.push(Command::Prepare(yes));
+        if votes_last {
+            // In one entry, so that no successor has the yes alone, and must ask a home that may be lost by then.
+            self.log.push_together(Command::Prepare(yes), Command::Decide(key, Decision::Commit(proposal)));
+        } else {
+            self.log.push(Command::Prepare(yes));
+        }
     }
 }
 

@@ -27,8 +27,18 @@ pub(super) struct Unapplied {
 impl Unapplied {
     pub fn push(&mut self, command: Command) {
         let ends_entry = self.batch.push(&command);
-        self.commands.push_back(command);
-        self.open_count += 1;
+        self.keep([command], ends_entry);
+    }
+
+    /// Logs both in one entry. A pair is encoded as one after the other.
+    pub fn push_together(&mut self, first: Command, second: Command) {
+        let ends_entry = self.batch.push(&(&first, &second));
+        self.keep([first, second], ends_entry);
+    }
+
+    fn keep<const N: usize>(&mut self, commands: [Command; N], ends_entry: bool) {
+        self.commands.extend(commands);
+        self.open_count += N;
         if ends_entry {
             self.counts.push_back(std::mem::take(&mut self.open_count));
         }
