@@ -1,16 +1,16 @@
-# batched-doubt: a lost home locked the lines of calls that never touched it (partly open)
+# batched-doubt: a lost home locked the lines of calls that never touched it
 
 **How it showed.** Some calls counted in a line of home 0, and others in a line of home 1. Home 1 lost its majority. The calls at home 0 stopped, and its line could not be read.
 
 **Cause.** One executor ran both kinds, and put them in one batch. That was in doubt at home 1, and so kept its locks at home 0.
 
-**Fix.** A batch takes only calls that need the same homes (`executor/mixing.rs`). A call of another kind is undone, and waits for the next batch. The oldest call decides that one's kind.
+**Fix.** At first a batch took only calls that needed the very same homes. With hundreds of such sets a call would have waited for seconds with no fault, so an executor that was behind mixed them again, and the bug was back.
 
-**Still open.** An executor commits one batch at a time. With hundreds of kinds, as calls that allocate all over a large cluster make, a call would wait for seconds with no fault at all.
-So once a call has waited 0.2 s for its kind's turn, the executor mixes calls for the next 5 s. A home that loses its majority just then can lock lines of other homes' calls until it is back. No answer is wrong.
-The cure is to have several batches in flight. The executor's undo log, in which each batch runs on the one before, does not allow that.
+Now the calls of a batch need only have one home in common, and that home votes last (`executor/mixing.rs`, `commits/last_votes.rs`). Before its vote it can abort the batch without hearing from any other. Its yes commits the batch, and it logs that decision in the same entry.
+So only the loss of that home leaves the batch in doubt, and every call in it needs that home. No timer suspends the rule.
 
-**Test.** `calls::lost_homes::a_call_at_a_sound_home_is_not_left_in_doubt_with_one_at_a_lost_home`. For the rest, `nor_is_it_just_after_the_executor_has_fallen_behind` is expected to fail.
+**Test.** In `calls::lost_homes`: `a_call_at_a_sound_home_is_not_left_in_doubt_with_one_at_a_lost_home`, `nor_is_it_just_after_the_executor_has_fallen_behind`, `nor_is_one_that_shares_a_home_and_a_batch_with_it` and `nor_if_nobody_lives_who_has_seen_all_the_votes`.
+Two more guard what the fix could have broken: `a_section_of_the_executors_process_does_not_overtake_the_last_prepare_of_a_batch` and `calls_that_share_one_home_do_not_take_turns`.
 
-**Cost.** The kinds of call take turns, a commit each, and most calls then run twice. A call may take 0.2 s longer. Calls of one kind lose nothing.
-`queues --calls` with 128 threads on 12 homes, on a very busy machine, had the same rate within the noise. Its slowest calls took 0.26 s, so it was probably mixing for most of the time.
+**Cost.** A batch whose calls need different homes takes two rounds of votes, and is given 150 ms more before it is settled. The executor's process's own sections at the last home wait for the first round.
+Calls with no home in common take turns, one batch for each home at most, and most of them run twice. Calls that all need the same homes lose nothing. A batch's prepare has one more byte, and nothing that is stored changes.

@@ -4,8 +4,10 @@
 
 **Cause.** It came with the fix for [stale-null](bug-stale-null.md), by which a first read waits for a stamp. A read that runs out of time after its call has spent half of the timeout counts as a conflict, since slow sections may have taken that time. Now the stamp alone could take it, in every try.
 
-**Fix.** A try's first fetch is never excused in that way. It ends with `HF_UNAVAILABLE`, as it did before.
+**Fix.** Only a try that has been queued behind older sections is excused in that way. Any other ends with `HF_UNAVAILABLE`.
 
-**Test.** `timeouts::a_section_whose_timeout_is_too_short_for_its_stamp_and_its_first_read_ends`.
+At first only a try's first fetch was left unexcused. But a read of over 4,096 pages takes several fetches, and if its timeout was too short for them all, it too ran for ever.
 
-**Cost.** None.
+**Test.** `timeouts::a_section_whose_timeout_is_too_short_for_its_stamp_and_its_first_read_ends` and `so_does_one_that_fetches_more_than_once`.
+
+**Cost.** A read of several fetches whose timeout goes on waiting for locks gets `HF_UNAVAILABLE`, as one of a single fetch does.
