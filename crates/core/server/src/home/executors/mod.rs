@@ -358,7 +358,7 @@ impl Executors {
             room = room.saturating_sub(lines.len_bytes());
             match needed {
                 Some(age) => self.serve_needed(id, lines, age, rivals, source),
-                None => self.serve_unless_in_use(id, lines, source),
+                None => self.serve_unless_in_use(id, lines, rivals, source),
             }
         }
     }
@@ -402,14 +402,24 @@ impl Executors {
         }
     }
 
-    fn serve_unless_in_use(&mut self, id: SessionId, lines: Lines, source: &mut impl Source) {
+    /// A line that another executor's call waits for is in use. Otherwise this one could give it back and get it again for ever.
+    fn serve_unless_in_use(
+        &mut self,
+        id: SessionId,
+        lines: Lines,
+        rivals: &Rivals,
+        source: &mut impl Source,
+    ) {
         let is_held = |it: &Session| it.id != id && it.lines.of(lines.page).held & lines.mask != 0;
-        let is_in_use = self.sessions.values().any(is_held) || source.is_claimed(lines, None);
+        let is_awaited = |&(rival, mask, _): &_| rival != id && mask & lines.mask != 0;
+        let is_in_use = self.sessions.values().any(is_held)
+            || rivals.get(&lines.page).is_some_and(|rivals| rivals.iter().any(is_awaited))
+            || source.is_claimed(lines, None);
         match if is_in_use { Err(Unreadable::NotYet) } else { source.read(lines) } {
             Ok(read) => self.session(id).deliver(lines, read),
             Err(Unreadable::NotYet) if lines.mask.count_ones() > 1 => {
                 for line in each_line(lines.mask) {
-                    self.serve_unless_in_use(id, Lines { mask: 1 << line, ..lines }, source);
+                    self.serve_unless_in_use(id, Lines { mask: 1 << line, ..lines }, rivals, source);
                 }
             }
             Err(_) => self.session(id).channel.push(Event::Withheld(lines)),
@@ -541,5 +551,27 @@ mod tests {
             executors.serve(&mut Unclaimed, Now::ZERO);
         }
         assert_eq!([older, younger].map(|id| executors.session(id).lines.of(0).held), [0b11, 0]);
+    }
+
+    /// The executor that has the line gives it back, and asks for it again in the same breath.
+    #[test]
+    fn a_line_that_a_call_waits_for_is_not_sent_ahead_to_another_executor() {
+        let mut executors = Executors::new(1);
+        let [eager, needy] = [1, 2].map(|nth| executors.open(Peer::Compute(nth), nth, 0, Now::ZERO).unwrap());
+        let lines = |mask| Lines { page: 0, mask };
+        let ahead = |mask| (eager, Order::Fetch { lines: lines(mask), needed: None });
+        let needed = Some(Age { born: Time(1), tie_break: 0 });
+        let rounds = [
+            vec![ahead(0b01)],
+            vec![(needy, Order::Fetch { lines: lines(0b11), needed })],
+            vec![(eager, Order::Release(lines(0b01))), ahead(0b101)],
+        ];
+        for orders in rounds {
+            for (id, order) in orders {
+                executors.session(id).obey(order, &mut Vec::new(), Now::ZERO);
+            }
+            executors.serve(&mut Unclaimed, Now::ZERO);
+        }
+        assert_eq!([needy, eager].map(|id| executors.session(id).lines.of(0).held), [0b11, 0b100]);
     }
 }
