@@ -17,7 +17,7 @@ use holdfast_wire::message::{CLAIM_LAPSE, Claim, Renewal, RequestId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::locks::{Access, Mode};
@@ -59,7 +59,9 @@ struct Holder {
     pages: SmallVec<[PageNo; 4]>,
     /// Set once its coordinator renews and releases its places: it has a claim that is more than a turn, or has waited among others.
     lapses_at: Option<Now>,
-    /// Likewise: its compute node.
+    /// When it was granted the first of the claims that it has.
+    granted_at: Option<Now>,
+    /// Its compute node, once that renews its places.
     peer: Option<Peer>,
     /// Its epoch, once its last renewal has come. Silence then no longer ends its claims, so a fence must.
     lasts_with: Option<Epoch>,
@@ -102,6 +104,8 @@ pub struct Claims {
     /// At most [`CLAIM_LAPSE`].
     pub renewal_lasts: Duration,
     queues: FxHashMap<PageNo, Queue>,
+    /// Has every page with a turn or a waiter. Only those need a look at each tick: one section may have claimed a million others.
+    restless: FxHashSet<PageNo>,
     holders: BTreeMap<Age, Holder>,
     /// Compute nodes whose connection closed less than [`CLAIM_LAPSE`] ago, and when.
     disconnected: BTreeMap<Peer, Now>,
@@ -146,8 +150,8 @@ impl Claims {
     /// The offsets of the lines for which most sections wait, with their numbers. A read of several counts for its first.
     pub fn longest_lines(&self) -> Vec<(u64, u64)> {
         let mut counts = BTreeMap::<u64, u64>::new();
-        for (&page, queue) in &self.queues {
-            for place in queue.places.iter().filter(|place| place.waiter.is_some()) {
+        for &page in &self.restless {
+            for place in self.places(page).iter().filter(|place| place.waiter.is_some()) {
                 *counts.entry(Lines { page, mask: place.mask }.offset()).or_default() += 1;
             }
         }
@@ -218,6 +222,11 @@ impl Claims {
         if claim != Claim::IfContended {
             holder.lapses_at.get_or_insert(now + self.unrenewed_lapse);
         }
+        if claim == Claim::IfContended || waiter.is_some() {
+            self.restless.insert(lines.page);
+        } else {
+            holder.granted_at.get_or_insert(now);
+        }
         let Queue { places: queue, moved_at, .. } = self.queues.entry(lines.page).or_default();
         let own = places_of(queue, age);
         if own.is_empty() {
@@ -265,6 +274,7 @@ impl Claims {
             return;
         };
         let holder = self.holders.get_mut(&age).expect("it was just seen");
+        holder.granted_at = None;
         holder.pages.retain(|&mut page| {
             let Some(Queue { places, .. }) = self.queues.get_mut(&page) else { return false };
             let own = places_of(places, age);
@@ -338,18 +348,23 @@ impl Claims {
     /// The coordinator ends a try's claims at their bound, but counts from when it has all its answers. Behind a bad link that may be
     /// seconds after they were granted, so the bound is kept here too.
     pub fn renew(&mut self, Renewal { age, epoch, bound_ms, is_last, .. }: Renewal, now: Now) {
-        let granted_at = self.granted_claims(age).map(|(_, claim)| claim.since).min();
-        let at_last = granted_at.map(|at| at + Duration::from_millis(bound_ms.into()) + self.unrenewed_lapse);
-        if let Some(Holder { lapses_at: Some(at), lasts_with, .. }) = self.holders.get_mut(&age) {
+        if let Some(Holder { lapses_at: Some(at), lasts_with, granted_at, .. }) = self.holders.get_mut(&age) {
+            let bound = Duration::from_millis(bound_ms.into()) + self.unrenewed_lapse;
+            let at_last = granted_at.map(|at| at + bound);
             let usual = at_last.unwrap_or(Now::MAX).min(now + self.renewal_lasts);
             *at = at_last.filter(|_| is_last).unwrap_or(usual);
             *lasts_with = is_last.then_some(epoch);
         }
     }
 
-    fn granted_claims(&self, age: Age) -> impl Iterator<Item = (PageNo, &Place)> {
-        let pages = self.holders.get(&age).into_iter().flat_map(|holder| &holder.pages);
-        pages.flat_map(move |&page| {
+    /// The section's granted claims, but perhaps not those for which nobody waits.
+    fn awaited_claims(&self, age: Age) -> impl Iterator<Item = (PageNo, &Place)> {
+        let own = self.holders.get(&age).map_or(&[][..], |holder| &holder.pages);
+        let pages = match own.len() <= self.restless.len() {
+            true => own.to_vec(),
+            false => Vec::from_iter(self.restless.iter().copied()),
+        };
+        pages.into_iter().flat_map(move |page| {
             let places = self.places(page);
             let own = places[places_of(places, age)].iter();
             own.filter(|place| !place.is_turn() && place.waiter.is_none()).map(move |place| (page, place))
@@ -359,7 +374,7 @@ impl Claims {
     /// Of the claims that the section has had for longer than any turn lasts, the one that most others wait for: its offset,
     /// their number, and how long it has been held.
     pub fn worst_holdup(&self, age: Age, now: Now) -> Option<(u64, u64, Duration)> {
-        let long_held = self.granted_claims(age).filter(|(_, held)| now >= held.since + self.unrenewed_lapse);
+        let long_held = self.awaited_claims(age).filter(|(_, held)| now >= held.since + self.unrenewed_lapse);
         let holdups = long_held.filter_map(|(page, held)| {
             let waits = |it: &&Place| it.waiter.is_some() && held.holds_up(it.age, it.claim);
             let waiting = self.places(page).iter().filter(waits);
@@ -423,19 +438,21 @@ impl Claims {
         silent.into_iter().for_each(|age| self.release(age, |_| false));
 
         let mut over = Vec::new();
-        for (&page, queue) in &self.queues {
+        let is_restless = |place: &Place| place.is_turn() || place.waiter.is_some();
+        self.restless.retain(|page| self.queues.get(page).is_some_and(|it| it.places.iter().any(is_restless)));
+        for &page in &self.restless {
             let is_over = |place: &&Place| match place.waiter {
                 _ if !place.is_turn() || now <= place.since + self.turn_lapse => false,
                 Some(waiter) => !is_waiting(waiter),
                 None => now > place.since + self.unrenewed_lapse || !self.will_be_released(place.age),
             };
-            over.extend(queue.places.iter().filter(is_over).map(|place| (page, place.age, place.mask)));
+            over.extend(self.places(page).iter().filter(is_over).map(|place| (page, place.age, place.mask)));
         }
         for (page, age, mask) in over {
             self.remove(page, |place| place.is_turn() && (place.age, place.mask) == (age, mask), |_| false);
         }
         // A silent compute node does not ask again, so a read of its that missed its turn would hold up the whole line.
-        self.stirred.extend(self.queues.keys());
+        self.stirred.extend(&self.restless);
         let has_place = |page: &PageNo, age: Age| {
             self.queues.get(page).is_some_and(|queue| !places_of(&queue.places, age).is_empty())
         };
@@ -453,6 +470,21 @@ mod tests {
     use holdfast_wire::time::Time;
 
     use super::*;
+
+    #[test]
+    fn a_tick_visits_only_the_pages_where_somebody_waits() {
+        let mut claims = Claims::new(&Timers::new(Duration::from_millis(200)));
+        let [wide, quick] = [0, 1].map(|tie_break| Age { born: Time::ZERO, tie_break });
+        for page in 0..200_000 {
+            claims.place(Lines { page, mask: 1 }, wide, Claim::Shared, None, Now::ZERO);
+        }
+        let (lines, waiter) = (Lines { page: 7, mask: 1 }, (Peer::Compute(1), 1));
+        claims.place(lines, quick, Claim::IfContended, Some(waiter), Now::ZERO);
+        claims.lapse(Now::ZERO, |_| true, |_| false);
+        assert_eq!(claims.stirred.len(), 1);
+        assert_eq!(claims.awaited_claims(wide).count(), 1, "nor does a renewal visit more");
+        assert!(claims.must_wait(Lines { page: 199_999, mask: 1 }, quick, Claim::Exclusive));
+    }
 
     /// A first try has no bound, since it claims nothing.
     #[test]
