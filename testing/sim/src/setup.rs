@@ -58,6 +58,8 @@ pub struct Setup {
     pub feed_changes: usize,
     /// None: the real number of old commits at which a home asks another for its mark.
     pub held_commits: Option<usize>,
+    /// None: the real number of ops above which a try is taken in steps.
+    pub ops_per_step: Option<u32>,
     /// None: the real step, which no run is long enough to see.
     pub age_step: Option<Duration>,
     /// None: the real bound.
@@ -98,6 +100,7 @@ impl Setup {
             ceiling_step: 1 << 10,
             feed_changes: 1 << 10,
             held_commits: None,
+            ops_per_step: None,
             age_step: None,
             max_unflushed_bytes: None,
             ages_prepares: true,
@@ -191,6 +194,7 @@ impl Setup {
         let real = Config::new(id, self.layout.clone(), seed);
         Config {
             held_commits: self.held_commits.unwrap_or(real.held_commits),
+            ops_per_step: self.ops_per_step.unwrap_or(real.ops_per_step),
             age_step: self.age_step.unwrap_or(real.age_step),
             max_unflushed_bytes: self.max_unflushed_bytes.unwrap_or(real.max_unflushed_bytes),
             max_echo_age: if self.ages_prepares { real.max_echo_age } else { Duration::MAX },

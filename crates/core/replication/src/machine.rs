@@ -130,10 +130,14 @@ impl CommandBatch {
     pub fn push(&mut self, command: &impl Serialize) -> bool {
         encode(command, &mut self.open);
         let is_full = self.open.len() >= ENTRY_BYTES;
-        if is_full {
-            self.closed.push(Entry::seal(&std::mem::take(&mut self.open)));
-        }
-        is_full
+        is_full && self.close_entry()
+    }
+
+    /// The next command begins a new entry. Returns false if it would have anyway.
+    pub fn close_entry(&mut self) -> bool {
+        let open = std::mem::take(&mut self.open);
+        self.closed.extend((!open.is_empty()).then(|| Entry::seal(&open)));
+        !open.is_empty()
     }
 
     /// Makes sure that the entry which the next command joins begins with `marker`.

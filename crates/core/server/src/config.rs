@@ -40,6 +40,8 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// How many pages the node visits in one go, when something concerns many: a large free, a dropped replica, a backup's listing.
     pub pages_per_step: usize,
+    /// A try with more ops than this at one home is *wide*, and is enacted so many at a time. Each may need a fresh page.
+    pub ops_per_step: u32,
     /// Throttles, so that checkpoints, copies and moving slots do not crowd out commits.
     pub checkpoint_bytes_per_s: u64,
     /// Likewise, for copying a replica to another node.
@@ -80,6 +82,7 @@ impl Config {
             memory_budget_bytes: USUAL_BUDGET_BYTES,
             chunk_bytes: 256 << 10,
             pages_per_step: 8192,
+            ops_per_step: 2048,
             checkpoint_bytes_per_s: 400 << 20,
             copy_bytes_per_s,
             move_bytes_per_s: 64 << 20,

@@ -68,6 +68,11 @@ pub fn apply_entries<'a>(state: &mut State, entries: impl Iterator<Item = &'a By
                     due.enact(state);
                 }
             }
+            Command::Step(step) => {
+                due.enact(state);
+                undecided.remove(&step.key).into_iter().for_each(|yes| state.keep(yes));
+                state.enact_step(step, None);
+            }
             // None of the others looks at the prepared tries.
             other => {
                 due.enact(state);

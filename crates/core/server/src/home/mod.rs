@@ -75,7 +75,13 @@ impl Home {
     pub fn apply(&mut self, data: &Bytes, cx: &mut Host) {
         match &mut self.role {
             Role::Leader(leader) => leader.apply_entry(data, self.state.get(), cx),
-            _ => self.state.apply_later(data.clone(), task_bytes(cx)),
+            _ => {
+                self.state.apply_later(data.clone(), task_bytes(cx));
+                // The backlog is bounded in bytes, so it could gather all of a try's steps.
+                if Command::is_step(data) {
+                    self.state.get();
+                }
+            }
         }
     }
 

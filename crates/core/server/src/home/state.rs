@@ -79,6 +79,18 @@ pub enum Command<O = Ops> {
     ForgetWith(Box<Mark>),
     /// Adds to [`Books::ruled_out`].
     RuleOut(TryKey),
+    /// Alone in its entry, so that a follower can tell.
+    Step(Step),
+}
+
+/// A wide try has committed at `time`. Its first so many ops are enacted, and it stays prepared with the rest.
+///
+/// To everybody else that is like a try on two homes, of which only one has heard of the decision.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub key: TryKey,
+    pub time: Time,
+    pub ops: u32,
 }
 
 /// A logged yes.
@@ -120,6 +132,11 @@ impl<'a> Command<Ops<&'a [u8]>> {
                 (!data.is_empty()).then(|| decode(data).expect("a logged entry is well formed"))?;
             Some(command)
         })
+    }
+
+    pub fn is_step(data: &'a [u8]) -> bool {
+        const LONGEST_BYTES: usize = 64;
+        data.len() <= LONGEST_BYTES && matches!(Command::decode_all(data).next(), Some(Command::Step(_)))
     }
 
     pub fn reports(data: &'a [u8]) -> impl Iterator<Item = (TryKey, Time, Box<Report>)> {
@@ -250,6 +267,7 @@ impl State {
             }
             Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
             Command::RuleOut(key) => _ = self.books.ruled_out.insert(key),
+            Command::Step(step) => self.enact_step(step, None),
             Command::Seal(generation) => self.books.sealed_in = generation,
             Command::Purge { slot, by_move: number } => {
                 if let Ownership::Given { by_move, to, from, since, kept: true } =
@@ -280,6 +298,16 @@ impl State {
 
     pub fn enact(&mut self, ops: Ops<&[u8]>, time: Time) {
         enact(&mut self.pages, &self.books.ownership_table, ops, time, None);
+    }
+
+    pub fn enact_step(&mut self, Step { key, time, ops }: Step, versions: Option<&mut Versions>) {
+        let Some(Prepared { yes, enacted }) = self.prepared.get_mut(&key) else { return };
+        let ops = yes.ops.take_first(ops as usize);
+        self.is_contradicted |= enacted.is_some_and(|enacted| enacted != Decision::Commit(time));
+        if enacted.is_none() {
+            crate::planted::note_commit(key, time);
+            enact(&mut self.pages, &self.books.ownership_table, ops.borrowed(), time, versions);
+        }
     }
 
     /// Enacts a decision ahead of the log. Returns false if the try's yes is not applied yet.

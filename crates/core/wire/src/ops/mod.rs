@@ -110,7 +110,36 @@ impl Op<'_> {
 
 /// A packed list of [`Op`]s. A follower leaves the bytes where they lie, in the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Ops<B = Arc<[u8]>>(B);
+pub struct Ops<B = SharedBytes>(B);
+
+/// The end of a list that has several owners. A wide try's ops are taken from the front, and the rest is not copied each time.
+#[derive(Clone, Debug, Default)]
+pub struct SharedBytes {
+    all: Arc<[u8]>,
+    taken: usize,
+}
+
+impl AsRef<[u8]> for SharedBytes {
+    #[inline]
+    fn as_ref(&self) -> &[u8] {
+        &self.all[self.taken..]
+    }
+}
+
+impl From<&[u8]> for SharedBytes {
+    #[inline]
+    fn from(bytes: &[u8]) -> SharedBytes {
+        SharedBytes { all: bytes.into(), taken: 0 }
+    }
+}
+
+impl PartialEq for SharedBytes {
+    fn eq(&self, other: &SharedBytes) -> bool {
+        self.as_ref() == other.as_ref()
+    }
+}
+
+impl Eq for SharedBytes {}
 
 impl<B: AsRef<[u8]>> Serialize for Ops<B> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -136,6 +165,15 @@ impl Ops {
     pub fn from_packed(packed: &[u8]) -> Ops {
         Ops(packed.into())
     }
+
+    /// Takes off the first ops, or all if there are fewer.
+    pub fn take_first(&mut self, count: usize) -> Ops {
+        let mut rest = self.packed();
+        std::iter::from_fn(|| take_op(&mut rest)).take(count).for_each(drop);
+        let first = Ops::from_packed(&self.packed()[..self.len_bytes() - rest.len()]);
+        self.0.taken += first.len_bytes();
+        first
+    }
 }
 
 impl<B: AsRef<[u8]>> Ops<B> {
@@ -150,6 +188,12 @@ impl<B: AsRef<[u8]>> Ops<B> {
     pub fn iter(&self) -> impl Iterator<Item = Op<'_>> + Clone {
         let mut rest = self.packed();
         std::iter::from_fn(move || take_op(&mut rest))
+    }
+
+    /// Whether there are more ops than this.
+    #[inline]
+    pub fn are_more_than(&self, count: usize) -> bool {
+        self.len_bytes() > count && self.iter().nth(count).is_some()
     }
 
     /// Whether every op decodes and lies within the space, and they write no more than a try may. Check whatever a peer sent before

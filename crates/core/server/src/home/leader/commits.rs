@@ -6,6 +6,7 @@
 //! 3. **Lock and log.** The try gets its locks and a proposed time, and its yes is queued for the log, with its writes.
 //! 4. **Vote.** The yes is sent when a majority has it on disk, so that every later leader stands by it.
 //! 5. **Decision.** It comes from the coordinator or from settling. The writes are made at its time, and the locks go.
+//!    For a wide try that would stop the node for seconds, so it is done in steps, each of which is a log entry.
 //!
 //! This file holds the order of the steps. The state belongs to the parts that each step calls.
 
@@ -25,7 +26,7 @@ use super::{Leader, reply};
 use crate::home::calls::Facts;
 use crate::home::locks::{Access, Mode, accesses};
 use crate::home::ownership::Ownership;
-use crate::home::state::{Command, Report, State, Yes, payload_bytes};
+use crate::home::state::{Command, Report, State, Step, Yes, payload_bytes};
 use crate::host::Host;
 
 // 1. Arrival
@@ -79,7 +80,7 @@ impl Leader {
         if self.second_look.is_empty() {
             return;
         }
-        let leaving = self.tries.leaving_locks();
+        let leaving = self.tries.leaving_locks(cx.shared.config.ops_per_step as usize);
         for (from, prepare) in self.second_look.take() {
             let must_wait = is_locked_out(&prepare, &leaving);
             self.handle_or_set_aside(from, prepare, must_wait, state, cx);
@@ -365,6 +366,11 @@ impl Leader {
         if self.tries.decide(key, decision, |access| self.reads.stir(access, &mut self.interests)) {
             // It may have been acknowledged before a reader began whose stamp is lower.
             former_time.into_iter().for_each(|time| self.retention.versions.refuse_readers_before(time));
+            if let Decision::Commit(time) = decision
+                && self.log_step(key, time, cx)
+            {
+                return;
+            }
             self.log.push(Command::Decide(key, decision));
             if decision == Decision::Abort {
                 self.calls.note_abort(key);
@@ -372,6 +378,29 @@ impl Leader {
             if is_final {
                 self.enact(key, decision, state);
             }
+        }
+    }
+
+    /// Returns false if what is left of the try is not wide.
+    fn log_step(&mut self, key: TryKey, time: Time, cx: &Host) -> bool {
+        let ops = cx.shared.config.ops_per_step;
+        let is_wide = self.tries.get(key).is_some_and(|open| open.ops().are_more_than(ops as usize));
+        if is_wide {
+            self.log.push_alone(Command::Step(Step { key, time, ops }));
+        }
+        is_wide
+    }
+
+    /// The next step is logged only now, so a majority keeps pace, and other work gets its rounds in between.
+    pub(super) fn apply_step(&mut self, step: Step, state: &mut State, cx: &Host) {
+        let Step { key, time, ops } = step;
+        let new_pages = |ops: &_| Appetite::of(ops, &state.pages).new_pages;
+        self.tries.narrow(key, ops as usize, new_pages, |access| self.reads.stir(access, &mut self.interests));
+        state.enact_step(step, Some(&mut self.retention.versions));
+        self.witness.note_commit(time);
+        self.clock.raise(time);
+        if !self.log_step(key, time, cx) {
+            self.log.push(Command::Decide(key, Decision::Commit(time)));
         }
     }
 

@@ -332,6 +332,7 @@ impl Leader {
         match command {
             Command::Prepare(yes) => self.apply_yes(yes, state, cx),
             Command::Decide(key, decision) => self.apply_decision(key, decision, state, cx),
+            Command::Step(step) => self.apply_step(step, state, cx),
             Command::Close { epoch, serial } => {
                 state.apply(command);
                 self.witness.note_closed(epoch, serial, state, cx);

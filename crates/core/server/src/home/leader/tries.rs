@@ -15,6 +15,7 @@ use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
 use crate::home::locks::{Access, Locks, accesses};
+use crate::home::ranges::PageRanges;
 use crate::home::state::{State, Yes};
 
 /// A try that holds locks here.
@@ -22,6 +23,8 @@ pub(super) struct Open {
     pub proposal: Time,
     /// What it has locked. Empty once it is known to have aborted.
     ops: Ops,
+    /// Its zeroes have one lock, which outlasts their ops.
+    zeroed: Option<Box<PageRanges>>,
     /// How many pages it would add to the home.
     new_pages: u64,
     /// The size of its yes.
@@ -44,6 +47,7 @@ impl Open {
         Open {
             proposal: yes.proposal,
             ops: yes.ops.clone(),
+            zeroed: None,
             new_pages,
             bytes: yes.bytes(),
             serial,
@@ -52,6 +56,26 @@ impl Open {
             settle_at,
             settling: None,
         }
+    }
+
+    pub fn ops(&self) -> &Ops {
+        &self.ops
+    }
+
+    fn lock(&mut self, locks: &mut Locks, mut on_lock: impl FnMut(&Access)) {
+        for access in accesses(&self.ops) {
+            on_lock(&access);
+            if let Access::Zero(ranges) = &access {
+                self.zeroed = Some(Box::new(ranges.clone()));
+            }
+            locks.lock(access, self.proposal);
+        }
+    }
+
+    fn unlock(&mut self, locks: &mut Locks, on_unlock: impl FnMut(Access)) {
+        let ops = std::mem::take(&mut self.ops);
+        let zeroed = self.zeroed.take().map(|ranges| Access::Zero(*ranges));
+        unlock(locks, lines_of(&ops).chain(zeroed), self.proposal, on_unlock);
     }
 }
 
@@ -132,7 +156,7 @@ impl Tries {
         if planted(Bug::ReadLocksLostOnFailover) {
             open.ops = crate::planted::without_reads(&open.ops);
         }
-        accesses(&open.ops).for_each(|access| self.locks.lock(access, open.proposal));
+        open.lock(&mut self.locks, |_| {});
         self.open.insert(yes.key, open);
     }
 
@@ -143,15 +167,13 @@ impl Tries {
         new_pages: u64,
         coordinator: Peer,
         settle_at: Now,
-        mut on_lock: impl FnMut(&Access),
+        on_lock: impl FnMut(&Access),
     ) {
         self.new_pages += new_pages;
         self.bytes += yes.bytes();
-        for access in accesses(&yes.ops) {
-            on_lock(&access);
-            self.locks.lock(access, yes.proposal);
-        }
-        self.open.insert(yes.key, Open::new(yes, new_pages, Some(coordinator), settle_at));
+        let mut open = Open::new(yes, new_pages, Some(coordinator), settle_at);
+        open.lock(&mut self.locks, on_lock);
+        self.open.insert(yes.key, open);
     }
 
     /// Returns false if the try is not open, or was decided before.
@@ -160,24 +182,40 @@ impl Tries {
         open.decided = true;
         // An abort need not wait for its yes to be applied, by when its own retry may have met its locks.
         if decision == Decision::Abort {
-            unlock(&mut self.locks, &std::mem::take(&mut open.ops), open.proposal, on_unlock);
+            open.unlock(&mut self.locks, on_unlock);
         }
         true
     }
 
+    /// Frees the lines of a committed try's first ops, which are about to be enacted.
+    pub fn narrow(
+        &mut self,
+        key: TryKey,
+        count: usize,
+        new_pages_of: impl FnOnce(&Ops) -> u64,
+        on_unlock: impl FnMut(Access),
+    ) {
+        let open = self.open.get_mut(&key).expect("a try is open until its last step");
+        let ops = open.ops.take_first(count);
+        let new_pages = new_pages_of(&ops).min(open.new_pages);
+        open.new_pages -= new_pages;
+        self.new_pages -= new_pages;
+        unlock(&mut self.locks, lines_of(&ops), open.proposal, on_unlock);
+    }
+
     /// Frees the lines of a try whose decision is enacted. Returns false if it was not open.
     pub fn close(&mut self, key: TryKey, on_unlock: impl FnMut(Access)) -> bool {
-        let Some(open) = self.open.remove(&key) else { return false };
+        let Some(mut open) = self.open.remove(&key) else { return false };
         self.new_pages -= open.new_pages;
         self.bytes -= open.bytes;
-        unlock(&mut self.locks, &open.ops, open.proposal, on_unlock);
+        open.unlock(&mut self.locks, on_unlock);
         true
     }
 
-    /// The locks that will go without any further message, since their tries are decided.
-    pub fn leaving_locks(&self) -> Locks {
+    /// The locks that will soon go without any further message, since their tries are decided and have at most so many ops left.
+    pub fn leaving_locks(&self, most_ops: usize) -> Locks {
         let mut leaving = Locks::default();
-        for open in self.open.values().filter(|open| open.decided) {
+        for open in self.open.values().filter(|open| open.decided && !open.ops.are_more_than(most_ops)) {
             accesses(&open.ops).for_each(|access| leaving.lock(access, open.proposal));
         }
         leaving
@@ -201,8 +239,17 @@ impl Tries {
     }
 }
 
-fn unlock(locks: &mut Locks, ops: &Ops, proposal: Time, mut on_unlock: impl FnMut(Access)) {
-    for access in accesses(ops) {
+fn lines_of(ops: &Ops) -> impl Iterator<Item = Access> {
+    accesses(ops).filter(|access| matches!(access, Access::Lines { .. }))
+}
+
+fn unlock(
+    locks: &mut Locks,
+    held: impl Iterator<Item = Access>,
+    proposal: Time,
+    mut on_unlock: impl FnMut(Access),
+) {
+    for access in held {
         locks.unlock(&access, proposal);
         on_unlock(access);
     }

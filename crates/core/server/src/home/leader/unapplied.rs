@@ -44,6 +44,19 @@ impl Unapplied {
         }
     }
 
+    /// Gives the command an entry of its own.
+    pub fn push_alone(&mut self, command: Command) {
+        self.close_entry();
+        self.push(command);
+        self.close_entry();
+    }
+
+    fn close_entry(&mut self) {
+        if self.batch.close_entry() {
+            self.counts.push_back(std::mem::take(&mut self.open_count));
+        }
+    }
+
     /// The next command is a prepare that wants reports.
     pub fn mark_reports(&mut self) {
         self.has_reports = true;

@@ -1,0 +1,110 @@
+//! A try over very many pages is enacted a few at a time, so that no node falls silent. Nobody can tell, whatever happens meanwhile.
+
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_sim::world::{Job, Program};
+use holdfast_sim::{SECOND, Setup, World};
+use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
+use holdfast_wire::{GroupId, Peer};
+
+use crate::stage::*;
+
+/// The start of a page of home 0.
+fn place(nth: u64) -> u64 {
+    (64 + nth / PAGES_PER_RUN * 2) * RUN_BYTES + nth % PAGES_PER_RUN * PAGE_BYTES as u64
+}
+
+fn stage_wide(ops_per_step: Option<u32>) -> (World, Peer, Peer) {
+    let mut setup = Setup { ops_per_step, ..Setup::new(5, 2, 3) };
+    setup.storage.log_limit_bytes = Some(16 << 20);
+    stage_with(setup)
+}
+
+/// Adds 1 to [`Y`], and to the first word of so many pages. An add that was enacted twice would show.
+fn spawn_adds(world: &mut World, peer: Peer, pages: u64) -> Job<Result<(), Failure>> {
+    let body = async move |attempt: &mut Try<Program>| {
+        (0..pages).map(place).chain([Y]).try_for_each(|at| attempt.add(at, 1))
+    };
+    world.spawn(peer, async move |program| run(&program, Mode::Writing, body).await)
+}
+
+/// The values that those words have, each once.
+fn values(world: &mut World, peer: Peer, pages: u64, mode: Mode) -> Vec<u64> {
+    let body = async move |attempt: &mut Try<Program>| {
+        let mut values = Vec::new();
+        for at in (0..pages).map(place).chain([Y]) {
+            values.push(get(attempt, at).await?);
+        }
+        values.dedup();
+        Ok(values)
+    };
+    world.perform(peer, async move |program| run(&program, mode, body).await).unwrap()
+}
+
+fn pages_of_replicas(world: &World) -> Vec<u64> {
+    world.replicas()[&GroupId::Home(0)].iter().map(|(_, replica)| replica.pages).collect()
+}
+
+#[test]
+fn no_replica_takes_in_more_than_a_few_thousand_pages_at_once() {
+    const PAGES: u64 = 20_000;
+    let (mut world, a, _) = stage_wide(None);
+    let section = spawn_adds(&mut world, a, PAGES);
+    let (mut before, mut most) = (pages_of_replicas(&world), 0);
+    let deadline = world.now() + 5 * SECOND;
+    while before != [PAGES; 3] {
+        assert!(world.now() < deadline, "{before:?}");
+        world.run_for(world.setup.latency);
+        let now = pages_of_replicas(&world);
+        most = now.iter().zip(&before).map(|(now, before)| now - before).fold(most, u64::max);
+        before = now;
+    }
+    assert_eq!(world.finish(section), Ok(()));
+    assert!(most <= 4096, "a replica took in {most} pages at once");
+}
+
+const PAGES: u64 = 400;
+
+/// The try has committed, and its home's leader has enacted a part of it.
+fn stage_half_enacted() -> (World, Peer, Peer) {
+    let (mut world, a, b) = stage_wide(Some(4));
+    let section = spawn_adds(&mut world, a, PAGES);
+    assert_eq!(world.finish(section), Ok(()));
+    assert!(world.run_until(SECOND, |world| status_of(world, 0).pages >= PAGES / 4));
+    assert!(status_of(&world, 0).pages < PAGES / 2);
+    (world, a, b)
+}
+
+#[test]
+fn readers_see_all_of_a_half_enacted_try_and_others_go_on() {
+    for mode in [Mode::ReadOnly, Mode::Writing] {
+        let (mut world, a, b) = stage_half_enacted();
+        write(&mut world, a, X, 7);
+        assert!(status_of(&world, 0).pages < PAGES);
+        assert_eq!(read(&mut world, b, [place(0), place(PAGES - 1)]), Ok([1, 1]));
+        assert_eq!(values(&mut world, b, PAGES, mode), [1]);
+    }
+}
+
+#[test]
+fn a_new_leader_enacts_the_rest_and_nothing_twice() {
+    let (mut world, _, b) = stage_half_enacted();
+    fail_over(&mut world, 0);
+    assert_eq!(values(&mut world, b, PAGES, Mode::ReadOnly), [1]);
+}
+
+#[test]
+fn so_does_a_cluster_that_has_lost_its_power() {
+    let (mut world, _, b) = stage_half_enacted();
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..5);
+    await_whole(&mut world);
+    assert_eq!(values(&mut world, b, PAGES, Mode::ReadOnly), [1]);
+}
+
+#[test]
+fn a_slot_that_moves_meanwhile_takes_its_part_along() {
+    let (mut world, a, b) = stage_half_enacted();
+    [0, 30].into_iter().for_each(|slot| order_move(&mut world, a, slot, 1));
+    assert!(world.run_until(20 * SECOND, |world| [0, 30].map(|slot| world.view().unwrap().slots[slot]) == [1; 2]));
+    assert_eq!(values(&mut world, b, PAGES, Mode::ReadOnly), [1]);
+}
