@@ -202,16 +202,17 @@ impl<P: Port> Try<P> {
 
     /// A retry will probably read what the last try did. Its first fetch brings all of that which the cache cannot
     /// give it, with the claims. But it neither queues for a contended line before it needs it, nor claims the others
-    /// while it queues.
+    /// while it queues, until the section has been [overtaken](super::history::History::is_overtaken).
     pub(super) fn add_last_reads(&mut self, missing: &mut Extents) {
-        if !self.history.has_last_reads() || missing.iter().any(|&extent| self.is_contended(extent)) {
+        let is_put_off = |this: &Self, extent| !this.history.is_overtaken() && this.is_contended(extent);
+        if !self.history.has_last_reads() || missing.iter().any(|&extent| is_put_off(self, extent)) {
             return;
         }
         let wanted = missing.clone();
         for Lines { page, mask } in self.history.take_last_reads() {
             let asked = wanted.iter().filter(|it| it.page == page).fold(0, |asked, it| asked | it.lines());
             for extent in (Lines { page, mask: mask & !asked }).extents() {
-                if self.is_contended(extent) {
+                if is_put_off(self, extent) {
                     continue;
                 }
                 let home = self.this.slot_map.home_of(page);

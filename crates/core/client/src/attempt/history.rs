@@ -5,8 +5,8 @@
 //! earlier try wrote or lost on is shared: a retry that follows other pointers meets many such lines. Lines that a try
 //! only adds to are claimed as a last resort: one claim refuses every other adder, whose retries would then claim too.
 //!
-//! A try that was queued for a busy line starts no claims. By now its section is among the oldest, so the next try gets the
-//! next turn, whereas a claim would rob the section that has this one.
+//! A first try that was queued for a busy line starts no claims. By now its section is among the oldest, so the next try gets the
+//! next turn, whereas a claim would rob the section that has this one. That is not enough for one that needs several busy lines.
 
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ const LONGEST_CHANCES: Duration = Duration::from_millis(150);
 const CHANCES_FOR_ADDS: u32 = 4;
 /// Until then a section that the cache serves claims only the lines that it writes or has lost on.
 const LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED: u32 = 2;
+/// One loss after a wait in line is to be expected, since what was read before it has gone stale.
+const LOSSES_BEFORE_OVERTAKEN: u32 = 2;
 /// A try that needed lines this often was following pointers.
 const DEPENDENT_STEPS: u32 = 3;
 /// Backing off this often takes a large section a second.
@@ -110,7 +112,7 @@ impl History {
         // A try that has fetched its forerunner's reads takes few steps.
         self.follows_pointers |= steps >= DEPENDENT_STEPS;
         self.last_reads.clear();
-        if self.follows_pointers {
+        if self.follows_pointers || self.is_overtaken() {
             self.last_reads.extend(reads.read().take(MAX_REFETCHED_PAGES));
         }
     }
@@ -151,6 +153,12 @@ impl History {
     #[inline]
     pub fn was_queued_for(&self, Lines { page, mask }: Lines) -> bool {
         self.awaited.iter().any(|awaited| awaited.page == page && awaited.mask & mask != 0)
+    }
+
+    /// Whether the section has waited in line, and still keeps losing. While it waits for one line, younger sections write its
+    /// others. So it has to claim them, and to wait for all of them at once.
+    pub fn is_overtaken(&self) -> bool {
+        !self.awaited.is_empty() && self.failed_tries >= LOSSES_BEFORE_OVERTAKEN
     }
 
     /// After a loss. `was_beaten`: it was to another section.

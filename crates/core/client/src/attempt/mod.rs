@@ -486,6 +486,8 @@ impl<P: Port> Try<P> {
             if !self.this.was_queued {
                 was_beaten = lost_at.is_some();
                 self.history.consider_claims(was_beaten, self.port.now());
+            } else if lost_at.is_some() && self.history.is_overtaken() {
+                self.history.consider_claims(true, self.port.now());
             }
         }
         self.last_home = self.touched_home();
