@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
+use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
@@ -11,6 +12,10 @@ use smallvec::SmallVec;
 
 use super::ranges::PageRanges;
 use super::warming::warm;
+use super::wide_locks::WideLocks;
+
+/// Each costs every look-up a search.
+const MAX_WIDE_TRIES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -71,6 +76,8 @@ pub struct Locks {
     holds: FxHashMap<PageNo, SmallVec<[SharedLock; 1]>>,
     /// One for each try that has any.
     zeroes: Vec<(PageRanges, Time)>,
+    /// At most [`MAX_WIDE_TRIES`]. Their lines are not in `holds`.
+    wide: Vec<WideLocks>,
 }
 
 impl Locks {
@@ -85,11 +92,13 @@ impl Locks {
     /// A locked page in the ranges, if there is one.
     pub fn first_in(&self, ranges: &PageRanges) -> Option<PageNo> {
         let zeroed = self.zeroes.iter().find_map(|(others, _)| others.first_shared(ranges));
-        zeroed.or_else(|| ranges.keys_of(&self.holds).first().copied())
+        zeroed
+            .or_else(|| ranges.keys_of(&self.holds).first().copied())
+            .or_else(|| self.wide.iter().find_map(|wide| wide.first_in(ranges)))
     }
 
     pub fn pages(&self) -> impl Iterator<Item = PageNo> + '_ {
-        self.holds.keys().copied()
+        self.holds.keys().copied().chain(self.wide.iter().flat_map(WideLocks::pages))
     }
 
     pub fn zeroes(&self) -> impl Iterator<Item = Range<PageNo>> + '_ {
@@ -110,16 +119,45 @@ impl Locks {
         if self.is_zeroing(page) {
             return LineMask::MAX;
         }
+        self.on_page(page).filter(|&(_, mode, _)| mode != Mode::Read).fold(0, |all, (mask, ..)| all | mask)
+    }
+
+    /// The page's line locks, each with its earliest proposal.
+    #[inline]
+    fn on_page(&self, page: PageNo) -> impl Iterator<Item = (LineMask, Mode, Time)> {
         let holds = self.holds.get(&page).into_iter().flatten();
-        holds.filter(|hold| hold.mode != Mode::Read).fold(0, |mask, hold| mask | hold.mask)
+        let wide = self.wide.iter();
+        let wide = wide.flat_map(move |it| it.on_page(page).map(|(mask, mode)| (mask, mode, it.proposal)));
+        holds.map(|hold| (hold.mask, hold.mode, hold.proposals[0])).chain(wide)
     }
 
     fn overlapping(&self, lines: Lines) -> impl Iterator<Item = (Mode, Time)> {
-        let holds = self.holds.get(&lines.page).into_iter().flatten();
-        let holds =
-            holds.filter(move |hold| hold.mask & lines.mask != 0).map(|hold| (hold.mode, hold.proposals[0]));
+        let holds = self.on_page(lines.page).filter(move |(mask, ..)| mask & lines.mask != 0);
+        let holds = holds.map(|(_, mode, proposal)| (mode, proposal));
         let zeroes = self.zeroes.iter().filter(move |(ranges, _)| ranges.contains(lines.page));
         holds.chain(zeroes.map(|(_, proposal)| (Mode::Write, *proposal)))
+    }
+
+    /// Takes all of a very wide try's line locks at once. Returns false if they have to be taken one by one.
+    pub fn lock_wide(&mut self, key: TryKey, ops: &Ops, proposal: Time) -> bool {
+        let has_room = self.wide.len() < MAX_WIDE_TRIES;
+        if has_room {
+            let locks = accesses(ops).filter_map(|access| match access {
+                Access::Lines { lines, mode, .. } => Some((lines, mode)),
+                Access::Zero(_) => None,
+            });
+            self.wide.push(WideLocks::new(key, proposal, locks));
+        }
+        has_room
+    }
+
+    /// Frees the first of those that it still has.
+    pub fn unlock_next_wide(&mut self, key: TryKey) {
+        self.wide.iter_mut().find(|wide| wide.key == key).expect("the try is wide").freed += 1;
+    }
+
+    pub fn forget_wide(&mut self, key: TryKey) {
+        self.wide.retain(|wide| wide.key != key);
     }
 
     pub fn lock(&mut self, access: Access, proposal: Time) {
@@ -169,8 +207,10 @@ impl Locks {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::ops::Range;
 
+    use holdfast_wire::ops::OpsBuilder;
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
@@ -211,6 +251,39 @@ mod tests {
         fn covers(&self, lines: Lines) -> bool {
             self.pages.contains(&lines.page) && self.mask & lines.mask != 0
         }
+    }
+
+    #[test]
+    fn a_very_wide_try_has_the_same_locks_outside_the_hash_table() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut ops = OpsBuilder::default();
+        for _ in 0..300 {
+            let (page, start) = (rng.random_range(0..200), 64 * rng.random_range(0..2));
+            ops.push(match rng.random_range(0..3) {
+                0 => Op::Read(Lines { page, mask: rng.random_range(1..4) }),
+                1 => Op::Add { page, start, delta: 1 },
+                _ => Op::Write { page, start, read: false, bytes: &[1] },
+            });
+        }
+        let (ops, key) = (ops.finish(), TryKey { epoch: 1, order: 1, tag: 0 });
+        let (mut plain, mut wide) = (Locks::default(), Locks::default());
+        accesses(&ops).for_each(|access| plain.lock(access, Time(5)));
+        assert!(wide.lock_wide(key, &ops, Time(5)) && wide.holds.is_empty());
+        let answers = |locks: &Locks| {
+            let about = |page| {
+                let lines = Lines { page, mask: 1 };
+                let is_near = locks.first_in(&PageRanges::new(vec![page..page + 2, 150..151])).is_some();
+                let blocks = [Mode::Read, Mode::Write, Mode::Add].map(|mode| locks.blocks(lines, mode));
+                (blocks, locks.earliest_write(lines), locks.written_lines(page), is_near)
+            };
+            (Vec::from_iter((0..200).map(about)), BTreeSet::from_iter(locks.pages()))
+        };
+        for access in accesses(&ops) {
+            assert_eq!(answers(&wide), answers(&plain));
+            plain.unlock(&access, Time(5));
+            wide.unlock_next_wide(key);
+        }
+        assert_eq!(wide.pages().count(), 0);
     }
 
     #[test]

@@ -24,6 +24,7 @@ mod shared_state;
 mod state;
 mod versions;
 mod warming;
+mod wide_locks;
 
 use bytes::Bytes;
 use holdfast_replication::Leadership;

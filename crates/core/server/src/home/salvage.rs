@@ -6,7 +6,6 @@
 use holdfast_wire::message::{Decision, Digest, encode};
 use holdfast_wire::ops::Op;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at};
-use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::ranges::PageRanges;
@@ -53,7 +52,7 @@ impl State {
             next = place + 1;
             if let Some(range) = zeroed.first_in(number..number + 1) {
                 next = place + (range.end - number);
-            } else if let Some(page_sum) = self.digest_of_page(number, written.get(&number), sum ^ number) {
+            } else if let Some(page_sum) = self.digest_of_page(number, &written, sum ^ number) {
                 sum = page_sum;
                 count += 1;
             }
@@ -66,18 +65,23 @@ impl State {
 
     /// None if it has nothing but the bytes in doubt, since only a leader may hold such a page yet. The rest of a page must count:
     /// a try stays prepared for as long as a dispute lasts, and would hide the very difference that it is about.
-    fn digest_of_page(&self, page: PageNo, in_doubt: Option<&Vec<Extent>>, seed: u64) -> Option<u64> {
+    fn digest_of_page(&self, page: PageNo, written: &[Extent], seed: u64) -> Option<u64> {
         let bytes = self.pages.read(Extent::whole(page));
-        let Some(in_doubt) = in_doubt else { return Some(xxh3_64_with_seed(bytes, seed)) };
+        let in_doubt =
+            &written[written.partition_point(|it| it.page < page)..written.partition_point(|it| it.page <= page)];
+        if in_doubt.is_empty() {
+            return Some(xxh3_64_with_seed(bytes, seed));
+        }
         let mut rest = [0; PAGE_BYTES];
         rest.copy_from_slice(bytes);
         in_doubt.iter().for_each(|extent| rest[extent.bytes()].fill(0));
         (rest != [0; PAGE_BYTES]).then(|| xxh3_64_with_seed(&rest, seed))
     }
 
-    fn bytes_in_doubt(&self) -> (FxHashMap<PageNo, Vec<Extent>>, PageRanges) {
-        let mut written = FxHashMap::<PageNo, Vec<Extent>>::default();
-        let mut write = |extent: Extent| written.entry(extent.page).or_default().push(extent);
+    /// The extents are ascending by page.
+    fn bytes_in_doubt(&self) -> (Vec<Extent>, PageRanges) {
+        let mut written = Vec::new();
+        let mut write = |extent: Extent| written.push(extent);
         let mut zeroed = Vec::new();
         for op in self.prepared.values().flat_map(|prepared| prepared.yes.ops.iter()) {
             match op {
@@ -90,6 +94,7 @@ impl State {
                 Op::Zero { first, count } => zeroed.push(first..first + count),
             }
         }
+        written.sort_unstable_by_key(|extent| extent.page);
         (written, PageRanges::new(zeroed))
     }
 

@@ -16,6 +16,8 @@ use super::state::State;
 
 /// Beyond this, the processor sees the pattern by itself.
 pub const MAX_WARMED_BYTES: usize = 1 << 10;
+/// Of one try. More would only push the first out of the cache again.
+pub const MAX_WARMED_OPS: usize = 1 << 10;
 
 /// Starts to fetch the value's first lines.
 #[inline]
@@ -54,7 +56,7 @@ impl Pages {
 }
 
 pub fn written<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Extent> {
-    ops.iter().filter_map(|op| match op {
+    ops.iter().take(MAX_WARMED_OPS).filter_map(|op| match op {
         Op::Write { page, start, bytes, .. } => Some(Extent { page, start, len: bytes.len() as u16 }),
         _ => None,
     })

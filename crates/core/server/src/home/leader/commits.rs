@@ -80,7 +80,7 @@ impl Leader {
         if self.second_look.is_empty() {
             return;
         }
-        let leaving = self.tries.leaving_locks(cx.shared.config.ops_per_step as usize);
+        let leaving = self.tries.leaving_locks();
         for (from, prepare) in self.second_look.take() {
             let must_wait = is_locked_out(&prepare, &leaving);
             self.handle_or_set_aside(from, prepare, must_wait, state, cx);

@@ -10,7 +10,7 @@ use holdfast_wire::time::Time;
 
 use super::tries::Tries;
 use crate::home::state::{Command, State};
-use crate::home::warming::warm;
+use crate::home::warming::{MAX_WARMED_OPS, warm};
 
 /// Enough to overlap their misses, and few enough for what they fetch to stay in the cache.
 const MAX_WAITING_REQUESTS: usize = 128;
@@ -52,7 +52,7 @@ impl Inbox {
             match request {
                 HomeRequest::Decide(key, _) => decided.push(*key),
                 // The ops are not known to be valid yet, so nothing is worked out from them.
-                HomeRequest::Prepare(prepare) => validated.extend(prepare.ops.iter().filter_map(Op::page)),
+                HomeRequest::Prepare(prepare) => validated.extend(prepare.ops.iter().take(MAX_WARMED_OPS).filter_map(Op::page)),
                 _ => {}
             }
         }

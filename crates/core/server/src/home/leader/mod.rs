@@ -127,7 +127,7 @@ impl Leader {
             latecomers: Latecomers::new(home),
             second_look: SecondLook::default(),
             orders: Orders::default(),
-            tries: Tries::default(),
+            tries: Tries::new(cx.shared.config.ops_per_step),
             growth: Growth::new(home),
             witness: Witness::new(home, stamp),
             settler: Settler { home, term },

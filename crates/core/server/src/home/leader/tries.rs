@@ -18,11 +18,16 @@ use crate::home::locks::{Access, Locks, accesses};
 use crate::home::ranges::PageRanges;
 use crate::home::state::{State, Yes};
 
+/// A try of more steps than this keeps its line locks in a list of its own.
+const STEPS_OF_A_VERY_WIDE_TRY: usize = 4;
+
 /// A try that holds locks here.
 pub(super) struct Open {
     pub proposal: Time,
     /// What it has locked. Empty once it is known to have aborted.
     ops: Ops,
+    /// Its key, if its line locks are a list of their own.
+    listed_as: Option<TryKey>,
     /// Its zeroes have one lock, which outlasts their ops.
     zeroed: Option<Box<PageRanges>>,
     /// How many pages it would add to the home.
@@ -47,6 +52,7 @@ impl Open {
         Open {
             proposal: yes.proposal,
             ops: yes.ops.clone(),
+            listed_as: None,
             zeroed: None,
             new_pages,
             bytes: yes.bytes(),
@@ -62,20 +68,40 @@ impl Open {
         &self.ops
     }
 
-    fn lock(&mut self, locks: &mut Locks, mut on_lock: impl FnMut(&Access)) {
+    fn lock(&mut self, key: TryKey, step: usize, locks: &mut Locks, mut on_lock: impl FnMut(&Access)) {
+        if self.ops.are_more_than(step * STEPS_OF_A_VERY_WIDE_TRY) && locks.lock_wide(key, &self.ops, self.proposal) {
+            self.listed_as = Some(key);
+        }
         for access in accesses(&self.ops) {
             on_lock(&access);
-            if let Access::Zero(ranges) = &access {
-                self.zeroed = Some(Box::new(ranges.clone()));
+            match &access {
+                Access::Zero(ranges) => self.zeroed = Some(Box::new(ranges.clone())),
+                Access::Lines { .. } if self.listed_as.is_some() => continue,
+                Access::Lines { .. } => {}
             }
             locks.lock(access, self.proposal);
         }
     }
 
-    fn unlock(&mut self, locks: &mut Locks, on_unlock: impl FnMut(Access)) {
+    /// `ops` are the first of those whose lines it still has.
+    fn unlock_lines(&self, ops: &Ops, locks: &mut Locks, mut on_unlock: impl FnMut(Access)) {
+        for access in accesses(ops).filter(|access| matches!(access, Access::Lines { .. })) {
+            match self.listed_as {
+                Some(key) => locks.unlock_next_wide(key),
+                None => locks.unlock(&access, self.proposal),
+            }
+            on_unlock(access);
+        }
+    }
+
+    fn unlock(&mut self, locks: &mut Locks, mut on_unlock: impl FnMut(Access)) {
         let ops = std::mem::take(&mut self.ops);
-        let zeroed = self.zeroed.take().map(|ranges| Access::Zero(*ranges));
-        unlock(locks, lines_of(&ops).chain(zeroed), self.proposal, on_unlock);
+        self.unlock_lines(&ops, locks, &mut on_unlock);
+        self.listed_as.take().into_iter().for_each(|key| locks.forget_wide(key));
+        if let Some(zero) = self.zeroed.take().map(|ranges| Access::Zero(*ranges)) {
+            locks.unlock(&zero, self.proposal);
+            on_unlock(zero);
+        }
     }
 }
 
@@ -99,8 +125,8 @@ impl Settling {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Tries {
+    ops_per_step: usize,
     /// From when a try's yes is queued for the log until its decision is enacted.
     open: FxHashMap<TryKey, Open>,
     /// One lock for each access in the `ops` of `open`.
@@ -111,6 +137,11 @@ pub(super) struct Tries {
 }
 
 impl Tries {
+    pub fn new(ops_per_step: u32) -> Tries {
+        let (open, locks) = Default::default();
+        Tries { ops_per_step: ops_per_step as usize, open, locks, new_pages: 0, bytes: 0 }
+    }
+
     pub fn locks(&self) -> &Locks {
         &self.locks
     }
@@ -156,7 +187,7 @@ impl Tries {
         if planted(Bug::ReadLocksLostOnFailover) {
             open.ops = crate::planted::without_reads(&open.ops);
         }
-        open.lock(&mut self.locks, |_| {});
+        open.lock(yes.key, self.ops_per_step, &mut self.locks, |_| {});
         self.open.insert(yes.key, open);
     }
 
@@ -172,7 +203,7 @@ impl Tries {
         self.new_pages += new_pages;
         self.bytes += yes.bytes();
         let mut open = Open::new(yes, new_pages, Some(coordinator), settle_at);
-        open.lock(&mut self.locks, on_lock);
+        open.lock(yes.key, self.ops_per_step, &mut self.locks, on_lock);
         self.open.insert(yes.key, open);
     }
 
@@ -200,7 +231,7 @@ impl Tries {
         let new_pages = new_pages_of(&ops).min(open.new_pages);
         open.new_pages -= new_pages;
         self.new_pages -= new_pages;
-        unlock(&mut self.locks, lines_of(&ops), open.proposal, on_unlock);
+        open.unlock_lines(&ops, &mut self.locks, on_unlock);
     }
 
     /// Frees the lines of a try whose decision is enacted. Returns false if it was not open.
@@ -212,10 +243,10 @@ impl Tries {
         true
     }
 
-    /// The locks that will soon go without any further message, since their tries are decided and have at most so many ops left.
-    pub fn leaving_locks(&self, most_ops: usize) -> Locks {
+    /// The locks that will soon go without any further message, since their tries are decided and have no steps left.
+    pub fn leaving_locks(&self) -> Locks {
         let mut leaving = Locks::default();
-        for open in self.open.values().filter(|open| open.decided && !open.ops.are_more_than(most_ops)) {
+        for open in self.open.values().filter(|open| open.decided && !open.ops.are_more_than(self.ops_per_step)) {
             accesses(&open.ops).for_each(|access| leaving.lock(access, open.proposal));
         }
         leaving
@@ -236,21 +267,5 @@ impl Tries {
         let mut undecided: Vec<_> = shared.map(|yes| (yes.key, yes.proposal)).collect();
         undecided.sort_unstable();
         Mark { home, below, undecided }
-    }
-}
-
-fn lines_of(ops: &Ops) -> impl Iterator<Item = Access> {
-    accesses(ops).filter(|access| matches!(access, Access::Lines { .. }))
-}
-
-fn unlock(
-    locks: &mut Locks,
-    held: impl Iterator<Item = Access>,
-    proposal: Time,
-    mut on_unlock: impl FnMut(Access),
-) {
-    for access in held {
-        locks.unlock(&access, proposal);
-        on_unlock(access);
     }
 }
