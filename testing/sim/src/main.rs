@@ -61,6 +61,9 @@ struct Args {
     /// Storms in which two disks of a group go back in time at once, while a third has every write
     #[arg(long, conflicts_with_all = ["regime", "replaced"])]
     old_disks: bool,
+    /// In storms, a try of a few ops counts as wide, and is enacted in steps
+    #[arg(long)]
+    steps: bool,
     /// Machines that are late, narrow, lossy or starved, alone or among a few other faults
     #[arg(long, conflicts_with_all = ["restores", "copies", "histories", "forces"])]
     limps: bool,
@@ -100,6 +103,7 @@ fn main() -> ExitCode {
         rot: args.rot,
         old_disks: args.old_disks,
         limps: args.limps,
+        steps: args.steps,
         restores: args.restores,
         copies: args.copies,
         histories: args.histories,

@@ -59,6 +59,8 @@ pub struct Options {
     pub wide: bool,
     /// In every run, programs make calls beside their sections. Otherwise only one wide run in four has calls.
     pub calls: bool,
+    /// In storms, a try of a few ops counts as wide, and is enacted in steps.
+    pub steps: bool,
     /// See `restores`.
     pub restores: bool,
     /// See `copies`.
@@ -117,6 +119,9 @@ pub fn run(seed: u64, options: Options) -> Run {
         setup = repairs::draw_setup(&mut rng);
     }
     setup.draw_cells(seed, options.cells);
+    if options.steps && matches!(regime, Regime::Storm | Regime::Reckless) {
+        setup.ops_per_step = Some(1 + (seed % 2) as u32);
+    }
     if regime == Regime::OneAtATime {
         load.dawdling = load.dawdling.min(200 * MILLI);
     }

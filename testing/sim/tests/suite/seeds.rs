@@ -52,6 +52,12 @@ fn seeds_with_limping_machines_pass() {
 }
 
 #[test]
+fn seeds_whose_tries_are_enacted_in_steps_pass() {
+    let summary = run_all(0..SEEDS / 5, threads(), 3, Options { steps: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--steps`: {:#?}", summary.failures);
+}
+
+#[test]
 fn wide_seeds_pass() {
     let summary = run_all(0..SEEDS, threads(), 3, Options { wide: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--wide`: {:#?}", summary.failures);

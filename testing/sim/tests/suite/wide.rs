@@ -105,6 +105,8 @@ fn so_does_a_cluster_that_has_lost_its_power() {
 fn a_slot_that_moves_meanwhile_takes_its_part_along() {
     let (mut world, a, b) = stage_half_enacted();
     [0, 30].into_iter().for_each(|slot| order_move(&mut world, a, slot, 1));
-    assert!(world.run_until(20 * SECOND, |world| [0, 30].map(|slot| world.view().unwrap().slots[slot]) == [1; 2]));
+    assert!(
+        world.run_until(20 * SECOND, |world| [0, 30].map(|slot| world.view().unwrap().slots[slot]) == [1; 2])
+    );
     assert_eq!(values(&mut world, b, PAGES, Mode::ReadOnly), [1]);
 }

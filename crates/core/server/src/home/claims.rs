@@ -439,7 +439,8 @@ impl Claims {
 
         let mut over = Vec::new();
         let is_restless = |place: &Place| place.is_turn() || place.waiter.is_some();
-        self.restless.retain(|page| self.queues.get(page).is_some_and(|it| it.places.iter().any(is_restless)));
+        self.restless
+            .retain(|page| self.queues.get(page).is_some_and(|it| it.places.iter().any(is_restless)));
         for &page in &self.restless {
             let is_over = |place: &&Place| match place.waiter {
                 _ if !place.is_turn() || now <= place.since + self.turn_lapse => false,

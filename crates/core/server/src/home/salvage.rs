@@ -67,8 +67,8 @@ impl State {
     /// a try stays prepared for as long as a dispute lasts, and would hide the very difference that it is about.
     fn digest_of_page(&self, page: PageNo, written: &[Extent], seed: u64) -> Option<u64> {
         let bytes = self.pages.read(Extent::whole(page));
-        let in_doubt =
-            &written[written.partition_point(|it| it.page < page)..written.partition_point(|it| it.page <= page)];
+        let in_doubt = &written
+            [written.partition_point(|it| it.page < page)..written.partition_point(|it| it.page <= page)];
         if in_doubt.is_empty() {
             return Some(xxh3_64_with_seed(bytes, seed));
         }

@@ -395,7 +395,8 @@ impl Leader {
     pub(super) fn apply_step(&mut self, step: Step, state: &mut State, cx: &Host) {
         let Step { key, time, ops } = step;
         let new_pages = |ops: &_| Appetite::of(ops, &state.pages).new_pages;
-        self.tries.narrow(key, ops as usize, new_pages, |access| self.reads.stir(access, &mut self.interests));
+        self.tries
+            .narrow(key, ops as usize, new_pages, |access| self.reads.stir(access, &mut self.interests));
         state.enact_step(step, Some(&mut self.retention.versions));
         self.witness.note_commit(time);
         self.clock.raise(time);

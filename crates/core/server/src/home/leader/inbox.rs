@@ -52,7 +52,9 @@ impl Inbox {
             match request {
                 HomeRequest::Decide(key, _) => decided.push(*key),
                 // The ops are not known to be valid yet, so nothing is worked out from them.
-                HomeRequest::Prepare(prepare) => validated.extend(prepare.ops.iter().take(MAX_WARMED_OPS).filter_map(Op::page)),
+                HomeRequest::Prepare(prepare) => {
+                    validated.extend(prepare.ops.iter().take(MAX_WARMED_OPS).filter_map(Op::page))
+                }
                 _ => {}
             }
         }

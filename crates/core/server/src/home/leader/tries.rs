@@ -69,7 +69,9 @@ impl Open {
     }
 
     fn lock(&mut self, key: TryKey, step: usize, locks: &mut Locks, mut on_lock: impl FnMut(&Access)) {
-        if self.ops.are_more_than(step * STEPS_OF_A_VERY_WIDE_TRY) && locks.lock_wide(key, &self.ops, self.proposal) {
+        if self.ops.are_more_than(step * STEPS_OF_A_VERY_WIDE_TRY)
+            && locks.lock_wide(key, &self.ops, self.proposal)
+        {
             self.listed_as = Some(key);
         }
         for access in accesses(&self.ops) {
@@ -246,7 +248,9 @@ impl Tries {
     /// The locks that will soon go without any further message, since their tries are decided and have no steps left.
     pub fn leaving_locks(&self) -> Locks {
         let mut leaving = Locks::default();
-        for open in self.open.values().filter(|open| open.decided && !open.ops.are_more_than(self.ops_per_step)) {
+        for open in
+            self.open.values().filter(|open| open.decided && !open.ops.are_more_than(self.ops_per_step))
+        {
             accesses(&open.ops).for_each(|access| leaving.lock(access, open.proposal));
         }
         leaving
