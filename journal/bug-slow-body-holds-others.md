@@ -4,6 +4,6 @@
 
 **Cause.** Its claims last twice as long after each lapse, so that it commits in the end.
 
-**Why it is open.** The two promises conflict: the section can commit only if nobody else writes its lines meanwhile. A program can choose the other promise, by a cap on its claims.
+**Why it is open.** The two promises conflict: the section can commit only if nobody else writes its lines meanwhile. Say that it reads the line, and commits 3 s later. A section that begins just after that read, and writes the line, either commits before it, and so fails it, or waits for 3 s. With such a section in every try, one of the two promises breaks, whatever the design. A program can choose the other promise, by a cap on its claims.
 
 **Test.** `open::a_slow_section_holds_up_the_others_for_less_than_the_bound`. It is expected to fail.

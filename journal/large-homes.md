@@ -25,6 +25,8 @@ Freeing on another thread was the plain way for a dropped replica. But the core 
   longest round took 454 ms. Zeroes now take no room in the ops, which made that 214 ms. Most of the rest was touching fresh memory for old versions, which were all alike, and are now kept once.
 
 ## Open
+Since this was written, a wide try is [enacted in steps](bug-wide-try-stalls-node.md), by a simpler design than the one below. [One round](bug-large-entry-stalls-node.md) still grows with its bytes.
+
 A step still grows with the size of one try, up to its 60 MiB: a leader validates it in one round, and enacts it in one. At 43 MB that took 0.45 s here, which can cost an election.
 
 `large-free` with one home and 2 GiB does not pass reliably on a crowded machine. With the zeroes left out it passed at a load of 66, had two elections at 100, and two calls of over 2 s at 248.

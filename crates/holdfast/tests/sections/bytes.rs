@@ -87,6 +87,15 @@ fn sixteen_mebibytes_commit_as_one_field_of_each_record() {
     }
 }
 
+/// It takes 1.2 GB. Unlike the next, it cannot be met by packing a page's pieces more tightly.
+#[test]
+fn sixteen_mebibytes_commit_as_three_bytes_of_each_page() {
+    let cluster = Cluster::start_with(1, 1, |layout| layout.space_bytes = 32 << 30);
+    let mut section = attach(&cluster).begin().unwrap();
+    (0..(16 << 20) / 3).try_for_each(|page| section.write(at(page * PAGE), &[1; 3])).unwrap();
+    holdfast_known::known_issue("16-MiB-refused", "writes too much", || section.commit().unwrap());
+}
+
 #[test]
 fn less_than_sixteen_mebibytes_commit_as_a_few_single_bytes_of_each_page() {
     let cluster = Cluster::start_with(1, 1, |layout| layout.space_bytes = 32 << 30);

@@ -96,6 +96,17 @@ fn a_lost_home_is_unavailable_and_the_others_go_on() {
     assert_eq!(current(&space, account(1)), 1);
 }
 
+#[test]
+fn a_large_block_is_allocated_while_a_home_is_lost() {
+    let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+    let space = attach(&cluster);
+    set(&space, account(1), 1);
+    cluster.kill(cluster.leader_of(1));
+    space.set_timeout(Duration::from_millis(1500));
+    let allocated = space.run(|section| section.alloc(1 << 20, Addr::NULL));
+    holdfast_known::known_issue("others-wait-for-a-lost-home", "Unavailable", || _ = allocated.unwrap());
+}
+
 /// Each step of these once had the whole timeout, and an allocation takes one or two at every home.
 #[test]
 fn a_call_of_many_steps_has_one_timeout() {

@@ -4,7 +4,7 @@ use holdfast_wire::NodeId;
 use serde::{Serialize, Serializer};
 
 /// The version of everything in `docs/reference/disk-format.md`.
-pub(crate) const FORMAT: u32 = 18;
+pub(crate) const FORMAT: u32 = 19;
 
 /// Whose a directory is. A node refuses any directory but its own, so that it never votes with another's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use holdfast_sim::world::Limp;
+use holdfast_client::{Mode, Try};
+use holdfast_known::known_issue;
+use holdfast_sim::world::{Job, Limp, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_wire::{GroupId, Peer};
 use rand::rngs::SmallRng;
@@ -48,6 +50,38 @@ fn the_slowest_of_machines_at_their_limit_does_not_topple_the_others() {
     let elections = elections(&world) - before;
     println!("{elections} elections; {first} sections at first and {last} at last");
     assert!(elections <= 16 && last * 4 >= first * 3, "{elections} elections; {last} sections after {first}");
+}
+
+/// No two sections need touch the same line. The links alone take seconds for what all the threads have to send.
+#[test]
+fn threads_that_offer_more_than_the_links_carry_keep_the_bound() {
+    let (mut world, a, _) = stage();
+    world.nodes().for_each(|node| world.limp(&[Peer::Node(node)], Limp::Narrow(200_000)));
+    let sections = Vec::from_iter((0..1000).map(|nth| {
+        let body = async move |attempt: &mut Try<Program>| attempt.write(nth * 1024, &[1; 1024]);
+        world.spawn(a, async move |program| run(&program, Mode::Writing, body).await)
+    }));
+    known_issue("overload", "over 2 s", || {
+        assert!(
+            world.run_until(2 * SECOND, |_| sections.iter().all(Job::is_done)),
+            "a section took over 2 s"
+        );
+    });
+}
+
+/// Other work keeps its thread from a core, and nothing has failed.
+#[test]
+fn a_leader_that_waits_for_a_core_keeps_its_home() {
+    let (mut world, ..) = stage();
+    world.run_for(30 * SECOND);
+    let before = elections(&world);
+    world.pause(Peer::Node(0));
+    world.run_for(400 * MILLI);
+    world.resume(Peer::Node(0));
+    world.run_for(SECOND);
+    known_issue("load-causes-failover", "was replaced", || {
+        assert_eq!(elections(&world), before, "it was replaced")
+    });
 }
 
 /// Node 0 is late, and has just lost its home to node 1.

@@ -1,10 +1,12 @@
 //! A try over very many pages is enacted a few at a time, so that no node falls silent. Nobody can tell, whatever happens meanwhile.
 
 use holdfast_client::{Failure, Mode, Try};
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Job, Program};
 use holdfast_sim::{SECOND, Setup, World};
+use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
-use holdfast_wire::{GroupId, Peer};
+use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
 
@@ -60,6 +62,21 @@ fn no_replica_takes_in_more_than_a_few_thousand_pages_at_once() {
     }
     assert_eq!(world.finish(section), Ok(()));
     assert!(most <= 4096, "a replica took in {most} pages at once");
+}
+
+/// A node copies an entry several times in the round in which it sends it, and is silent meanwhile.
+#[test]
+fn no_round_sends_a_large_try_whole() {
+    let (mut world, a, _) = stage_wide(None);
+    let body = async |attempt: &mut Try<Program>| {
+        (0..1024).try_for_each(|nth| attempt.write(place(nth), &[1; PAGE_BYTES]))
+    };
+    world.spawn(a, async move |program| run(&program, Mode::Writing, body).await);
+    let large = world.run_until_sent(SECOND, |it| {
+        let Message::Replica(message) = &it.message else { return false };
+        matches!(&message.body, ReplicaBody::Raft(raft) if raft.entries.iter().any(|it| it.data.len() >= 4 << 20))
+    });
+    known_issue("large-entry-stalls-node", "one entry", || assert!(large.is_none(), "it went as one entry"));
 }
 
 const PAGES: u64 = 400;

@@ -34,9 +34,9 @@ fn somebody_elses_directory_is_refused() {
 fn a_directory_of_the_former_format_is_refused_with_the_way_to_carry_its_data_over() {
     let disk = used_disk();
     let name = names(&disk, "holdfast").remove(0);
-    disk.rename(&name, &name.replace("format-18", "format-17")).unwrap();
+    disk.rename(&name, &name.replace("format-19", "format-18")).unwrap();
     let message = refusal(&disk, IDENTITY).to_string();
-    for part in ["format 17", "holdfast backup", "holdfast init", "holdfast restore"] {
+    for part in ["format 18", "holdfast backup", "holdfast init", "holdfast restore"] {
         assert!(message.contains(part), "{message}");
     }
 }

@@ -1,0 +1,14 @@
+# wide-try-stalls-node: one try over very many pages stopped each replica for seconds
+
+**How it showed.** 64 bytes in each of 262,144 pages stalled each replica for 0.2 to 3.4 s, and cost up to three elections. So could 80,000 frees. See [large-homes.md](large-homes.md#the-system-or-the-load).
+
+**Cause.** A replica enacted a try in one round, which took a gigabyte of fresh memory here. A leader also put each of its locks into a hash table in one round, and so did each successor, which was then deposed in its turn.
+
+**Fix.** A wide try is [enacted in steps](../docs/internals/cluster.md#wide-tries), and each step is a log entry. The design that we had sketched kept a cursor at each replica, and needed rules for streams, moves and successors. With the steps in the log, the state at each index is the same everywhere, and holds only a narrower prepared try. So none of those rules is needed.
+A very wide try's locks are one sorted list.
+
+That leaves the one round in which the leader takes the try in, which is [open](bug-large-entry-stalls-node.md).
+
+**Test.** `wide::no_replica_takes_in_more_than_a_few_thousand_pages_at_once`. The others in `wide.rs` read, fail over, lose power and move a slot in mid-try. `seeds_whose_tries_are_enacted_in_steps_pass` runs storms with steps of one or two ops. `a_very_wide_try_has_the_same_locks_outside_the_hash_table` compares the list with the table.
+
+**Cost.** Disk format 19, for one more command. A directory of format 18 is refused, and left as it is. A wide try's last lines stay locked for one flush for each 2,048 ops, after its commit has returned. A read of them waits, and a write that has not read them loses its try. `hf_outcome` waits for the last step.
