@@ -101,7 +101,8 @@ fn a_large_block_is_allocated_while_a_home_is_lost() {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
     let space = attach(&cluster);
     set(&space, account(1), 1);
-    cluster.kill(cluster.leader_of(1));
+    let leader = cluster.leader_of(1);
+    cluster.kill(leader);
     space.set_timeout(Duration::from_millis(1500));
     let allocated = space.run(|section| section.alloc(1 << 20, Addr::NULL));
     holdfast_known::known_issue("others-wait-for-a-lost-home", "Unavailable", || _ = allocated.unwrap());

@@ -19,7 +19,11 @@ const DATA_BYTES: u64 = PAGES * PAGE_BYTES as u64;
 
 /// A stream of the home takes two seconds, and may gather half of its size in patches.
 fn loaded(memory_budget_bytes: usize) -> (World, Peer, Peer) {
-    let mut setup = Setup { memory_budget_bytes, stream_bytes_per_s: 1 << 20, ..Setup::new(3, 1, 3) };
+    loaded_with(Setup { memory_budget_bytes, ..Setup::new(3, 1, 3) })
+}
+
+fn loaded_with(mut setup: Setup) -> (World, Peer, Peer) {
+    setup.stream_bytes_per_s = 1 << 20;
     setup.storage.log_limit_bytes = Some(1 << 30);
     setup.storage.max_segment_bytes = 1 << 20;
     let (mut world, a, b) = stage_with(setup);
@@ -81,11 +85,15 @@ fn a_copy_that_large_sections_have_outrun_ends_while_small_ones_go_on() {
     assert_released(&mut world, &large);
 }
 
-/// Such a section counts as a free, which needs no room. Its patches are as large as any.
+fn subtract(attempt: &mut Try<Program>) {
+    (0..DATA_BYTES).step_by(16).for_each(|at| attempt.add(at, -1).unwrap());
+}
+
+/// Such a section counts as a free, which needs no room. Its patches are as large as any. To outrun the copy they must come at once.
 #[test]
 fn a_section_that_only_subtracts_is_held_back_like_any_other() {
-    let (mut world, a, b) = loaded(1 << 20);
-    let subtract = |it: &mut Try<Program>| (0..DATA_BYTES).step_by(16).for_each(|at| it.add(at, -1).unwrap());
+    let setup = Setup { memory_budget_bytes: 1 << 20, ops_per_step: Some(u32::MAX), ..Setup::new(3, 1, 3) };
+    let (mut world, a, b) = loaded_with(setup);
     let large = repeat(&mut world, a, 300 * MILLI, subtract);
     let small = repeat(&mut world, b, 10 * MILLI, |it| it.add(DATA_BYTES, 1).unwrap());
     return_with_an_empty_disk(&mut world, 2);
@@ -94,6 +102,22 @@ fn a_section_that_only_subtracts_is_held_back_like_any_other() {
     await_whole(&mut world);
     assert!(small.get() > before + 100);
     assert_released(&mut world, &large);
+}
+
+#[test]
+fn a_copy_ends_beside_such_sections_when_they_are_enacted_in_steps() {
+    let (mut world, a, b) = loaded(1 << 20);
+    let large = repeat(&mut world, a, 300 * MILLI, subtract);
+    let small = repeat(&mut world, b, 10 * MILLI, |it| it.add(DATA_BYTES, 1).unwrap());
+    return_with_an_empty_disk(&mut world, 2);
+    world.run_for(500 * MILLI);
+    let before = small.get();
+    await_whole(&mut world);
+    assert!(small.get() > before + 100);
+    assert_released(&mut world, &large);
+    assert!(world.run_until(5 * SECOND, |world| {
+        world.nodes().all(|node| world.node(node).unwrap().digest(0) == world.node(0).unwrap().digest(0))
+    }));
 }
 
 /// Each copy ends, but the entries that follow it are gone before the follower has loaded it.

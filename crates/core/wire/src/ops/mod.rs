@@ -112,24 +112,44 @@ impl Op<'_> {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ops<B = SharedBytes>(B);
 
-/// The end of a list that has several owners. A wide try's ops are taken from the front, and the rest is not copied each time.
-#[derive(Clone, Debug, Default)]
-pub struct SharedBytes {
-    all: Arc<[u8]>,
-    taken: usize,
+/// Bytes with several owners. A wide try's ops are taken from the front, and the rest is not copied each time.
+#[derive(Clone, Debug)]
+pub enum SharedBytes {
+    /// All of these.
+    All(Arc<[u8]>),
+    /// Those from this place on. The box keeps every message from growing.
+    Rest(Box<(Arc<[u8]>, usize)>),
+}
+
+impl SharedBytes {
+    fn skip(&mut self, count: usize) {
+        match self {
+            SharedBytes::All(all) => *self = SharedBytes::Rest(Box::new((all.clone(), count))),
+            SharedBytes::Rest(rest) => rest.1 += count,
+        }
+    }
+}
+
+impl Default for SharedBytes {
+    fn default() -> SharedBytes {
+        SharedBytes::All(Arc::default())
+    }
 }
 
 impl AsRef<[u8]> for SharedBytes {
     #[inline]
     fn as_ref(&self) -> &[u8] {
-        &self.all[self.taken..]
+        match self {
+            SharedBytes::All(all) => all,
+            SharedBytes::Rest(rest) => &rest.0[rest.1..],
+        }
     }
 }
 
 impl From<&[u8]> for SharedBytes {
     #[inline]
     fn from(bytes: &[u8]) -> SharedBytes {
-        SharedBytes { all: bytes.into(), taken: 0 }
+        SharedBytes::All(bytes.into())
     }
 }
 
@@ -171,7 +191,7 @@ impl Ops {
         let mut rest = self.packed();
         std::iter::from_fn(|| take_op(&mut rest)).take(count).for_each(drop);
         let first = Ops::from_packed(&self.packed()[..self.len_bytes() - rest.len()]);
-        self.0.taken += first.len_bytes();
+        self.0.skip(first.len_bytes());
         first
     }
 }
