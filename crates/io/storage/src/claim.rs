@@ -10,25 +10,25 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::Disk;
 use crate::error::{Doing, Error, Result};
-use crate::identity::{FORMAT, Identity};
+use crate::identity::{FORMAT, FORMER_FORMAT, Identity};
 use crate::names::{Directory, Listing};
 use crate::scan;
 
 impl Identity {
-    fn file_name(self) -> String {
-        format!("holdfast-format-{FORMAT}-cluster-{:032x}-node-{}", self.cluster, self.node)
+    fn file_name(self, format: u32) -> String {
+        format!("holdfast-format-{format}-cluster-{:032x}-node-{}", self.cluster, self.node)
     }
 
     /// Whether a real directory is marked as this node's. It only looks.
     pub fn has_claimed(self, dir: &Path) -> bool {
-        dir.join(self.file_name()).exists()
+        [FORMAT, FORMER_FORMAT].iter().any(|&format| dir.join(self.file_name(format)).exists())
     }
 
     /// `None` if this is not an identity file's name.
     fn parse(name: &str) -> Option<Result<Identity>> {
         let (format, rest) = name.strip_prefix("holdfast-format-")?.split_once('-')?;
         let format = format.parse().ok()?;
-        if format != FORMAT {
+        if format != FORMAT && format != FORMER_FORMAT {
             return Some(Err(Error::OtherFormat(format)));
         }
         let (cluster, node) = rest.strip_prefix("cluster-")?.split_once("-node-")?;
@@ -55,12 +55,15 @@ impl Identity {
                 _ => marked = true,
             }
         }
-        if !marked {
+        let [name, former] = [FORMAT, FORMER_FORMAT].map(|format| self.file_name(format));
+        if listing.others.contains(&former) {
+            directory.disk.rename(&former, &name).doing("rename", former)?;
+        } else if !marked {
             let empty = listing.segments.is_empty() && listing.checkpoints.is_empty();
             if !empty && !scan::has_own_frame(directory, listing)? {
                 return Err(Error::NoIdentity);
             }
-            directory.disk.create(&self.file_name()).doing("create", self.file_name())?;
+            directory.disk.create(&name).doing("create", name)?;
         }
         // An earlier incarnation may have been killed with names unflushed, and this one will rely on them.
         directory.flush_names()
