@@ -394,6 +394,10 @@ impl Leader {
     /// The next step is logged only now, so a majority keeps pace, and other work gets its rounds in between.
     pub(super) fn apply_step(&mut self, step: Step, state: &mut State, cx: &Host) {
         let Step { key, time, ops } = step;
+        // A batch that votes last has its decision logged with its yes, and that has enacted all of it.
+        if self.tries.get(key).is_none() {
+            return state.enact_step(step, None);
+        }
         let new_pages = |ops: &_| Appetite::of(ops, &state.pages).new_pages;
         self.tries
             .narrow(key, ops as usize, new_pages, |access| self.reads.stir(access, &mut self.interests));
