@@ -4,4 +4,6 @@
 
 **Cause and fix.** The same as [former-three](bug-former-three.md) if the old disks know the newcomers as nodes, and as [added-three](bug-added-three.md) if they do not. [What is left](bug-machines-from-before-a-growth.md) takes whole machines from before the growth.
 
-**Test and cost.** Those of the two. It has no test of its own.
+**Test.** `absentees::two_old_disks_and_one_that_slept_through_a_growth_wait_for_the_newcomers`, which fails if the root asks only its members.
+
+**Cost.** That of the two.

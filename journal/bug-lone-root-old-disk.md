@@ -1,6 +1,6 @@
 # lone-root-old-disk: an old disk in a group of one (open)
 
-**How it shows.** With `--replicas 1`, a node comes back with an old copy of its directory. Its homes serve the past. On one or two nodes the root has a single voter too, and gives out epochs and stamps a second time, unless the other node has kept running.
+**How it shows.** With `--replicas 1`, a node comes back with an old copy of its directory. Its homes serve the past. On one or two nodes the root has a single voter too, and gives out epochs and stamps a second time, unless the other node can show that it is old.
 
 **Cause.** The only copy has gone back.
 
@@ -8,7 +8,8 @@
 On two nodes the *root* could be given a second replica. That was weighed, and not built: the same disk takes the node's homes back, so the write is lost all the same, and either node's death would then stop the whole cluster.
 
 **What was done.** `init`, `remove` and `replace` say so for a single replica, and say what a pair cannot notice. The [marker](bug-all-empty.md) stops a directory from before the root last changed its members.
+And a lone root is now `LOST` if a home on any node remembers an epoch that the root's log has not begun. That catches the root's old disk even after both nodes have restarted, if some later program had its witness on the other node for a few seconds. It costs a field in accounts, and nothing on the disk.
 
-**Test.** In `testing/sim/tests/suite/limits.rs`: `a_single_replicas_old_disk_loses_no_write`, marked as expected to fail, and `a_single_replica_goes_on_after_a_power_loss`. `init_and_remove_say_what_few_replicas_cannot_notice` checks the warnings.
+**Test.** In `testing/sim/tests/suite/limits.rs`: `a_single_replicas_old_disk_loses_no_write`, marked as expected to fail, and `a_single_replica_goes_on_after_a_power_loss`. `a_lone_roots_old_disk_is_noticed_by_the_epochs_that_the_other_nodes_home_has_seen` shows what is caught. `init_and_remove_say_what_few_replicas_cannot_notice` checks the warnings.
 
 **How to avoid it.** Run three replicas, or never start a node from a snapshot of its disk.

@@ -6,8 +6,11 @@
 
 **Why no fix can exist.** Take a second run, in which node 1 is paused and cut off at the moment of the snapshot, and resumed when node 0 dies. Nodes 1 and 2 have the same memories and disks, their clocks have leapt alike, and their links to node 0 break alike.
 A pause and then a death must not stop two live nodes of three: that is [dismissed-majority](bug-dismissed-majority.md). So a node cannot give up its admission merely because all its links broke, or because time has leapt.
-Some hypervisors tell a guest that it was put back, by a generation id. That would help only on those, and could not be tried without virtual machines.
 
-**Test.** In `testing/sim/tests/suite/limits.rs`: `a_node_that_is_put_back_with_its_memory_loses_no_write`, marked as expected to fail, and `a_node_that_was_paused_makes_a_majority_with_one_that_was_cut_off`.
+**What was done.** Many hypervisors change a generation id when they resume a snapshot, and Linux from 6.8 on announces that among its device events. A node now listens for it, and starts afresh, as one old disk.
+The news comes a moment after the machine resumes, and the node looks once a millisecond, so it can still act on what reaches it in between. It was tested with a socket that stands in for the kernel, and never on a machine that was really resumed.
+It costs a system call each millisecond in a busy node, and a restart after a resume that lost nothing.
+
+**Test.** In `testing/sim/tests/suite/limits.rs`: `a_node_that_is_put_back_with_its_memory_loses_no_write`, marked as expected to fail, and `a_node_that_was_paused_makes_a_majority_with_one_that_was_cut_off`. With the id: `a_node_that_is_told_that_it_was_put_back_loses_no_write`, and the node's own `a_node_starts_afresh_when_the_kernel_announces_a_new_generation`.
 
 **How to avoid it.** Boot a node's machine from a snapshot, and do not resume it. It then counts as one old disk, which a group of three bears.

@@ -4,8 +4,16 @@
 
 **Cause.** A leader [ends the admission](bug-old-and-empty.md) of a process whose machine refuses connections, and a firewall's refusal looks like a dead process's.
 
-**Why it is not fixed.** A replica that kept running vouches beside an empty disk because a member without an admission can commit nothing behind its back. To count node 2 again without a commit by the other two would make that false, and so trade this wait for a lost write. Ending no admission would cure it, but then a crashed member and a machine that is replaced by an empty one would need the operator, and `twin-and-empty-disk` demands that they do not.
+**Why it cannot be fixed.** Take three runs.
+1. The one above, in which nodes 1 and 2 should go on.
+2. Node 0 is only cut off, which those two cannot tell from the first. If they go on they acknowledge a write. Then node 1 comes back empty, and node 2 with a disk from when it was rejected.
+3. Node 2 crashes, node 1's machine is replaced, and node 2 starts again. Node 0 cannot tell this from the second, since a firewall's refusal is a dead process's. It is how `twin-and-empty-disk` begins, and it must need no operator.
 
-**Test.** `absentees::a_member_that_a_firewall_rejected_makes_up_the_quorum`, marked as expected to fail. It demands the data after the operator's word. `a_live_process_that_was_taken_for_dead_is_admitted_again` shows the usual end.
+So either the first run waits, or the third does, or the second loses a write.
+
+**What was tried.** Letting a quorum of replicas that have kept running recover without the rest: the first run goes on, and the second loses its write. Ending no admission: the third waits.
+
+**Test.** In `absentees::`, in that order: `a_member_that_a_firewall_rejected_makes_up_the_quorum`, marked as expected to fail, which demands the data after the operator's word; `a_member_that_was_taken_for_dead_commits_nothing_behind_the_back_of_one_that_will_vouch`;
+and `a_replica_that_kept_running_vouches_beside_an_empty_disk_if_the_third_process_was_plainly_dead`. `a_live_process_that_was_taken_for_dead_is_admitted_again` shows the usual end.
 
 **How to avoid it.** Let firewalls between the nodes drop packets, and not reject them.

@@ -37,5 +37,7 @@ Its groups take the lead from it by themselves, but the planner went on preferri
 It may now not lead once it has limped for `--repair-ms`. Barring it at once would add a second hand-over to each group in every short limp.
 
 ## Left
+Both were fixed later: [endless-offers](bug-endless-offers.md) and [slot-locked-in-doubt](bug-slot-locked-in-doubt.md).
+
 - A node that only some leaders cannot reach is offered replicas again and again, each time for `--repair-ms`. That holds up nothing.
 - A slot that a section in doubt has locked cannot leave, and refuses prepares half of the time meanwhile.

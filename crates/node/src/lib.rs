@@ -16,6 +16,7 @@ mod metrics;
 mod note;
 mod salvage;
 mod server;
+mod snapshots;
 
 use std::path::PathBuf;
 use std::sync::Arc;

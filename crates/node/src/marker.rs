@@ -4,10 +4,12 @@
 //! founded, each keeps a copy of its note outside its directory. The copy also tells an old directory of later nodes and members.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::Arc;
+use std::{fs, io, thread};
 
 use holdfast_wire::Now;
 use holdfast_wire::note::Note;
+use parking_lot::Mutex;
 
 use crate::note::{RETRY_AFTER, read, write};
 
@@ -49,6 +51,42 @@ struct Marker {
     kept: Note,
     /// Set while the last attempt to write it has failed.
     retry_at: Option<Now>,
+    writer: Arc<Writer>,
+}
+
+/// Lets a thread of its own write the file, so that no round waits for the disk whenever a peer restarts.
+#[derive(Default)]
+struct Writer {
+    due: Mutex<Option<Note>>,
+    turn: Mutex<()>,
+}
+
+impl Writer {
+    fn write_what_is_due(&self, path: &Path) -> io::Result<()> {
+        let _turn = self.turn.lock();
+        let due = self.due.lock().take();
+        due.map_or(Ok(()), |note| write(path, &note))
+    }
+
+    fn write_now(&self, path: &Path, note: &Note) -> io::Result<()> {
+        let _turn = self.turn.lock();
+        *self.due.lock() = None;
+        write(path, note)
+    }
+
+    /// If it fails, the marker only knows less.
+    fn write_soon(self: &Arc<Writer>, path: &Path, note: &Note) {
+        if self.due.lock().replace(note.clone()).is_none() {
+            let (writer, path) = (self.clone(), path.to_owned());
+            if thread::Builder::new()
+                .name("marker".into())
+                .spawn(move || writer.write_what_is_due(&path))
+                .is_err()
+            {
+                *self.due.lock() = None;
+            }
+        }
+    }
 }
 
 impl Marker {
@@ -57,7 +95,7 @@ impl Marker {
         if note.learn_from(&kept) {
             tracing::warn!(marker = %path.display(), "the directory is empty, or older than the marker");
         }
-        Marker { path, kept, retry_at: None }
+        Marker { path, kept, retry_at: None, writer: Arc::default() }
     }
 
     /// A marker that is damaged still shows that the cluster was founded.
@@ -73,11 +111,18 @@ impl Marker {
 
     /// Waits for the disk, but only when the nodes or the root's members have changed. The node goes on if it fails.
     fn follow(&mut self, note: &Note, now: Now) {
+        let last_start = self.kept.last_start;
         let has_news = note.history.is_founded() && self.kept.learn_from(note);
+        if note.history.is_founded() && note.history == self.kept.history {
+            self.kept.last_start = note.last_start;
+        }
         if !self.retry_at.map_or(has_news, |due| now >= due) {
+            if self.kept.last_start != last_start {
+                self.writer.write_soon(&self.path, &self.kept);
+            }
             return;
         }
-        let result = write(&self.path, &self.kept);
+        let result = self.writer.write_now(&self.path, &self.kept);
         if let (Err(error), None) = (&result, self.retry_at) {
             let marker = self.path.display();
             tracing::warn!(%error, %marker, "cannot write, and will keep trying. See --marker-dir");
@@ -122,6 +167,18 @@ mod tests {
         assert_eq!(recalled(&path, note(7, 3)), note(7, 5));
         assert_eq!(recalled(&path, note(7, 6)), note(7, 6));
         assert_eq!(recalled(&path, note(8, 3)), note(8, 3), "a directory keeps its own history");
+    }
+
+    #[test]
+    fn it_follows_the_last_start_either_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("marker");
+        let mut marker = Marker::recall(path.clone(), &mut Note::default());
+        for last_start in [3, 9, 4] {
+            marker.follow(&Note { last_start, ..note(7, 5) }, Now::ZERO);
+            marker.writer.write_what_is_due(&path).unwrap();
+            assert_eq!(recalled(&path, Note::default()).last_start, last_start);
+        }
     }
 
     #[test]

@@ -42,6 +42,8 @@ impl NoteFile {
     /// Waits for the disk, but only when the note has changed, which is rare. Returns whether the disk holds it.
     #[must_use]
     pub fn follow(&mut self, note: &Note, now: Now) -> bool {
+        // That is no reason to wait for the disk.
+        self.written.last_start = note.last_start;
         // An attempt that failed may have left its note in place of the last.
         if *note == self.written && !self.is_behind() {
             return true;

@@ -1,5 +1,6 @@
 //! Starting a node, and its rounds.
 
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use crate::helpers::Helpers;
 use crate::marker::Markers;
 use crate::metrics::Metrics;
 use crate::note::NoteFile;
+use crate::snapshots::Snapshots;
 use crate::{Ending, Error, Options, memory, salvage};
 
 /// The longest that a request to stop goes unnoticed.
@@ -43,6 +45,7 @@ pub struct Server {
     note: NoteFile,
     /// None in a salvage.
     markers: Option<Markers>,
+    snapshots: Snapshots,
     metrics: Metrics,
     meter: Meter,
     /// The version of the view whose addresses the endpoint has, and how many those are.
@@ -134,6 +137,7 @@ impl Server {
             id,
             note: note_file,
             markers,
+            snapshots: Snapshots::new(&cluster.layout.timing.timers()),
             metrics,
             meter,
             addressed: None,
@@ -147,6 +151,12 @@ impl Server {
     /// A handle that other threads can go on reading while the node serves.
     pub fn metrics(&self) -> Metrics {
         self.metrics.clone()
+    }
+
+    /// For tests: takes the datagrams of this socket for the kernel's device events.
+    #[doc(hidden)]
+    pub fn take_device_events_from(&mut self, socket: OwnedFd) {
+        self.snapshots.listen_to(socket);
     }
 
     /// Runs rounds until `stop` is set, the disk fails, or it is this node's turn to restart.
@@ -193,6 +203,10 @@ impl Server {
             self.links_sampled_at = woke;
             self.node.handle_link_samples(uptime(), self.endpoint.sample_links());
             self.endpoint.packet_interval().into_iter().for_each(|it| self.node.note_packet_interval(it));
+        }
+        // Before the round ends, so that nothing of it is sent or written.
+        if self.snapshots.was_resumed(woke) {
+            self.node.handle_snapshot_resumed();
         }
         self.node.advance(uptime());
 

@@ -24,11 +24,14 @@ pub struct Note {
     pub leavers: Leavers,
     /// A time that the stamps have passed, for a root that is forced on from an old copy.
     pub milestone: Time,
+    /// On a member of the root: the version of the view that last registered a process of any member. A twin's log lacks that of its
+    /// successor. It matters only in the marker, since a directory has the log too, and nothing waits for it to be written.
+    pub last_start: u64,
 }
 
 impl Note {
     /// Takes what another note of the same node knows better of the history, the nodes and the root's members. Returns whether
-    /// that was anything. A note of an unrelated history knows nothing.
+    /// that was anything more than [a start](Note::last_start). A note of an unrelated history knows nothing.
     pub fn learn_from(&mut self, other: &Note) -> bool {
         let kinship = self.history.kinship(&other.history);
         if kinship == Kinship::Unrelated {
@@ -51,6 +54,7 @@ impl Note {
             self.leavers.clone_from(&other.leavers);
             has_learned = true;
         }
+        self.last_start = self.last_start.max(other.last_start);
         has_learned
     }
 }

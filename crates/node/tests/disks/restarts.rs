@@ -1,10 +1,14 @@
 //! Nodes come back with the same command line, whatever has become of their directories.
 
-use std::fs;
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use std::{fs, thread};
 
 use holdfast::Error;
+use holdfast_node::{Ending, Options, Server};
 use holdfast_storage::{RealDisk, inspect};
 use holdfast_testbed::Cluster;
 
@@ -177,4 +181,32 @@ fn the_disk_stays_bounded_under_load() {
         }
     }
     load.finish(&mut cluster);
+}
+
+/// The node runs in this process, so that a socket can stand in for the kernel.
+#[test]
+fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
+    let cluster = Cluster::create(1, 1, |layout| layout.replicas = 1);
+    let options = Options {
+        cluster_file: cluster.cluster_file().into(),
+        id: 0,
+        dir: cluster.dir(0),
+        marker_dir: None,
+        is_first_start: false,
+        copy_to: None,
+        memory_limit_bytes: None,
+        memory_budget_bytes: None,
+        log_limit_bytes: None,
+    };
+    let mut server = Server::start(options).unwrap();
+    let (kernel, events) = UnixDatagram::pair().unwrap();
+    server.take_device_events_from(events.into());
+    kernel.send(b"change@/devices/platform/VMGENCTR:00\0ACTION=change\0NEW_VMGENID=1\0").unwrap();
+    let stop = Arc::new(AtomicBool::new(false));
+    let at_last = stop.clone();
+    thread::spawn(move || {
+        thread::sleep(Duration::from_secs(60));
+        at_last.store(true, Ordering::Relaxed);
+    });
+    assert_eq!(server.serve(&stop).unwrap(), Ending::Restart);
 }

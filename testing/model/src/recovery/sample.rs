@@ -64,7 +64,7 @@ impl Spell {
             Step::Hear { id } => reach(id) * news,
             Step::Restart { .. } => restarts * 0.003,
             Step::Twin { .. } => twins * 0.003,
-            Step::Probe { .. } => 0.1,
+            Step::Probe { .. } | Step::Sleep { .. } => 0.1,
         }
     }
 }

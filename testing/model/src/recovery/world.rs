@@ -8,7 +8,7 @@ use super::election::Campaign;
 use super::faults::{Condition, Disk};
 use super::log::{Incarnation, Kind, MAX_NODES, Members, Node, ORIGIN, Position, Set, Start, Term, Tree};
 use super::replication::Reign;
-use super::{Budget, Design, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, STAMPS_ARE_FRESH, Scope};
+use super::{Budget, Design, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, Rule, STAMPS_ARE_FRESH, Scope};
 
 /// A machine. Node `n` begins on machine `n`, and each twin gets the next number.
 pub type Id = u8;
@@ -112,6 +112,11 @@ pub enum Step {
         id: Id,
         /// What the new process finds.
         disk: Disk,
+    },
+    /// A process hangs, and will see by its clock that it has. That only makes it refuse more, so it is played only in openings.
+    Sleep {
+        /// Its machine.
+        id: Id,
     },
     /// Only in [`Design::Accounts`].
     Probe {
@@ -289,6 +294,7 @@ impl World {
             Step::Hear { id } => self.may_hear(scope, id),
             Step::Restart { id, disk } => self.may_restart(scope, id, disk),
             Step::Twin { id, disk } => self.may_twin(scope, id, disk),
+            Step::Sleep { .. } => true,
             Step::Probe { id, answering } => self.weigh(scope, id, answering).is_some(),
         }
     }
@@ -312,6 +318,7 @@ impl World {
             Step::Hear { id } => self.hear(scope, id),
             Step::Restart { id, disk } => self.restart(scope, id, disk),
             Step::Twin { id, disk } => self.twin(scope, id, disk),
+            Step::Sleep { id } => self[id].has_kept_running &= !scope.obeys(Rule::SleepEndsTheEvidence),
             Step::Probe { id, answering } => self.probe(scope, id, answering),
         }
     }

@@ -324,6 +324,22 @@ fn the_root_bears_a_woken_twin_beside_an_empty_disk() {
     needs(scope, &[Rule::VoteEndsTheEvidence]);
 }
 
+/// Machine 2 replaces node 0 of a pair, so the twin is all that could vouch beside an empty disk.
+#[test]
+fn a_twin_that_knows_that_it_has_slept_vouches_for_nothing() {
+    let opening = const {
+        &[
+            FOUNDED,
+            Scene::Step(Step::Sleep { id: 0 }),
+            Scene::Step(Step::Twin { id: 0, disk: Disk::Intact }),
+            calm(&[2, 1], 0),
+        ]
+    };
+    let budget = Budget { recoveries: 1, writes: 1, spoilings: 1, ..NONE };
+    let scope = Scope { opening, faults: Faults::EmptyBesideOld, registry: true, ..root(2, budget) };
+    needs(scope, &[Rule::SleepEndsTheEvidence]);
+}
+
 #[test]
 fn two_woken_twins_do_not_recover_with_a_replica_that_knows_their_successors() {
     let opening = const {

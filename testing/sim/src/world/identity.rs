@@ -89,6 +89,17 @@ impl World {
         is_a_pair && self.node(other).is_some() && !knows_more(other) && may_have_gone_on
     }
 
+    /// Whether the node runs, and has any entry of the root's, or damaged files that may yield some.
+    pub fn has_a_log_of_the_root(&self, node: NodeId) -> bool {
+        let replicas = self.node(node).map(|it| it.status(false).replicas).unwrap_or_default();
+        replicas.iter().any(|it| it.group == GroupId::Root && (it.last.index > 0 || it.repair.is_some()))
+    }
+
+    /// The twin will find that it has hung for so much longer.
+    pub fn prolong_hang(&mut self, node: NodeId, by: Micros) {
+        self.twins.get_mut(&node).expect("it has one").process.clock.jump(by);
+    }
+
     /// The one of the two that was running hangs, and the other runs and gets the node's packets.
     pub fn swap_twins(&mut self, node: NodeId) {
         self.say(format_args!("*** n{node} changes places with its twin"));
@@ -106,6 +117,13 @@ impl World {
         let theirs = &mut other.machines[node as usize];
         std::mem::swap(&mut self.machines[node as usize], theirs);
         self.go_on_in_place_of(node, theirs.drive.incarnation);
+    }
+
+    /// The node's kernel tells it that the machine's generation id has changed.
+    pub fn announce_new_generation(&mut self, node: NodeId) {
+        self.expected_ending = Some(Ending::RolledBack);
+        self.machines[node as usize].node.as_mut().expect("it is up").handle_snapshot_resumed();
+        self.wake(Peer::Node(node), self.now);
     }
 
     fn go_on_in_place_of(&mut self, node: NodeId, former_incarnation: u64) {

@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
-use holdfast_client::Failure;
+use holdfast_client::{Failure, Mode};
 use holdfast_known::known_issue;
-use holdfast_sim::world::{Death, Envelope, World};
+use holdfast_sim::world::{Death, Envelope, World, raft_kind};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::note::Note;
 use holdfast_wire::status::Standing;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
@@ -982,6 +983,39 @@ fn removed_nodes_with_old_disks_make_no_second_root() {
     assert_serves(&mut world, 2);
 }
 
+/// The root grows from three to five while node 2 sleeps. Then nodes 0 and 1 come back with disks from before.
+#[test]
+fn two_old_disks_and_one_that_slept_through_a_growth_wait_for_the_newcomers() {
+    let (mut world, _) = stage_three();
+    world.run_for(SECOND);
+    let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
+    resize(&mut world, 2, &[]);
+    let has_noted = |world: &World| (0..3).all(|node| world.note(node).added.len() == 2);
+    assert!(world.run_until(SECOND, has_noted));
+    let notes = [0, 1].map(|node| world.note(node).clone());
+    assert!(notes.iter().all(|note| note.root_members.is_empty()));
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    let has_grown = |world: &World| world.replicas()[&GroupId::Root][0].1.members.voters.len() == 5;
+    assert!(world.run_until(20 * SECOND, has_grown), "{}", world.describe());
+    let joined = world.attach();
+    world.perform(joined, async |program| holdfast_sim::load::join(&program).await);
+    world.run_for(SECOND);
+    let next_epoch = world.view().unwrap().next_epoch;
+
+    lose_all_power(&mut world);
+    for ((node, disk), note) in old.into_iter().zip(notes) {
+        put_disk(&mut world, node, disk);
+        world.set_note(node, note);
+    }
+    start_all(&mut world, 0..3);
+    assert_blocked(&mut world);
+    assert_eq!(world.awaited(), [3, 4]);
+    start_all(&mut world, 3..5);
+    assert_serves(&mut world, 1);
+    world.run_for(SECOND);
+    assert!(world.view().unwrap().next_epoch > next_epoch, "an epoch was given twice");
+}
+
 #[test]
 fn the_root_needs_no_word_while_most_of_the_other_nodes_answer() {
     let (mut world, a, _) = stage_with(Setup::new(8, 2, 3));
@@ -1172,21 +1206,33 @@ enum Loss {
     Emptied,
     /// It is as it was when node 0 fell asleep.
     Old,
+    /// Only the directory is emptied, or goes back, and the marker beside the cluster file stays.
+    DirectoryEmptied,
+    DirectoryOld,
+}
+
+/// What node 0 makes of its sleep.
+#[derive(Clone, Copy, PartialEq)]
+enum Sleep {
+    Noticed,
+    /// Its clock stands still. If nothing is to happen meanwhile, it does not sleep at all.
+    Unnoticed,
 }
 
 /// Node 0 sleeps while the other nodes restart. If it `is_replaced` meanwhile, node 1 and the successor make X 2 first. The third node,
-/// if there is one, was killed earlier, and is given up for that. Nobody reaches the successor afterwards. Returns X.
+/// if there is one, was killed earlier, and is given up for that. Nobody reaches the successor afterwards.
 ///
-/// Either way the nodes that are left have the same disks and memories.
-fn node_0_sleeps(nodes: u32, loss: Loss, is_replaced: bool) -> Result<[u64; 1], Failure> {
+/// Either way the nodes that are left have the same disks and memories, and node 0's clock shows the same.
+fn node_0_sleeps(nodes: u32, loss: Loss, sleep: Sleep, is_replaced: bool) -> World {
     let (mut world, a, _) = stage_with(Setup::new(nodes, 2, nodes));
     write(&mut world, a, X, 1);
     (2..nodes).for_each(|node| world.kill(Peer::Node(node), Death::Killed));
     world.run_for(A_FEW_SECONDS);
-    let disk = if loss == Loss::Emptied { MemoryDisk::new(1) } else { world.drive(1).disk.copy() };
+    let is_emptied = matches!(loss, Loss::Emptied | Loss::DirectoryEmptied);
+    let disk = if is_emptied { MemoryDisk::new(1) } else { world.drive(1).disk.copy() };
     let copy = world.drive(0).disk.copy();
     world.replace_hung(0, copy);
-    let wakes_at = world.now() + 4 * A_FEW_SECONDS;
+    let hung_at = world.now();
     if is_replaced {
         world.start(0);
         if nodes > 2 {
@@ -1195,58 +1241,168 @@ fn node_0_sleeps(nodes: u32, loss: Loss, is_replaced: bool) -> Result<[u64; 1], 
         assert_serves(&mut world, 1);
         write(&mut world, a, X, 2);
     }
-    world.run_for(wakes_at - world.now());
+    if is_replaced || sleep == Sleep::Noticed {
+        world.run_for(hung_at + 4 * A_FEW_SECONDS - world.now());
+    }
+    let mut marker = Note::default();
+    if matches!(loss, Loss::DirectoryEmptied | Loss::DirectoryOld) {
+        marker.learn_from(world.note(1));
+    }
     put_disk(&mut world, 1, disk);
-    wake_the_twin_and_read(world, 1..nodes)
+    world.set_note(1, marker);
+    wake_the_twin(&mut world, (sleep == Sleep::Unnoticed).then_some(hung_at), 1..nodes);
+    world
 }
 
-/// The other run of the two pairs below. With [`Loss::Old`] no disk is bad at all, and with [`Loss::Emptied`] one is.
+/// What no replica can tell from a run in which it must go on.
+const HOPELESS: [(Loss, Sleep); 3] =
+    [(Loss::Old, Sleep::Noticed), (Loss::Old, Sleep::Unnoticed), (Loss::Emptied, Sleep::Unnoticed)];
+
+/// The other run of the two pairs below. With [`Loss::Old`] no disk is bad at all. With [`Loss::Emptied`] one is, beside a replica
+/// that has not paused for a moment.
 #[test]
 fn a_node_that_only_slept_goes_on_with_those_that_restarted_meanwhile() {
-    for (nodes, loss) in [2, 3].into_iter().flat_map(|nodes| [(nodes, Loss::Emptied), (nodes, Loss::Old)]) {
-        assert_eq!(node_0_sleeps(nodes, loss, false), Ok([1]));
+    for (nodes, (loss, sleep)) in [2, 3].into_iter().flat_map(|nodes| HOPELESS.map(|it| (nodes, it))) {
+        assert_eq!(read_anew(&mut node_0_sleeps(nodes, loss, sleep, false)), Ok([1]));
     }
 }
 
 #[test]
 fn a_woken_twin_and_an_empty_disk_in_a_pair_give_no_stale_answer() {
-    for loss in [Loss::Emptied, Loss::Old] {
-        let read = node_0_sleeps(2, loss, true);
+    for (loss, sleep) in HOPELESS {
+        let read = read_anew(&mut node_0_sleeps(2, loss, sleep, true));
         known_issue("twin-in-a-pair", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
     }
 }
 
 #[test]
 fn a_woken_twin_a_lost_disk_and_a_given_up_one_that_returns_give_no_stale_answer() {
-    for loss in [Loss::Emptied, Loss::Old] {
-        let read = node_0_sleeps(3, loss, true);
+    for (loss, sleep) in HOPELESS {
+        let read = read_anew(&mut node_0_sleeps(3, loss, sleep, true));
         known_issue("twin-beside-old-disks", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
     }
 }
 
-/// Node 2 votes for the election that admits node 0's successor, and dies before it has the entry. Later the twin wakes beside
-/// it and an old disk. To these three it is as if node 0 had only paused, beside the one old disk that they must bear.
 #[test]
-fn a_woken_twin_an_old_disk_and_one_that_was_behind_give_no_stale_answer() {
-    known_issue("twin-beside-old-disks", STALE, || {
-        let (mut world, a) = stage_three();
+fn a_twin_that_knows_that_it_has_slept_does_not_vouch_beside_an_empty_disk() {
+    for nodes in [2, 3] {
+        let mut world = node_0_sleeps(nodes, Loss::Emptied, Sleep::Noticed, true);
+        assert_ne!(read_anew(&mut world), Ok([1]), "{STALE}");
+        assert_blocked(&mut world);
+        // The successor has the write, and has hung meanwhile in its turn.
+        world.swap_twins(0);
+        give_the_word(&mut world, &[1]);
+        assert_serves(&mut world, 2);
+    }
+}
+
+/// It cannot tell this from the case above.
+#[test]
+fn a_node_that_has_slept_goes_on_beside_an_empty_disk_on_the_operators_word() {
+    for nodes in [2, 3] {
+        let mut world = node_0_sleeps(nodes, Loss::Emptied, Sleep::Noticed, false);
+        assert_waits_for_the_word(&mut world, &[1]);
+        assert_serves(&mut world, 1);
+    }
+}
+
+#[test]
+fn a_marker_that_has_outlasted_its_directory_exposes_a_twin() {
+    for nodes in [2, 3] {
+        for loss in [Loss::DirectoryEmptied, Loss::DirectoryOld] {
+            assert_eq!(read_anew(&mut node_0_sleeps(nodes, loss, Sleep::Unnoticed, false)), Ok([1]));
+            let mut world = node_0_sleeps(nodes, loss, Sleep::Unnoticed, true);
+            assert_ne!(read_anew(&mut world), Ok([1]), "{STALE}");
+            world.swap_twins(0);
+            assert!(world.await_whole_giving_up(20 * SECOND, |node| node == 1), "{}", world.describe());
+            assert_serves(&mut world, 2);
+        }
+    }
+}
+
+/// Their markers know of a later start, and must not hold them up, then or at the next restart.
+#[test]
+fn directories_that_are_all_put_back_on_purpose_go_on() {
+    let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
+    write(&mut world, a, X, 1);
+    world.run_for(SECOND);
+    let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
+    for _ in 0..5 {
+        restart(&mut world, 1);
         world.run_for(SECOND);
-        let old = world.drive(1).disk.copy();
-        let copy = world.drive(0).disk.copy();
-        world.replace_hung(0, copy);
-        world.intercept(|envelope| {
-            envelope.to == Peer::Node(2)
-                && matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Raft(_)))
-        });
+    }
+    world.peers().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
+    world.run_for(SECOND);
+    world.forget_the_past();
+    old.into_iter().for_each(|(node, disk)| world.drive(node).disk = disk);
+    start_all(&mut world, 0..2);
+    assert_serves(&mut world, 1);
+    restart(&mut world, 1);
+    assert_serves(&mut world, 1);
+}
+
+#[test]
+fn a_node_that_has_slept_vouches_again_once_its_group_has_had_a_leader() {
+    let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
+    write(&mut world, a, X, 1);
+    world.pause(Peer::Node(0));
+    world.run_for(A_FEW_SECONDS);
+    world.resume(Peer::Node(0));
+    world.run_for(A_FEW_SECONDS);
+    put_disk(&mut world, 1, MemoryDisk::new(1));
+    world.start(1);
+    assert_serves(&mut world, 1);
+}
+
+/// Node 0 hangs. Node 2 votes in the next election, and dies before it has an entry of the winner's. If node 0 `is_replaced`, that election
+/// admits the successor, and X becomes 2. Later node 0 wakes beside node 2 and an old disk of node 1's. Returns X.
+fn node_0_hangs_and_node_2_only_votes(is_replaced: bool, hears_the_view: bool) -> Result<[u64; 1], Failure> {
+    let (mut world, a) = stage_three();
+    world.run_for(SECOND);
+    let old = world.drive(1).disk.copy();
+    let copy = world.drive(0).disk.copy();
+    world.replace_hung(0, copy);
+    world.intercept(move |envelope| {
+        let is_withheld = match &envelope.message {
+            Message::Replica(it) => {
+                matches!(&it.body, ReplicaBody::Raft(raft) if !raft_kind(raft).contains("vote"))
+            }
+            message => matches!(message, Message::FromRoot(_)) && !hears_the_view,
+        };
+        envelope.to == Peer::Node(2) && is_withheld
+    });
+    if is_replaced {
         restart(&mut world, 1);
         world.start(0);
-        world.run_for(3 * SECOND);
+    }
+    world.run_for(3 * SECOND);
+    if is_replaced {
         write(&mut world, a, X, 2);
-        world.kill(Peer::Node(2), Death::PowerLoss);
-        world.stop_intercepting();
-        put_disk(&mut world, 1, old);
-        assert_ne!(wake_the_twin_and_read(world, 1..3), Ok([1]), "{STALE}");
-    });
+    }
+    let (_, behind) = world.replicas().remove(&GroupId::Root).unwrap().pop().unwrap();
+    assert!(behind.term > behind.last.term, "{}", world.describe());
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.stop_intercepting();
+    put_disk(&mut world, 1, old);
+    wake_the_twin(&mut world, None, 1..3);
+    read_anew(&mut world)
+}
+
+/// One disk is bad, and a group of three must bear that.
+#[test]
+fn a_node_that_only_slept_goes_on_with_an_old_disk_and_one_that_was_behind() {
+    assert_eq!(node_0_hangs_and_node_2_only_votes(false, false), Ok([1]));
+}
+
+#[test]
+fn a_woken_twin_an_old_disk_and_one_that_was_behind_give_no_stale_answer() {
+    let read = node_0_hangs_and_node_2_only_votes(true, false);
+    known_issue("twin-beside-old-disks", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
+}
+
+#[test]
+fn a_member_that_has_heard_of_the_successor_only_from_the_view_exposes_a_twin() {
+    assert_ne!(node_0_hangs_and_node_2_only_votes(true, true), Ok([1]), "{STALE}");
 }
 
 /// The same beside an empty disk, if node 2 has kept running. Its vote has let the others go on without it.
@@ -1309,16 +1465,20 @@ fn a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_lo
     assert_eq!(world.awaited(), [2]);
 }
 
-/// Nobody reaches node 0's successor from now on.
-fn wake_the_twin_and_read(mut world: World, others: Range<NodeId>) -> Result<[u64; 1], Failure> {
+/// Nobody reaches node 0's successor from now on. The twin's clock may have stood still since `stopped_at`.
+fn wake_the_twin(world: &mut World, stopped_at: Option<Micros>, others: Range<NodeId>) {
     world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
     world.forget_the_past();
     world.swap_twins(0);
+    stopped_at.into_iter().for_each(|at| world.thaw(Peer::Node(0), at));
     world.run_for(SECOND);
-    start_all(&mut world, others);
+    start_all(world, others);
     world.run_for(A_FEW_SECONDS);
+}
+
+fn read_anew(world: &mut World) -> Result<[u64; 1], Failure> {
     let peer = world.attach();
-    read(&mut world, peer, [X])
+    read(world, peer, [X])
 }
 
 /// For some seconds a firewall rejects whatever goes between node 2 and the others. X is 2. Returns the links, which are still cut.
@@ -1355,4 +1515,33 @@ fn a_member_that_a_firewall_rejected_makes_up_the_quorum() {
     }
     assert_serves(&mut world, 2);
     known_issue("rejected-majority", "needed the operator", || assert!(goes_on, "they needed the operator"));
+}
+
+/// Why they must wait. To nodes 1 and 2 this is the run above, but node 0 is only cut off. Then node 1 comes back empty, and node 2 with
+/// a disk from when it was rejected. To node 0 that is a crashed process and a replaced machine, beside which
+/// [it goes on](a_replica_that_kept_running_vouches_beside_an_empty_disk_if_the_third_process_was_plainly_dead).
+#[test]
+fn a_member_that_was_taken_for_dead_commits_nothing_behind_the_back_of_one_that_will_vouch() {
+    let (mut world, links) = stage_a_rejected_node();
+    world.run_for(SECOND);
+    let old = world.drive(2).disk.copy();
+    let around_node_0 = world.isolate(&[Peer::Node(0)]);
+    world.mend(&links);
+    world.run_for(10 * SECOND);
+    let writer = world.attach();
+    world.cut(&[(writer, Peer::Node(0))]);
+    let written = world.perform(writer, async |program| {
+        run(&program, Mode::Writing, async |it| it.write(X, &3u64.to_le_bytes())).await
+    });
+
+    world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
+    put_disk(&mut world, 1, MemoryDisk::new(1));
+    put_disk(&mut world, 2, old);
+    // What was sent into the cut is lost with its connections.
+    (1..3).for_each(|node| world.reset(Peer::Node(0), Peer::Node(node)));
+    world.forget_the_past();
+    world.mend(&around_node_0);
+    start_all(&mut world, 1..3);
+    world.run_for(A_FEW_SECONDS);
+    assert_eq!(read_anew(&mut world), Ok([if written.is_ok() { 3 } else { 2 }]));
 }

@@ -128,6 +128,52 @@ fn a_single_replicas_old_disk_loses_no_write() {
     }
 }
 
+/// The root and home 0 are on node 0, which goes back to before a program attached. Home 1 remembers that program.
+#[test]
+fn a_lone_roots_old_disk_is_noticed_by_the_epochs_that_the_other_nodes_home_has_seen() {
+    let mut world = stage_one(Setup::new(2, 2, 1));
+    let old = Image::of(&mut world, 0);
+    let writer = world.attach();
+    for _ in 0..3 {
+        write(&mut world, writer, Y, 2);
+        world.run_for(SECOND);
+    }
+    write_once(&mut world, 2);
+    let [real, intact] = [0, 1].map(|node| Image::of(&mut world, node));
+    come_back(&mut world, [old, intact], Marker::Kept);
+    assert_right_or_refused(read_anew(&mut world));
+
+    let intact = Image::of(&mut world, 1);
+    world.computes().into_iter().for_each(|program| world.kill(program, Death::Killed));
+    come_back(&mut world, [real, intact], Marker::Kept);
+    assert_eq!(read_anew(&mut world), Ok(2));
+}
+
+/// Node 1's disk is from when a section was prepared there. Home 0, the only other that knew the decision, has forgotten it since.
+#[test]
+fn a_single_replicas_old_disk_gives_no_half_of_a_section_that_it_has_in_doubt() {
+    let (mut world, a, _) = stage_with(Setup::new(2, 2, 1));
+    let attempt = write_both(&mut world, a);
+    world.intercept(|envelope| is_decision(envelope, 1) || is_settling(envelope));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    world.run_for(SECOND / 10);
+    let old = Image::of(&mut world, 1);
+    world.stop_intercepting();
+    world.run_for(5 * SECOND);
+    write(&mut world, a, Z, 1);
+    world.run_for(5 * SECOND);
+    let intact = Image::of(&mut world, 0);
+    world.computes().into_iter().for_each(|program| world.kill(program, Death::Killed));
+    come_back(&mut world, [intact, old], Marker::Kept);
+    world.run_for(10 * SECOND);
+    let reader = world.attach();
+    let half = read(&mut world, reader, [Y]);
+    assert!(matches!(half, Ok([1]) | Err(_)), "{half:?}");
+    // Only its lines are locked.
+    write(&mut world, reader, Y + Z, 1);
+    assert_eq!(read(&mut world, reader, [X, Y + Z]), Ok([1, 1]));
+}
+
 /// All of a cluster's first nodes are replaced, and the new ones confirm a write. Then the first come back as they were before.
 /// Those that are `deaf` never hear of any of it.
 fn first_nodes_return(setup: Setup, deaf: &[NodeId], marker: Option<Marker>) -> Result<u64, Failure> {
@@ -192,7 +238,7 @@ fn machines_that_have_nothing_but_the_first_file_found_no_second_cluster() {
 
 /// Node 2 is cut off. Node 1 either is paused and cut off too, or helps node 0 to confirm a write and is then put back, with its memory, to the moment
 /// of that pause. Then node 0 dies, and the cuts heal, at the same time in both runs.
-fn one_stands_still(is_put_back: bool) -> Result<u64, Failure> {
+fn one_stands_still(is_put_back: bool) -> World {
     // A run repeats itself exactly, so a second one that stops there is the snapshot.
     let [(mut world, mut links), (mut snapshot, _)] = [(); 2].map(|()| {
         let mut world = stage_one(Setup::new(3, 1, 3));
@@ -217,15 +263,30 @@ fn one_stands_still(is_put_back: bool) -> Result<u64, Failure> {
         world.resume(Peer::Node(1));
     }
     world.mend(&links);
-    read_anew(&mut world)
+    world
 }
 
 #[test]
 fn a_node_that_was_paused_makes_a_majority_with_one_that_was_cut_off() {
-    assert_eq!(one_stands_still(false), Ok(1));
+    assert_eq!(read_anew(&mut one_stands_still(false)), Ok(1));
 }
 
 #[test]
 fn a_node_that_is_put_back_with_its_memory_loses_no_write() {
-    known_issue("node-memory-snapshot", STALE, || assert_right_or_refused(one_stands_still(true)));
+    let read = read_anew(&mut one_stands_still(true));
+    known_issue("node-memory-snapshot", STALE, || assert_right_or_refused(read));
+}
+
+/// Its hypervisor tells the two runs apart.
+#[test]
+fn a_node_that_is_told_that_it_was_put_back_loses_no_write() {
+    let mut world = one_stands_still(true);
+    world.announce_new_generation(1);
+    world.run_for(SECOND);
+    if !world.is_up(Peer::Node(1)) {
+        world.start(1);
+    }
+    assert_right_or_refused(read_anew(&mut world));
+    world.start(0);
+    assert_eq!(read_anew(&mut world), Ok(2));
 }

@@ -48,6 +48,29 @@ fn trap_12_a_move_drains_the_slots_prepares() {
     assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
 }
 
+/// The section is in doubt at home 0 for as long as that hears no decision. It has locked X, and not Z.
+#[test]
+fn a_slot_that_cannot_leave_for_a_section_in_doubt_goes_on_serving() {
+    let (mut world, a, b) = stage();
+    let attempt = write_both(&mut world, a);
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    order_the_move(&mut world, b);
+    world.run_for(SECOND);
+    for value in 0..100 {
+        let (mut attempt, _) = open_and_get(&mut world, b, Mode::Writing, Z);
+        put(&mut attempt, Z, value);
+        let began = world.now();
+        assert_eq!(commit(&mut world, b, attempt), Ok(()));
+        assert!(world.now() - began < 50 * MILLI, "a commit took {} us", world.now() - began);
+        world.run_for(20 * MILLI);
+    }
+    assert!(!has_moved(&world));
+    world.stop_intercepting();
+    assert!(world.run_until(2 * SECOND, has_moved));
+    assert_eq!(read(&mut world, b, [X, Y, Z]), Ok([1, 1, 99]));
+}
+
 #[test]
 fn trap_12_readers_keep_their_past_and_caches_lose_their_pages() {
     let (mut world, a, b) = stage();

@@ -132,6 +132,23 @@ fn moves_to_a_node_that_their_leaders_cannot_reach_end_elsewhere() {
     await_removal(&mut world, &[5]);
 }
 
+/// The root hears nodes 3 and 4, and home 0 does not. They come before node 5 among its choices.
+#[test]
+fn a_replica_is_not_offered_to_unreachable_nodes_by_turns_while_another_could_take_it() {
+    let (mut world, ..) = stage_with(quick_to_repair(Setup::new(6, 2, 3)));
+    assert_eq!(world.view().unwrap().homes[0].members, [0, 1, 2]);
+    world.intercept(|it| {
+        let is_of_the_home = matches!(&it.message, Message::Replica(it) if it.group == GroupId::Home(0));
+        is_of_the_home && [3, 4].iter().any(|&node| [it.from, it.to].contains(&Peer::Node(node)))
+    });
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    let is_rebuilt = |world: &World| {
+        world.whole_groups().contains(&GroupId::Home(0))
+            && world.view().unwrap().homes[0].members.contains(&5)
+    };
+    assert!(world.run_until(60 * SECOND, is_rebuilt), "{}", world.describe());
+}
+
 #[test]
 fn a_slot_arrives_though_a_zero_in_another_slot_is_in_doubt() {
     // Home 2 is on nodes 6 to 8. Slot 0 moves from home 0 to home 1, which has Y's slot too.

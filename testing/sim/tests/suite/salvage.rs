@@ -208,3 +208,79 @@ fn a_try_that_failed_takes_no_effect_though_only_a_deposed_leader_is_left() {
     start_the_rest(&mut world);
     assert_eq!(fresh_read(&mut world), Ok([1, 1]));
 }
+
+/// The order goes to a replica that knows of neither of node 5's last two processes, and the former of those is the first to report.
+#[test]
+fn an_order_to_force_the_root_on_does_not_bring_a_twin_back() {
+    let (mut world, _) = stage_nodes(6);
+    let links = world.isolate(&[Peer::Node(2)]);
+    kill(&mut world, [5]);
+    world.start(5);
+    world.run_for(2 * SECOND);
+    let copy = world.drive(5).disk.copy();
+    world.replace_hung(5, copy);
+    world.start(5);
+    world.run_for(2 * SECOND);
+    assert!(put_both(&mut world, 2));
+    let successor = world.node(5).unwrap().process();
+
+    kill(&mut world, [0, 1, 3, 4]);
+    world.order_force(GroupId::Root, &[2]);
+    world.run_for(SECOND);
+    world.swap_twins(5);
+    world.mend(&links);
+    world.run_for(5 * SECOND);
+    start_all(&mut world, [0, 1, 3, 4]);
+    world.run_for(5 * SECOND);
+    assert!(!world.is_up(Peer::Node(5)), "the twin has taken its successor's place");
+    world.swap_twins(5);
+    await_whole(&mut world);
+    assert_eq!(world.view().unwrap().processes[&5].process, successor);
+    assert_eq!(fresh_read(&mut world), Ok([2, 2]));
+}
+
+#[test]
+fn a_program_that_attaches_as_a_node_with_an_order_to_force_returns_is_served() {
+    let (mut world, _) = stage_nodes(6);
+    let links = world.isolate(&[Peer::Node(2)]);
+    world.run_for(2 * SECOND);
+    world.order_force(GroupId::Root, &[2]);
+    world.run_for(SECOND);
+    kill(&mut world, [2]);
+    world.mend(&links);
+    let program = world.attach();
+    assert_eq!(read(&mut world, program, [X, Y]), Ok([1, 1]));
+    world.start(2);
+    world.run_for(10 * SECOND);
+    assert_eq!(read(&mut world, program, [X, Y]), Ok([1, 1]), "the program is refused for good");
+    write(&mut world, program, X, 2);
+}
+
+/// Node 3 has seen the first order. Node 2 then has its former disk back, and gets a second order with node 3's view.
+#[test]
+fn a_node_that_is_told_twice_to_go_on_as_the_root_does_not_end() {
+    let (mut world, _) = stage_nodes(6);
+    let links = world.isolate(&[2, 3].map(Peer::Node));
+    world.run_for(2 * SECOND);
+    let (disk, note) = (world.drive(2).disk.copy(), world.note(2).clone());
+    world.order_force(GroupId::Root, &[2, 3]);
+    world.run_for(2 * SECOND);
+
+    kill(&mut world, [2]);
+    // What it has sent into the cut is lost with it.
+    [0, 1, 4, 5].into_iter().for_each(|node| world.reset(Peer::Node(2), Peer::Node(node)));
+    let around_node_3 = world.isolate(&[Peer::Node(3)]);
+    world.mend(&links);
+    world.drive(2).disk = disk;
+    world.set_note(2, note);
+    world.start(2);
+    world.run_for(5 * SECOND);
+    kill(&mut world, [0, 1]);
+    world.run_for(2 * SECOND);
+    world.order_force(GroupId::Root, &[2, 3]);
+    world.run_for(5 * SECOND);
+    assert!(world.is_up(Peer::Node(2)), "the survivor has ended");
+    world.mend(&around_node_3);
+    start_the_rest(&mut world);
+    assert_eq!(fresh_read(&mut world), Ok([1, 1]));
+}

@@ -1,6 +1,7 @@
 //! Which of its node's processes this is, and which history it belongs to.
 
 use holdfast_wire::identity::{Incarnation, ProcessId};
+use holdfast_wire::ids::Epoch;
 use holdfast_wire::note::Note;
 
 /// Why a node must stop at once. It sends and writes nothing more.
@@ -8,7 +9,7 @@ use holdfast_wire::note::Note;
 pub enum Ending {
     /// Another process has started as this node since.
     Replaced,
-    /// Its peers have seen it do what it does not remember, so its machine was put back to a snapshot. It must start afresh.
+    /// Its machine was put back to a snapshot: the kernel says so, or its peers have seen it do what it does not remember. It must start afresh.
     RolledBack,
 }
 
@@ -23,6 +24,8 @@ pub struct Identity {
     pub last_registered_at: Option<u64>,
     /// What the node keeps on its disk besides its replicas.
     pub note: Note,
+    /// An epoch that its disk showed to have begun, when it started.
+    pub recalled_epoch: Epoch,
     /// The operator has told this process that whatever its disk lacks is gone for good.
     pub is_written_off: bool,
     /// Once set, the driver must stop the node.
@@ -37,6 +40,7 @@ impl Identity {
             registered_at: None,
             last_registered_at: None,
             note,
+            recalled_epoch: 0,
             is_written_off: false,
             ending: None,
             incarnations: 0,

@@ -101,6 +101,17 @@ impl Locks {
         self.holds.keys().copied().chain(self.wide.iter().flat_map(WideLocks::pages))
     }
 
+    /// The earliest proposal of the tries that have locked a page, or are to zero a range, that matters.
+    pub fn earliest_among(
+        &self,
+        page_matters: impl Fn(PageNo) -> bool,
+        range_matters: impl Fn(Range<PageNo>) -> bool,
+    ) -> Option<Time> {
+        let holds = self.holds.iter().filter(|(page, _)| page_matters(**page)).flat_map(|(_, holds)| holds);
+        let zeroes = self.zeroes.iter().filter(|(ranges, _)| ranges.iter().any(&range_matters));
+        holds.map(|hold| hold.proposals[0]).chain(zeroes.map(|(_, proposal)| *proposal)).min()
+    }
+
     pub fn zeroes(&self) -> impl Iterator<Item = Range<PageNo>> + '_ {
         self.zeroes.iter().flat_map(|(ranges, _)| ranges.iter())
     }

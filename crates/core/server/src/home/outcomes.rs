@@ -223,6 +223,14 @@ impl Ledgers {
             + self.salts.weight()
     }
 
+    /// An epoch that has certainly begun, and a late one. Any may be named in a prepare, but acknowledgements are logged, and ledgers
+    /// packed, only for those that a view has shown.
+    pub fn late_epoch(&self) -> Epoch {
+        let open = self.by_epoch.iter().rfind(|(_, ledger)| ledger.acknowledged.bound() > 0).map(|it| it.0);
+        let epochs = [open, self.resting.keys().next_back(), self.dormant.keys().next_back()];
+        epochs.into_iter().flatten().copied().max().unwrap_or_default()
+    }
+
     /// None: the try has neither committed nor been closed.
     pub fn outcome(&self, epoch: Epoch, serial: u64) -> Option<Outcome> {
         match self.find(epoch) {

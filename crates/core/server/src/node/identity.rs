@@ -42,6 +42,11 @@ impl Node {
         self.cx.identity.ending = Some(Ending::Replaced);
     }
 
+    /// The machine has been resumed from a snapshot, so this process may have forgotten what it has promised.
+    pub fn handle_snapshot_resumed(&mut self) {
+        self.cx.identity.ending.get_or_insert(Ending::RolledBack);
+    }
+
     /// Another node has this history. If it goes on from this node's, the driver must deliver nothing more from the old one.
     pub fn handle_history(&mut self, history: &History) {
         let cx = &mut self.cx;
@@ -102,6 +107,10 @@ impl Node {
             let leavers = cx.view.duties.iter().filter(|(_, duty)| !duty.stays()).map(|(&node, _)| node);
             cx.identity.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
         }
+        // It goes back too, for an operator who has put every directory back on purpose.
+        let members = Some(&cx.view.root.members).filter(|members| members.contains(&cx.me()));
+        let starts = members.into_iter().flatten().filter_map(|&node| cx.view.registered_at(node));
+        cx.identity.note.last_start = starts.max().unwrap_or_default();
         if cx.view.restoring_as_of > cx.identity.note.restore_mark.as_of {
             cx.identity.note.restore_mark = cx.view.restore_mark();
         }

@@ -68,6 +68,9 @@ impl Restore {
             return Err(TooLittleMemory { limit_bytes: config.memory_limit_bytes, needed_bytes });
         }
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
+        let homes = self.groups.values_mut().filter_map(|stored| stored.machine.as_home());
+        let epochs = homes.map(|home| home.state.get().books.ledgers.late_epoch());
+        self.cx.identity.recalled_epoch = epochs.max().unwrap_or_default();
         for group in self.spoilt {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
             self.cx.health.has_remains = true;

@@ -70,6 +70,8 @@ pub struct GroupFacts {
     pub stalled: Vec<NodeId>,
     /// Those that have been stalled for long enough to replace them, whether or not the root hears them.
     pub gone: Vec<NodeId>,
+    /// The nodes that have stalled as its learners, the latest last.
+    pub tried: Vec<NodeId>,
     /// The size of one replica. 0 for the root.
     pub pages: u64,
 }

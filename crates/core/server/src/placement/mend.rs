@@ -70,8 +70,14 @@ impl Plan<'_> {
         suspects: &BTreeSet<NodeId>,
     ) -> Option<NodeId> {
         let is_cramped = self.machines <= rest.len();
+        let is_free =
+            |node: &NodeId| !group.place.wanted.contains(node) && !group.facts.stalled.contains(node);
+        let fits = |node: &NodeId| is_free(node) && (is_cramped || self.shared(*node, rest).0 <= sharers);
+        // Two that the group cannot reach would otherwise take turns for ever.
+        let last_tried = |node: NodeId| group.facts.tried.iter().position(|&it| it == node);
+        let longest_ago = self.takers(Presence::Up).filter(fits).map(last_tried).min()?;
         let takers =
-            || self.takers(Presence::Up).filter(|&node| is_cramped || self.shared(node, rest).0 <= sharers);
+            || self.takers(Presence::Up).filter(|&node| fits(&node) && last_tried(node) == longest_ago);
         self.heir(
             group,
             rest,

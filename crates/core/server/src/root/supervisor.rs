@@ -35,6 +35,8 @@ struct GroupReports {
     until: Now,
     learners: Vec<NodeId>,
     stalled_since: BTreeMap<NodeId, Now>,
+    /// See [`GroupFacts::tried`].
+    tried: Vec<NodeId>,
     pages: u64,
 }
 
@@ -102,8 +104,14 @@ impl Supervisor {
         let since =
             known.filter(|it| it.is_fresh(cx) && it.behind == behind).map_or(now, |known| known.since);
         let first_named = |node| known.and_then(|known| known.stalled_since.get(&node)).map_or(now, |&at| at);
-        let stalled_since = stalled.into_iter().map(|node| (node, first_named(node))).collect();
-        self.groups.insert(group, GroupReports { behind, since, until: now, learners, stalled_since, pages });
+        let stalled_since = BTreeMap::from_iter(stalled.into_iter().map(|node| (node, first_named(node))));
+        let mut tried = known.map_or(Vec::new(), |known| known.tried.clone());
+        for &learner in learners.iter().filter(|node| stalled_since.contains_key(node)) {
+            tried.retain(|&node| node != learner);
+            tried.push(learner);
+        }
+        self.groups
+            .insert(group, GroupReports { behind, since, until: now, learners, stalled_since, tried, pages });
     }
 
     fn presence(&self, node: NodeId, cx: &Host) -> Presence {
@@ -199,6 +207,7 @@ impl Supervisor {
             is_steady: reports.until >= reports.since.max(self.ordered.1) + cx.timers.stall,
             pages: reports.pages,
             learners: reports.learners.clone(),
+            tried: reports.tried.clone(),
             stalled: stalled().map(|(&node, _)| node).collect(),
             gone: stalled()
                 .filter(|&(_, &since)| is_due_for_repair(since, cx))

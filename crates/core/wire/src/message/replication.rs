@@ -156,7 +156,7 @@ pub struct Account {
     pub applied: Position,
     /// The entry that admits its present incarnation. None if it has flushed no such entry.
     pub admitted_at: Option<Position>,
-    /// It has caught up since it started, even if it has voted since and is a new incarnation. So its log is no old one.
+    /// It has caught up since it started or last slept, even if it has voted since and is a new incarnation. So its log is no old one.
     pub has_been_admitted: bool,
     /// The [`Candidacy::among`] of its first vote since it was last admitted, if it has voted.
     pub voted_among: Option<u64>,
@@ -190,6 +190,10 @@ pub struct Account {
     pub leavers: crate::note::Leavers,
     /// The version of its node's copy of the view.
     pub view_version: u64,
+    /// See [`Note::last_start`](crate::note::Note::last_start).
+    pub last_start: u64,
+    /// An epoch that its node's disk shows to have begun.
+    pub recalled_epoch: crate::ids::Epoch,
     /// See [`Registration::version`](crate::identity::Registration::version).
     pub registered_at: Option<u64>,
 }

@@ -9,6 +9,7 @@ mod wakers;
 
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::message::{FromCaller, HomeReply, HomeRequest, ReplicaBody, RootReply};
+use holdfast_wire::note::Note;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -187,14 +188,9 @@ impl Nemesis {
     }
 
     pub fn look_at_health(&mut self, world: &World) {
-        let is_left_behind = |node| world.is_a_founder_left_behind(node);
-        let is_waiting = match self.all_are_spoiled {
-            true => {
-                world.nodes().any(|node| is_left_behind(node) || !world.is_up(Peer::Node(node)))
-                    || self.remedies.iter().any(|(_, remedy)| matches!(remedy, Remedy::ReadWell(_)))
-            }
-            false => self.spoiled.is_some_and(is_left_behind),
-        };
+        let is_waiting = self.all_are_spoiled
+            && (world.nodes().any(|node| !world.is_up(Peer::Node(node)))
+                || self.remedies.iter().any(|(_, remedy)| matches!(remedy, Remedy::ReadWell(_))));
         if world.is_whole() && !is_waiting && !self.has_latent_damage(world) {
             self.spoiled = None;
             self.scrubbed_after = None;
@@ -450,7 +446,7 @@ impl Nemesis {
         }
         world.kill(Peer::Node(node), death);
         world.say(format_args!("*** n{node}: {fault:?}"));
-        world.lose_note(node);
+        world.set_note(node, note_after_a_loss(world, node));
         match fault {
             Fault::OldDisk => {
                 let (_, disk) = old_disk?;
@@ -509,6 +505,16 @@ fn draw_limp(world: &mut World) -> Limp {
         2 => Limp::Lossy(rng.random_range(1..=20)),
         _ => Limp::Starved(spread(rng, 20 * MILLI, 300 * MILLI)),
     }
+}
+
+/// What a node still knows once its directory is lost. Mostly its marker is lost too. But if all of the root's first machines went back
+/// to before a growth, markers and all, no rule could tell. So it is kept while one of them has not heard that the root has left it.
+fn note_after_a_loss(world: &World, node: NodeId) -> Note {
+    let mut note = Note::default();
+    if world.nodes().any(|other| other != node && world.is_a_founder_left_behind(other)) {
+        note.learn_from(world.note(node));
+    }
+    note
 }
 
 fn draw_death(world: &mut World) -> Death {

@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::plots::{cut_from_nodes, members_of};
-use super::{Nemesis, ROOMY_DISK_BYTES, Remedy, draw_death, pick_group};
+use super::{Nemesis, ROOMY_DISK_BYTES, Remedy, draw_death, note_after_a_loss, pick_group};
 use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
 /// Whether each group that has these nodes has another voter with all that they hold, and no move under way.
@@ -57,7 +57,7 @@ impl Nemesis {
             world.kill(Peer::Node(node), death);
             world.say(format_args!("*** n{node}: one of two old disks"));
             world.coverage.note(Seen::OldDisk);
-            world.lose_note(node);
+            world.set_note(node, note_after_a_loss(world, node));
             disk.crash();
             disk.set_capacity(ROOMY_DISK_BYTES);
             world.drive(node).disk = disk;

@@ -5,7 +5,7 @@ use holdfast_wire::{NodeId, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Fault, Nemesis};
+use super::{Fault, Nemesis, note_after_a_loss};
 use crate::{MILLI, SECOND, World, spread};
 
 impl Nemesis {
@@ -27,7 +27,9 @@ impl Nemesis {
             };
             disk.crash();
             disk.set_capacity(super::ROOMY_DISK_BYTES);
+            let note = note_after_a_loss(world, node);
             world.replace_hung(node, disk);
+            world.set_note(node, note);
             world.start(node);
             let busy = spread(&mut world.rng, MILLI, 2 * SECOND);
             self.hustle(world, busy);
@@ -40,10 +42,14 @@ impl Nemesis {
     /// The two take turns, the old one on one side of a partition and the new one on the other.
     fn wake_a_twin(&mut self, world: &mut World) {
         let Some(&node) = world.twinned().choose(&mut world.rng) else { return };
-        // To these two, it would be as if the twin had only paused, and they must recover from that by themselves. The proof is in
-        // `journal/bugs-simulator.md`.
-        if self.spoiled.is_some_and(|spoiled| world.is_successor_forgotten(node, spoiled)) {
-            return;
+        let forgetful = self.spoiled.filter(|&spoiled| world.is_successor_forgotten(node, spoiled));
+        // To these two, it would be as if the twin had only paused and the other restarted, and they must recover from that by
+        // themselves. Beside an empty disk that is so only after a mere hiccup. See `journal/bug-twin-in-a-pair.md`.
+        if let Some(other) = forgetful {
+            if world.has_a_log_of_the_root(other) {
+                return;
+            }
+            world.prolong_hang(node, 4 * SECOND);
         }
         let others: Vec<_> = world.peers().into_iter().filter(|&peer| peer != Peer::Node(node)).collect();
         let (old_side, new_side): (Vec<_>, Vec<_>) =

@@ -47,6 +47,8 @@ struct Departure {
     receiver: Option<Peer>,
     resend_at: Now,
     progressed_at: Now,
+    /// The proposal of a try that has outlasted a freeze. It may be in doubt for long, and another freeze would be of no use meanwhile.
+    held_up_by: Option<Time>,
     phase: Phase,
 }
 
@@ -225,6 +227,7 @@ impl Moves {
             receiver: None,
             resend_at: cx.clock.now + cx.timers.failover,
             progressed_at: cx.clock.now,
+            held_up_by: None,
             phase: Phase::Streaming { freeze_after: self.next_freeze_at },
         });
     }
@@ -268,8 +271,14 @@ impl Moves {
             Phase::Streaming { freeze_after }
                 if caught_up && cx.clock.now >= freeze_after && it.receiver.is_some() =>
             {
-                // If the slot is not handed over by then, it thaws for as long again.
-                it.phase = Phase::Frozen { until: cx.clock.now + cx.timers.stall / 2 };
+                let later = cx.clock.now + cx.timers.stall / 2;
+                it.held_up_by =
+                    it.held_up_by.filter(|&by| earliest_lock(it.slot, leader.locks, state) == Some(by));
+                it.phase = match it.held_up_by {
+                    Some(_) => Phase::Streaming { freeze_after: later },
+                    // If the slot is not handed over by then, it thaws for as long again.
+                    None => Phase::Frozen { until: later },
+                };
             }
             Phase::Frozen { .. }
                 if caught_up && it.parts.is_empty() && !is_locked(it.slot, leader.locks, state) =>
@@ -277,6 +286,7 @@ impl Moves {
                 self.give(it, leader, state, cx);
             }
             Phase::Frozen { until } if cx.clock.now > until => {
+                it.held_up_by = earliest_lock(it.slot, leader.locks, state);
                 it.phase = Phase::Streaming { freeze_after: cx.clock.now + cx.timers.stall / 2 };
                 self.has_changed = true;
             }
@@ -506,6 +516,11 @@ fn anything_was_forced(term: Term, cx: &Host) -> bool {
 
 fn is_locked(slot: SlotId, locks: &Locks, state: &State) -> bool {
     has_prepared_zero(slot, locks, state) || has_locked_page(slot, locks, state)
+}
+
+fn earliest_lock(slot: SlotId, locks: &Locks, state: &State) -> Option<Time> {
+    let table = &state.books.ownership_table;
+    locks.earliest_among(|page| table.slot_of(page) == slot, |pages| table.has_page_in(slot, &pages))
 }
 
 fn has_prepared_zero(slot: SlotId, locks: &Locks, state: &State) -> bool {

@@ -1,0 +1,11 @@
+# slot-locked-in-doubt: a slot that could not leave refused half of its prepares
+
+**How it showed.** A slot is moving, and a section that is in doubt has locked one of its lines. For as long as that lasted, sections on the slot's other lines lost half of the time.
+
+**Cause.** The home froze the slot for a quarter of a second to hand it over, thawed it for as long, and tried again, although the same lock was still there.
+
+**Fix.** If a lock outlasts a freeze, the slot is not frozen again until that lock is gone. The move waits, as it must, and so do later moves from that home.
+
+**Test.** `moves::a_slot_that_cannot_leave_for_a_section_in_doubt_goes_on_serving`.
+
+**Cost.** The leader looks through its locks four times a second meanwhile.
