@@ -11,9 +11,11 @@ use holdfast::Error;
 use holdfast_node::{Ending, Options, Server};
 use holdfast_storage::{RealDisk, inspect};
 use holdfast_testbed::Cluster;
+use holdfast_wire::message::decode;
+use holdfast_wire::note::Note;
 
 use crate::load::{Load, SECTION_BYTES};
-use crate::{LOG_LIMIT_BYTES, NODES, files, running_cluster};
+use crate::{LOG_LIMIT_BYTES, NODES, files, running_cluster, wait_until};
 
 /// Enough sections for every group to be checkpointed, and the log before that to be trimmed.
 const LAP: u64 = LOG_LIMIT_BYTES / SECTION_BYTES;
@@ -209,4 +211,17 @@ fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
         at_last.store(true, Ordering::Relaxed);
     });
     assert_eq!(server.serve(&stop).unwrap(), Ending::Restart);
+}
+
+#[test]
+fn a_members_marker_follows_a_peers_restart() {
+    let mut cluster = running_cluster();
+    let last_start = |cluster: &Cluster| {
+        let marker = fs::read(cluster.marker(0)).unwrap();
+        decode::<Note>(&marker).unwrap().0.last_start
+    };
+    let before = last_start(&cluster);
+    cluster.kill(1);
+    cluster.start_node(1);
+    wait_until("the marker knows of the start", || last_start(&cluster) > before);
 }
