@@ -6,6 +6,6 @@
 
 **Fix.** If a lock outlasts a freeze, the slot is not frozen again until that lock is gone. The move waits, as it must, and so do later moves from that home.
 
-**Test.** `moves::a_slot_that_cannot_leave_for_a_section_in_doubt_goes_on_serving`.
+**Test.** `moves::a_slot_that_cannot_leave_for_a_section_in_doubt_goes_on_serving`. A test in `shipments::` had demanded that half are refused. It is now `a_move_that_is_stuck_closes_its_slot_once_and_the_others_never`.
 
 **Cost.** The leader looks through its locks four times a second meanwhile.

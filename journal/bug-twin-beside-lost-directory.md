@@ -9,5 +9,5 @@ If all have restarted the rule does not apply, so directories that are all put b
 
 **Test.** In `absentees::`: `a_marker_that_has_outlasted_its_directory_exposes_a_twin`, `a_member_that_has_heard_of_the_successor_only_from_the_view_exposes_a_twin`, and `directories_that_are_all_put_back_on_purpose_go_on`.
 
-**Cost.** One more field in the note (disk format 19) and in accounts. Each member writes its marker when any member restarts, on a thread of its own. A machine that dies before that write knows no more than it did.
+**Cost.** One more field in the note (disk format 19; a note of 18 is still read) and in accounts. Each member writes its marker when any member restarts, on a thread of its own. A machine that dies before that write knows no more than it did.
 A member that was away while all other directories were put back can hold up a later recovery election, until all members have restarted.

@@ -91,7 +91,9 @@ pub fn write(path: &Path, note: &Note) -> io::Result<()> {
 
 fn parse(bytes: &[u8]) -> Option<Note> {
     let (body, checksum) = bytes.split_last_chunk()?;
-    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Some(message::decode(body).ok()?.0))?
+    // A note of format 18 lacks the last field, which then reads as zero.
+    let padded = [body, &[0]].concat();
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Some(message::decode(&padded).ok()?.0))?
 }
 
 /// Makes a file's entry in its directory durable.
@@ -122,6 +124,19 @@ mod tests {
             damaged[at] ^= 1;
             assert_eq!((parse(&damaged), parse(&bytes[..at])), (None, None));
         }
+    }
+
+    #[test]
+    fn a_note_of_format_18_is_read() {
+        let Note { history, added, root_changed_at, root_members, restore_mark, leavers, milestone, .. } =
+            note(&[3]);
+        let mut bytes = Vec::new();
+        message::encode(
+            &(history, added, root_changed_at, root_members, restore_mark, leavers, milestone),
+            &mut bytes,
+        );
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        assert_eq!(parse(&bytes), Some(note(&[3])));
     }
 
     #[test]

@@ -63,7 +63,7 @@ fn a_try_in_doubt_on_another_slot_does_not_hold_up_a_move() {
 }
 
 #[test]
-fn a_move_that_is_stuck_leaves_its_slot_open_for_half_the_time_and_the_others_always() {
+fn a_move_that_is_stuck_closes_its_slot_once_and_the_others_never() {
     let (mut world, a, b) = stage();
     let in_doubt = write_both(&mut world, a);
     world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
@@ -75,7 +75,7 @@ fn a_move_that_is_stuck_leaves_its_slot_open_for_half_the_time_and_the_others_al
         assert_eq!(try_once(&mut world, b, |it| put(it, STAYS, 1)), Ok(()));
         committed += u32::from(try_once(&mut world, b, |it| put(it, Z, 1)).is_ok());
     }
-    assert!((30..70).contains(&committed), "{committed}");
+    assert!((85..100).contains(&committed), "{committed}");
 }
 
 #[test]
