@@ -157,6 +157,22 @@ fn so_does_one_whose_round_trips_take_over_half_a_second() {
     demand_commit_when_late(700 * MILLI, 3);
 }
 
+/// A home counts as alive for less than a round trip after its last word. The two must not take turns at that for ever.
+#[test]
+fn a_section_at_two_homes_commits_however_their_late_answers_fall() {
+    for late_ms in [450, 600, 700, 850] {
+        let (mut world, a, _) = roomy(3, 2, 0);
+        world.limp(&[a], Limp::Late(late_ms * MILLI));
+        for _ in 0..3 {
+            demand_commit(&mut world, a, 8 * SECOND, async |attempt| {
+                count_up(attempt).await?;
+                attempt.write(Y, &[1])
+            });
+            world.run_for(SECOND);
+        }
+    }
+}
+
 /// Its stamps overtake the bulk. Its small sections do not, and their claims would grow to last as long as that takes.
 #[test]
 fn a_program_whose_small_sections_wait_behind_its_bulk_yields_to_the_others() {

@@ -703,6 +703,7 @@ impl<T> Coordinator<T> {
         self.membership.follow_root(Some(answer.leader), &self.clock);
         let Some(stamp) = answer.stamp else { return self.fence() };
         self.shared.learn_time(stamp);
+        self.stamper.note_round_trip(self.clock.since(answer.asked_at));
         self.lateness.note_stamp(
             self.clock.since(answer.asked_at).saturating_sub(self.router.outbox.backlog.queueing()),
         );

@@ -10,6 +10,7 @@
 //! A stamp also says whether it *spares* the epoch, which is what the [echoes](super::echoes) wait for.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use holdfast_overlay::Tally;
 use holdfast_planted::{Bug, planted};
@@ -38,6 +39,8 @@ pub struct Stamper {
     spared_ask: u64,
     /// As of the ask that is `granted`.
     at_risk: Vec<Epoch>,
+    /// How long that one took.
+    last_round_trip: Duration,
     /// When the last ask counts as lost.
     ask_again_at: Now,
     /// More asks than this are out only if some count as lost.
@@ -86,6 +89,7 @@ impl Stamper {
             granted: None,
             spared_ask: 0,
             at_risk: Vec::new(),
+            last_round_trip: Duration::ZERO,
             ask_again_at: Now::ZERO,
             asks_in_flight,
         }
@@ -169,6 +173,15 @@ impl Stamper {
     pub fn floor(&self, has_waiters: bool) -> Option<Time> {
         let held_back = self.granted.filter(|_| has_waiters).map(|granted| granted.stamp);
         self.asks.front().map(|ask| ask.floor).into_iter().chain(held_back).min()
+    }
+
+    #[inline]
+    pub fn last_round_trip(&self) -> Duration {
+        self.last_round_trip
+    }
+
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.last_round_trip = took;
     }
 
     /// When the oldest ask was sent that is still out.
