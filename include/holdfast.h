@@ -47,7 +47,8 @@ const char *hf_last_error(void);
 /* "HF_OK", "HF_CONFLICT" and so on. */
 const char *hf_status_name(hf_status status);
 
-/* Waits up to 10 s for the cluster. End all sections before hf_detach. */
+/* Waits up to 10 s for the cluster. HF_UNAVAILABLE also if the outcomes of past programs have
+ * filled a node's memory. End all sections before hf_detach. */
 hf_status hf_attach(const char *cluster_file, hf_space **space);
 void hf_detach(hf_space *space);
 /* The longest that any one call waits. 10,000 unless set. hf_run, hf_call and hf_each_* have it for

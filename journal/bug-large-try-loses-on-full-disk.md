@@ -1,11 +1,17 @@
-# large-try-loses-on-full-disk: a section over many homes can keep losing at full logs
+# large-try-loses-on-full-disk: a section over many homes is slow at full logs
 
-**This is open.**
+**It is no longer starved. That it is slow is open.**
 
-**How it showed.** On disks that the data has filled, and that write checkpoints slowly, a section over many homes loses again and again while smaller ones commit. It gives no wrong answer, and commits once the load eases or the disks have room.
+**How it showed.** On disks that the data has filled, and that write checkpoints slowly, a section over many homes lost again and again while smaller ones committed. In three simulated runs of four it did not commit once in 150 s.
 
-**Cause.** A write that waits for the log has no place in line. The section needs room at all its homes at once, and retries ever more slowly, so the small ones have taken each bit of room before it is back.
+**Cause.** A write that waited for the log had no place in line. The section needs room at all its homes at once, and retries ever more slowly, so the small ones had taken each bit of room before it was back.
 
-**What we tried.** Nothing new. [Earlier attempts](room.md#a-review) with the back-off made it rarer. A cure needs a line for the log's room, across the nodes of all those homes.
+**Fix, as far as it goes.** Each node remembers the oldest such section that its log has turned away, and after half a second makes younger writers wait until it has committed. In the same four runs it then committed about once for each round of checkpoints, which took 12 s.
 
-**Test.** `room::a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full`, in the simulator's suite. It is expected to fail.
+We first kept only its own room free, and let the others have the rest. That hardly helped, since they filled the followers' logs.
+
+**Why the rest is open.** A section gets its place only once the room is gone. So the next one waits for the next round, while the small ones share all the rest of that round's room.
+
+**Test.** `room::a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs`, in the simulator's suite. The open part: `room::a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full` demands five commits in 30 s, and is expected to fail.
+
+**Cost.** Where a log has been full for half a second, younger writers at that node also wait for that section's next try, for up to 2.5 s if it never comes, and for up to 20 s if it keeps losing elsewhere.

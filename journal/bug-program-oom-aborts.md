@@ -1,15 +1,15 @@
 # program-oom-aborts: a program that runs out of memory in the library is aborted
 
-**Fixed for the packing of a commit. Open for the rest.**
+**Fixed for the large copies. Open for small allocations.**
 
-**How it shows.** A process with a limit on its memory commits a large try, or reads a large range. It ends with "memory allocation failed". Nothing wrong is saved: to the cluster it has died.
+**How it showed.** A process with a limit on its memory committed a large try, or read a large range. It ended with "memory allocation failed". Nothing wrong was saved: to the cluster it had died.
 
-**Cause.** Rust's collections abort when they cannot grow. Only the write buffer asked first.
+**Cause.** Rust's collections abort when they cannot grow. What a try reads, and the copies on the way to the network, are allocated on the library's I/O threads, which cannot fail one try.
 
-**Fix, as far as it goes.** The buffer into which a commit is packed is asked for too, and the try fails as `HF_INVALID`, with nothing sent.
+**Fix, as far as it goes.** The try asks the system first, whenever a step may take a mebibyte or more: before a fetch, as its writes grow, and before it packs and sends a commit. A read that finds no room lets go of what the try has fetched, and goes on. Otherwise the try fails as `HF_INVALID`, with nothing sent. `Array::to_vec` asks for its copy.
 
-**Why the rest is open.** What a try reads, and the copies on the way to the network, are allocated on the library's I/O threads, for all sections at once. Each would need a way to fail one try. That was not tried, and small allocations would still abort.
+**Why the rest is open.** Every message, table and future allocates a little, and stable Rust offers no way to fail most of those. Another thread can also take the room between the question and its use.
 
-**Test.** `a_commit_that_the_process_has_no_room_to_pack_is_refused`. The open part: `a_read_that_the_process_has_no_room_for_does_not_end_it`, which is expected to fail.
+**Test.** In the C interface's `c.rs`: `a_commit_that_the_process_has_no_room_to_pack_is_refused`, `..._to_send_is_refused`, `adds_that_the_process_has_no_room_for_are_refused`, `a_read_that_the_process_has_no_room_for_does_not_end_it` and `a_read_lets_go_of_what_it_has_fetched_when_the_process_is_short_of_room`. In Rust, `a_copy_of_an_array_that_the_process_has_no_room_for_is_refused`. The open part: `a_small_write_in_a_process_that_has_no_room_at_all_does_not_end_it`, which is expected to fail.
 
-**Cost.** None.
+**Cost.** Two system calls for each half mebibyte of a large try, or each 4 MiB of one long read. The question is for the worst case, and ignores what the allocator holds free. So near a hard limit, a try may be refused that would just have fitted.

@@ -1,13 +1,15 @@
 # start-exceeds-memory: a node loaded more than its memory limit
 
-**How it showed.** A node that was started with less memory than its data needs aborted, or was killed, with no word of why. The row also names a follower's [replay](bug-replay-peak.md) and a [repair](bug-repair-memory.md).
+**How it showed.** A node that was started with less memory than its data needs aborted, or was killed, with no word of why. After a first fix it still aborted under a hard limit of 64 MiB. Just short of enough it said "cannot start a thread", with no figure. The row also names a follower's [replay](bug-replay-peak.md), a [repair](bug-repair-memory.md), and the [caps](bug-caps-exceed-budget.md).
 
-**Cause.** A start counted nothing.
+**Cause.** A start counted nothing. The first fix counted pages, and asked the allocator now and then for 48 MiB. But any allocation can be the one that fails, and Rust then aborts.
 
-**Fix.** A start counts each page before it allocates it, since one entry can bring a gigabyte. Past the limit less half the budget it drops further pages and only counts them. The node then exits with the limit that would do, and its files are as they were. Under limits of a few hundred MiB a real node still aborted before that count was reached, for its buffers. So past the sizing rule it also stops once the allocator has no 48 MiB to spare. With 700 MiB of data it then gave its message under every limit that we tried from 128 to 800 MiB. Under 64 MiB it still aborts.
+**Fix.** A start counts each page before it allocates it, since one entry can bring a gigabyte. Past the limit less half the budget it drops further pages and only counts them. The node then exits with the limit that would do, and its files are as they were.
 
-Memory is still counted and not measured. The caps on messages, calls and streams are no parts of the budget, so a running node that reached all of them at once could still run out. That would not recur at its start.
+The questions to the allocator are gone. When it fails, at a start or later, the node replaces its process with one that keeps no page and only counts, and that one gives the message. If even that finds no memory, a fixed message gives the rule. Room for the threads' stacks is asked for before they start.
 
-**Test.** `starts::a_node_whose_data_cannot_fit_says_how_much_it_needs_and_starts_with_that`, in the simulator's `bounds`, and the test in the server's `ration.rs`.
+A cgroup refuses nothing, and kills instead. There only the count protects a start. That was not tried.
 
-**Cost.** A node whose `--memory-limit`, or default share of its machine, is below its data no longer starts, even if the machine could have held it. The figure that it names may be too high, by pages that its log writes and frees again.
+**Test.** `starts::a_node_whose_data_cannot_fit_says_how_much_it_needs_and_starts_with_that`, in the simulator's `bounds`, fails if the count is taken out. The three tests of `commands/memory.rs` run real nodes under hard limits from 16 MiB on, and fail without the second fix.
+
+**Cost.** A node whose `--memory-limit`, or default share of its machine, is below its data no longer starts, even if the machine could have held it. The figure that it names includes 128 MiB for what is not counted, and may be too high by pages that its log writes and frees again. A running node that is refused memory reads its directory once more before it exits. Each allocation has one more comparison.

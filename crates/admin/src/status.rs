@@ -329,7 +329,11 @@ fn impairments(status: &NodeStatus) -> Option<String> {
     if status.disk_low {
         impairments.push("its disk is nearly full".into());
     }
-    let Fullness { memory_percent, disk_percent, unhoused_replicas, .. } = status.fullness;
+    if status.checkpoints_hang {
+        impairments.push("its checkpoint stands still, since its disk does not answer".into());
+    }
+    let Fullness { memory_percent, disk_percent, unhoused_replicas, is_full_of_outcomes, .. } =
+        status.fullness;
     for (what, percent) in [("memory", memory_percent), ("disk", disk_percent)] {
         match percent {
             ..WARN_AT_PERCENT => {}
@@ -340,6 +344,11 @@ fn impairments(status: &NodeStatus) -> Option<String> {
             100.. => impairments
                 .push(format!("its {what} is full, so its homes take no new pages: free some, or add nodes")),
         }
+    }
+    if is_full_of_outcomes {
+        impairments.push(
+            "the outcomes of past programs have filled its memory, so no program can attach or rejoin: give it more".into(),
+        );
     }
     if unhoused_replicas > 0 {
         impairments

@@ -11,6 +11,7 @@ mod force;
 mod give_up;
 mod init;
 mod inspect;
+mod last_resort;
 mod logging;
 mod node;
 mod options;
@@ -27,7 +28,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: last_resort::Allocator = last_resort::Allocator;
 
 const EXAMPLES: &str = "\
 Examples:

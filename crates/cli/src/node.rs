@@ -11,6 +11,7 @@ use holdfast_admin::local::tie_to_starter;
 use holdfast_node::Ending;
 use holdfast_wire::NodeId;
 
+use crate::last_resort;
 use crate::options::{ClusterOption, parse_size};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,12 +63,19 @@ pub struct Args {
     /// Serve this node's Prometheus metrics at http://ADDRESS/metrics, to anyone who can reach it
     #[arg(long, value_name = "IP:PORT", requires = "id")]
     metrics: Option<SocketAddr>,
+    /// The system has refused this node memory: only say how much it needs
+    #[arg(long, hide = true)]
+    only_weigh: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     // Asked now, since later the file may have been replaced, and it is the new one that a restart must run.
     let program = std::env::current_exe()?;
     let Some(id) = args.id else { return run_all(&program, &args) };
+    match args.only_weigh {
+        false => last_resort::run_again_with("--only-weigh"),
+        true => last_resort::give_up(),
+    }
     let server = holdfast_node::Server::start(holdfast_node::Options {
         cluster_file: args.cluster.path.clone(),
         id,
@@ -78,6 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         memory_limit_bytes: args.memory_limit,
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,
+        only_weighs: args.only_weigh,
     })?;
     if let Some(address) = args.metrics {
         let address =

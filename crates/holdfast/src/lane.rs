@@ -316,6 +316,18 @@ impl Drop for LanePort {
 }
 
 impl Port for LanePort {
+    /// Not by way of the allocator, which might keep the memory for this thread.
+    fn has_spare_memory(&self, bytes: usize) -> bool {
+        use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the system chooses the place, and nothing but the unmapping uses it.
+        unsafe {
+            mmap_anonymous(std::ptr::null_mut(), bytes, access, MapFlags::PRIVATE)
+                .and_then(|place| munmap(place, bytes))
+                .is_ok()
+        }
+    }
+
     fn now(&self) -> Now {
         uptime().saturating_sub(self.lane.origin)
     }

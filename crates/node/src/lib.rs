@@ -22,7 +22,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use holdfast_server::node::TooLittleMemory;
 use holdfast_transport::{ClusterFileError, EndpointError};
 use holdfast_wire::NodeId;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -53,6 +52,8 @@ pub struct Options {
     /// What the log aims to stay under. `None`: 2.5 or 4 times the data, at least 256 MiB. Either yields to the
     /// disk's size.
     pub log_limit_bytes: Option<u64>,
+    /// The system has refused the node memory. So its start keeps no page, and fails with [`Error::Memory`].
+    pub only_weighs: bool,
 }
 
 /// Why a node could not start, or had to stop. Each message says what the operator should do.
@@ -75,14 +76,19 @@ pub enum Error {
         /// What is wrong with it.
         cause: holdfast_storage::Error,
     },
-    /// The directory holds more than the node's memory limit allows.
+    /// The directory holds more than the node's memory limit allows, or the system has refused it memory.
     #[error(
-        "the data in this node's directory needs up to {} MiB of memory, and its limit is {} MiB. Nothing is lost: start it with that \
-         much, and raise --memory-limit if that is set",
-        .0.needed_bytes.div_ceil(1 << 20),
-        .0.limit_bytes >> 20
+        "this node has too little memory: with the data in its directory it needs up to {} MiB, and {}. Nothing is lost: start it \
+         with that much, and with --memory-limit no lower if that is set",
+        needed_bytes.div_ceil(1 << 20),
+        limit_bytes.map_or("the system has refused it more".into(), |bytes| format!("its limit is {} MiB", bytes >> 20))
     )]
-    Memory(TooLittleMemory),
+    Memory {
+        /// What would do.
+        needed_bytes: u64,
+        /// Its own limit, if that is what stopped it.
+        limit_bytes: Option<u64>,
+    },
     /// A node with this number answers at this address, on another machine.
     #[error("node {0} is running already, at {1}, which is not this machine. Check --id")]
     RunsElsewhere(NodeId, String),

@@ -4,10 +4,26 @@ use std::fs;
 use std::path::Path;
 
 use holdfast_wire::layout::NodeInfo;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use rustix::process::{Resource, getrlimit};
 
 /// Left to the kernel and to programs.
 const MACHINES_SPARE_ONE_IN: u64 = 16;
+/// What no count sees: stacks, storage's buffers, and the steps in which the allocator grows.
+pub(crate) const PROCESS_BYTES: u64 = 128 << 20;
+/// The stacks of the disk's four threads, two helpers and the metrics' server, and a little to start them with.
+const THREADS_BYTES: usize = 7 * (2 << 20) + (1 << 20);
+
+/// A thread that finds no memory fails as it does for a limit on processes, or aborts once it runs. So this is asked first.
+pub(crate) fn has_room_for_threads() -> bool {
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the system chooses the place, and nothing but the unmapping uses it.
+    unsafe {
+        mmap_anonymous(std::ptr::null_mut(), THREADS_BYTES, access, MapFlags::PRIVATE)
+            .and_then(|place| munmap(place, THREADS_BYTES))
+            .is_ok()
+    }
+}
 
 /// `None` if nothing tells. The machine and the cgroups are taken to be shared evenly with the other `nodes` on it.
 pub(crate) fn default_limit_bytes<'a>(

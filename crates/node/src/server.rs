@@ -69,6 +69,7 @@ impl Server {
             memory_limit_bytes,
             memory_budget_bytes,
             log_limit_bytes,
+            only_weighs,
         } = options;
         let began = Instant::now();
         let mut cluster = ClusterFile::load(&cluster_file)?;
@@ -107,24 +108,35 @@ impl Server {
         let serving = (0..).zip(&nodes).filter(|(id, _)| !cluster.removed.contains(id)).map(|(_, node)| node);
         let memory_limit_bytes = memory_limit_bytes.or_else(|| memory::default_limit_bytes(me, serving));
         config.limit_memory(memory_limit_bytes, memory_budget_bytes);
-        let mut restore = Restore::new(config);
+        let budget_bytes = config.memory_budget_bytes;
+        let mut restore = if only_weighs { Restore::weighing(config) } else { Restore::new(config) };
         let limits = holdfast_storage::Config { log_limit_bytes, ..Default::default() };
         let storage = RealDisk::open(&dir)
             .and_then(|disk| Storage::open(disk, identity, limits, &mut restore))
             .map_err(|cause| Error::Storage { dir: dir.clone(), cause })?;
-        let mut node = restore.finish(uptime()).map_err(Error::Memory)?;
+        let needed_bytes = restore.needed_bytes() + memory::PROCESS_BYTES;
+        let lack = |limit_bytes| Error::Memory { needed_bytes, limit_bytes };
+        if only_weighs {
+            return Err(lack(None));
+        }
+        let mut node = restore.finish(uptime()).map_err(|it| lack(Some(it.limit_bytes)))?;
         if cluster.salvage {
             node.begin_salvage();
         }
 
         let mut endpoint = Endpoint::listen(&cluster, id)?;
+        endpoint.limit_outgoing(budget_bytes);
         endpoint.set_history(&node.note().history);
         endpoint.set_process(node.process());
         let has_cells = cluster.layout.cells > 0;
         endpoint.set_punctual(has_cells);
         let meter = storage.meter.clone();
         let metrics = Metrics::new(meter.clone());
+        if !memory::has_room_for_threads() {
+            return Err(lack(None));
+        }
         let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
+        let helpers = Helpers::start()?;
         let start_ms = began.elapsed().as_millis();
         tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, memory_limit_bytes, "listening");
         Ok(Server {
@@ -132,7 +144,7 @@ impl Server {
             endpoint,
             pacer: (!has_cells).then(|| Pacer::new(&cluster.layout)),
             disk,
-            helpers: Helpers::start()?,
+            helpers,
             dir,
             id,
             note: note_file,

@@ -70,6 +70,8 @@ pub struct Setup {
     pub gives_notice: bool,
     /// The size of a compute node's cache.
     pub cache_bytes: usize,
+    /// None: the real bound on a compute node's records of its own tries.
+    pub most_record_bytes: Option<usize>,
     /// All compute nodes have one cache, as the lanes of one process do.
     pub shares_cache: bool,
     /// With cells: compute node N takes node N's machine for its own.
@@ -106,6 +108,7 @@ impl Setup {
             ages_prepares: true,
             gives_notice: true,
             cache_bytes: 1 << 20,
+            most_record_bytes: None,
             shares_cache: false,
             shares_machines: false,
             pause_per_packet: 0,

@@ -10,6 +10,7 @@ mod give_up;
 mod identity;
 mod init;
 mod load;
+mod memory;
 mod mistakes;
 mod resize;
 mod status;

@@ -53,6 +53,11 @@ pub trait Port {
         0
     }
 
+    /// Whether the system would give the process so much more memory.
+    fn has_spare_memory(&self, _bytes: usize) -> bool {
+        true
+    }
+
     /// Memory for a new section: what [`Port::keep_scratch`] was last given on this thread, if the port keeps it.
     fn take_scratch(&mut self) -> Scratch {
         Scratch::default()

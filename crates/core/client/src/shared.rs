@@ -35,6 +35,7 @@ pub struct Shared {
     latest: AtomicU64,
     tries: AtomicU64,
     shut_out: AtomicBool,
+    full_of_records: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
     root_heard_at: Mutex<Now>,
@@ -111,6 +112,7 @@ impl Shared {
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
             shut_out: AtomicBool::new(false),
+            full_of_records: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             root_heard_at: Mutex::new(Now::ZERO),
             asleep_at: Mutex::new(Now::ZERO),
@@ -139,6 +141,15 @@ impl Shared {
     /// The first name of the history that the program has attached to, or 0.
     pub fn origin(&self) -> u64 {
         self.cache.history.origin()
+    }
+
+    /// It has no epoch, and asks for none until it may forget some of its [records](crate::Config::most_record_bytes).
+    pub fn is_full_of_records(&self) -> bool {
+        self.full_of_records.load(Relaxed)
+    }
+
+    pub(super) fn set_full_of_records(&self, is_full: bool) {
+        self.full_of_records.store(is_full, Relaxed);
     }
 
     pub(super) fn set_shut_out(&self, shut_out: bool) {

@@ -146,4 +146,6 @@ pub struct Fullness {
     pub unhoused_replicas: u32,
     /// How large a further replica could be, at least.
     pub free_pages: u64,
+    /// What it keeps of the programs that have run has taken it past its memory limit, so the root admits no more of them.
+    pub is_full_of_outcomes: bool,
 }

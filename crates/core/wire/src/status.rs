@@ -48,6 +48,8 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// Its disk is nearly full.
     pub disk_low: bool,
+    /// A checkpoint has long been waiting for its disk.
+    pub checkpoints_hang: bool,
     /// How near its data is to what its memory and its disk can hold.
     pub fullness: Fullness,
     /// How it is worse than its peers just now.

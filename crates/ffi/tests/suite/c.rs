@@ -60,8 +60,33 @@ fn a_commit_that_the_process_has_no_room_to_pack_is_refused() {
 fn a_read_that_the_process_has_no_room_for_does_not_end_it() {
     let cluster = Cluster::start(1, 2);
     let binary = compile_c(&cluster, "memory");
+    run(&cluster, &binary, &["no_room_for_what_is_read"]);
+}
+
+#[test]
+fn a_read_lets_go_of_what_it_has_fetched_when_the_process_is_short_of_room() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "memory"), &["room_for_a_part_of_what_is_read"]);
+}
+
+#[test]
+fn a_commit_that_the_process_has_no_room_to_send_is_refused() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "memory"), &["no_room_to_send_a_commit"]);
+}
+
+#[test]
+fn adds_that_the_process_has_no_room_for_are_refused() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "memory"), &["no_room_for_many_adds"]);
+}
+
+#[test]
+fn a_small_write_in_a_process_that_has_no_room_at_all_does_not_end_it() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile_c(&cluster, "memory");
     known_issue("program-oom-aborts", "memory allocation of", || {
-        run(&cluster, &binary, &["no_room_for_what_is_read"]);
+        run(&cluster, &binary, &["no_room_at_all"]);
     });
 }
 

@@ -7,7 +7,7 @@ use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 
 use super::handle::{Contents, Handle, whole};
 use super::{array, map, queue};
-use crate::{Addr, AsyncSection, Plain, Ptr, Result, Section, block_on, fingerprint};
+use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on, fingerprint};
 
 /// Declares a handle type that can itself be stored in the space.
 macro_rules! handle {
@@ -116,40 +116,41 @@ impl<T: Plain> Array<T> {
     }
 
     operations! {
-        /// `len` zeroed elements. They cost nothing until they are written.
-        fn create | create_async(section, len: usize) -> Self {
-            array::create(section, size_of::<T>(), len as u64).await.map(Self::wrap)
-        }
+           /// `len` zeroed elements. They cost nothing until they are written.
+           fn create | create_async(section, len: usize) -> Self {
+               array::create(section, size_of::<T>(), len as u64).await.map(Self::wrap)
+           }
 
-        /// A new array that holds a copy of `elements`.
-        fn from_slice | from_slice_async(section, elements: &[T]) -> Self {
-            let array = Self::create_async(section, elements.len()).await?;
-            array.write_async(section, 0, elements).await.map(|()| array)
-        }
+           /// A new array that holds a copy of `elements`.
+           fn from_slice | from_slice_async(section, elements: &[T]) -> Self {
+               let array = Self::create_async(section, elements.len()).await?;
+               array.write_async(section, 0, elements).await.map(|()| array)
+           }
 
-        /// Replaces one element.
-        fn set | set_async(&self, section, index: usize, value: &T) -> () {
-            section.store(self.at(index)?, value)
-        }
+           /// Replaces one element.
+           fn set | set_async(&self, section, index: usize, value: &T) -> () {
+               section.store(self.at(index)?, value)
+           }
 
-        /// Replaces the elements from `start` on.
-        fn write | write_async(&self, section, start: usize, from: &[T]) -> () {
-            section.write(self.locate(start, from.len())?, bytemuck::cast_slice(from))
-        }
+           /// Replaces the elements from `start` on.
+           fn write | write_async(&self, section, start: usize, from: &[T]) -> () {
+               section.write(self.locate(start, from.len())?, bytemuck::cast_slice(from))
+           }
 
-        /// A copy of every element.
-        fn to_vec | to_vec_async(&self, section) -> Vec<T> {
-            // Fetching first refuses a damaged length before it can exhaust this process's memory.
-            section.prefetch(&[self.range()]).await?;
-            let mut elements = vec![T::zeroed(); self.len()];
-            self.read_async(section, 0, &mut elements).await.map(|()| elements)
-        }
+           /// A copy of every element.
+           fn to_vec | to_vec_async(&self, section) -> Vec<T> {
+               // Fetching first refuses a damaged length before it can exhaust this process's memory.
+               section.prefetch(&[self.range()]).await?;
+    let mut elements = bytemuck::try_zeroed_vec(self.len())
+                   .map_err(|()| Error::Invalid("this process has no memory for a copy of the array".into()))?;
+               self.read_async(section, 0, &mut elements).await.map(|()| elements)
+           }
 
-        /// Frees the elements.
-        fn destroy | destroy_async(&self, section) -> () {
-            array::destroy(section, &self.0).await
-        }
-    }
+           /// Frees the elements.
+           fn destroy | destroy_async(&self, section) -> () {
+               array::destroy(section, &self.0).await
+           }
+       }
 }
 
 handle! {

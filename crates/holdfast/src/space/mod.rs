@@ -395,8 +395,15 @@ impl Attachment {
     }
 
     fn unavailable(&self, group: GroupId) -> Error {
+        if group == GroupId::Root && self.lanes().any(|lane| lane.shared.is_full_of_records()) {
+            return Error::Unavailable(
+                "this process has been fenced so often that the records of its tries fill their share of its memory. It \
+                 rejoins once the oldest are two days old, or when it is started again"
+                    .into(),
+            );
+        }
         let mut why = format!(
-            "{group} did not answer within the timeout; `holdfast status` shows which nodes are down"
+            "{group} did not answer within the timeout; `holdfast status` shows which nodes are down or full"
         );
         if self.lanes().any(|lane| lane.counters().dials_out_of_files > 0) {
             why.push_str(". This process has also run out of files for its connections (ulimit -Hn)");

@@ -8,6 +8,7 @@ mod dropped;
 mod faults;
 mod files;
 mod forks;
+mod memory;
 mod rules;
 
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -140,12 +140,13 @@ impl World {
         clock: Clock,
     ) -> Compute {
         let local_node = self.setup.shares_machines.then(|| number as u32 % self.nodes().end);
-        let config = Config {
+        let mut config = Config {
             local_node,
             purpose,
             added: self.filed.clone(),
             ..Config::new(self.setup.layout.clone(), format!("c{number}"))
         };
+        config.most_record_bytes = self.setup.most_record_bytes.unwrap_or(config.most_record_bytes);
         let coordinator = Coordinator::new(config, cache.clone(), clock.read(self.now));
         let (shared, books) = (coordinator.shared(), self.books.clone());
         let mut others = self.computes.iter().filter_map(|(_, it)| it.as_ref());

@@ -8,10 +8,10 @@ mod starts;
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
-use holdfast_client::{Failure, Mode, Try};
+use holdfast_client::{Failure, Mode, Try, send_call};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
-use holdfast_wire::message::{HomeRequest, ReplicaBody};
+use holdfast_wire::message::{HomeRequest, MAX_CALL_BYTES, ProcedureId, ReplicaBody};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
 
@@ -275,4 +275,41 @@ fn a_replica_that_catches_up_holds_its_data_once() {
         (data_bytes..data_bytes * 13 / 10 + (128 << 10)).contains(&bytes),
         "{bytes} bytes for {data_bytes} of data"
     );
+}
+
+const SMALL_BUDGET_BYTES: isize = 1 << 20;
+
+/// What a leader gains from 20 MiB of calls that no executor has taken yet.
+fn weigh_waiting_calls() -> isize {
+    let [idle, busy] = [0, 320].map(|calls| {
+        let setup = Setup { memory_budget_bytes: SMALL_BUDGET_BYTES as usize, ..Setup::new(3, 1, 3) };
+        let mut world = World::new(setup, 1);
+        assert!(world.run_until(20 * SECOND, |world| world.is_whole() && world.has_preferred_leaders()));
+        let peer = joined(&mut world);
+        for _ in 0..calls {
+            world.spawn(peer, async |mut program| {
+                let (shared, input) = (program.shared(), vec![0; MAX_CALL_BYTES].into());
+                _ = send_call(&mut program, &shared, ProcedureId(1), 0, input, Vec::new(), || {}).await;
+            });
+        }
+        world.run_for(50 * MILLI);
+        world.kill(peer, Death::Killed);
+        let leader = world.leader(GroupId::Home(0)).unwrap();
+        weigh(&mut world, Peer::Node(leader))
+    });
+    busy - idle
+}
+
+#[test]
+fn a_small_node_lets_few_calls_wait() {
+    let bytes = weigh_waiting_calls();
+    assert!((SMALL_BUDGET_BYTES..5 * SMALL_BUDGET_BYTES).contains(&bytes), "{bytes} bytes");
+}
+
+#[test]
+fn the_calls_that_wait_are_within_the_budget() {
+    let bytes = weigh_waiting_calls();
+    holdfast_known::known_issue("caps-exceed-budget", "beyond the budget", || {
+        assert!(bytes <= SMALL_BUDGET_BYTES, "{bytes} bytes are beyond the budget");
+    });
 }

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk};
@@ -134,10 +133,25 @@ fn room_that_a_home_has_freed_goes_to_another_only_once_a_start_would_not_need_i
 /// Node 2 leads neither home, and its log is written as ever.
 #[test]
 fn a_followers_checkpoint_that_hangs_keeps_no_freed_room_from_another_home() {
+    grow_into_freed_room_while_checkpoints_hang_at(2);
+}
+
+/// Node 1 leads the home that grows. Once it has been started again, it catches up.
+#[test]
+fn nor_does_a_leaders() {
+    let mut world = grow_into_freed_room_while_checkpoints_hang_at(1);
+    assert!(world.node(1).unwrap().status(false).checkpoints_hang);
+    world.run_for(3 * SECOND);
+    world.kill(Peer::Node(1), Death::Killed);
+    assert_starts_within(&mut world, 1, 256 * PAGES_PER_RUN, World::is_whole);
+    world.demand_agreement(5 * SECOND);
+}
+
+fn grow_into_freed_room_while_checkpoints_hang_at(node: NodeId) -> World {
     let (mut world, peer) = cluster(2, 256 * PAGES_PER_RUN);
     touch(&mut world, peer, 0, 0..248, 8);
     checkpoint(&mut world, 0);
-    world.stall_checkpoints(2);
+    world.stall_checkpoints(node);
     free(&mut world, peer, 0, 0..120);
     world.run_for(6 * SECOND);
     let runs = runs_of(&world, 1, 0..120);
@@ -152,10 +166,11 @@ fn a_followers_checkpoint_that_hangs_keeps_no_freed_room_from_another_home() {
         }
     });
     let has_grown = world.run_until(30 * SECOND, |world| {
-        let replicas = world.node(1).unwrap().status(false).replicas;
+        let replicas = world.node(3 - node).unwrap().status(false).replicas;
         replicas.iter().any(|it| it.group == GroupId::Home(1) && it.pages > 0)
     });
-    known_issue("hung-checkpoint-withholds", "still waits", || assert!(has_grown, "the write still waits"));
+    assert!(has_grown, "the write still waits: {}", world.describe());
+    world
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
-use holdfast_sim::{MILLI, SECOND, Setup, World, load, spread};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load, spread};
 use holdfast_storage::Disk;
 use holdfast_wire::message::{HomeRequest, ReplicaBody, RootRequest};
 use holdfast_wire::room::Fullness;
@@ -370,10 +370,10 @@ fn a_backlog_never_takes_the_room_that_trimming_needs() {
     }
 }
 
-/// The disks are full and slow, and small sections take each bit of room that a checkpoint frees.
-#[test]
-fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
-    let setup = Setup { stream_bytes_per_s: 100 << 10, ..Setup::new(3, 6, 3) };
+/// The disks are full and slow, and small sections take each bit of room that a checkpoint frees. Returns whether a large one commits
+/// five times within `limit`.
+fn commits_over_all_homes_beside_small_ones(stream_bytes_per_s: u64, limit: Micros) -> bool {
+    let setup = Setup { stream_bytes_per_s, ..Setup::new(3, 6, 3) };
     let (mut world, a, b) = with_disks_of(2 << 20, setup);
     world.oracle = None;
     fill(&mut world, a, 0, 8);
@@ -395,10 +395,21 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
             assert_eq!(run(&program, Mode::Writing, spread_out).await, Ok(()));
         }
     });
-    let is_done = world.run_until(30 * SECOND, |_| large.is_done());
+    world.run_until(limit, |_| large.is_done())
+}
+
+#[test]
+fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
+    let is_done = commits_over_all_homes_beside_small_ones(100 << 10, 30 * SECOND);
     holdfast_known::known_issue("large-try-loses-on-full-disk", "has not committed", || {
         assert!(is_done, "it has not committed five times in 30 s")
     });
+}
+
+/// A round of checkpoints takes these disks 12 s.
+#[test]
+fn a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs() {
+    assert!(commits_over_all_homes_beside_small_ones(107 << 10, 200 * SECOND));
 }
 
 /// Programs write and free at random, twice what fits, while nodes restart. No seed may end where an operator is needed.

@@ -11,9 +11,12 @@ use holdfast_wire::time::Time;
 use smallvec::SmallVec;
 
 use super::reading::{MAX_FETCH_BYTES, covering};
-use super::{Mode, OUT_OF_MEMORY, State, TOO_LARGE, Try};
+use super::{Mode, OUT_OF_MEMORY, PAGE_RECORD_BYTES, State, TOO_LARGE, Try};
 use crate::buffers::write_buffer::{Page, runs};
 use crate::port::{self, Commit, Done, Failure, News, Note, Port, STAMP_LIFE, Shares, Task, Whose};
+
+/// Of a commit's ops: as prepares, and as frames in a buffer that may double.
+const COPIES_ON_THE_WAY: usize = 3;
 
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {
@@ -103,6 +106,9 @@ impl<P: Port> Try<P> {
         if self.this.writes.zeroed().next().is_some() {
             self.this.slot_map = self.this.slot_map.as_of(Time::MAX, &self.shared.slot_map());
         }
+        self.check_memory(
+            (self.this.reads.page_count() + self.this.writes.page_count()) * PAGE_RECORD_BYTES,
+        )?;
         let kept = self.lines_to_keep();
         // Nothing more will be read, and that memory is warm.
         self.this.reads.drop_pieces();
@@ -112,6 +118,7 @@ impl<P: Port> Try<P> {
             return Err(TOO_LARGE);
         }
         let ops = ops.into_packed();
+        self.check_memory(COPIES_ON_THE_WAY * ops.len())?;
         if self.history.failed_tries > 0 {
             self.claim_blind_writes().await?;
         }

@@ -46,7 +46,11 @@ const MAX_BUFFER_BYTES: usize = 1 << 30;
 const PROMISED_WRITE_BYTES: usize = 16 << 20;
 const TOO_LARGE: Failure = Failure::Invalid("the section writes too much; split it into smaller ones");
 const OUT_OF_MEMORY: Failure =
-    Failure::Invalid("this process has no memory for the section's writes; split it into smaller ones");
+    Failure::Invalid("this process has no memory for the section; split it into smaller ones");
+/// Before a step that takes more memory than this, a try makes sure that the process can have it, since a refusal would abort.
+const UNCHECKED_BYTES: usize = 1 << 20;
+/// The most that a table takes for one page, just after it has doubled.
+const PAGE_RECORD_BYTES: usize = 256;
 
 /// Whether a section may write, which decides how it reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -419,6 +423,11 @@ impl<P: Port> Try<P> {
         Ok(())
     }
 
+    fn check_memory(&self, bytes: usize) -> Result<(), Failure> {
+        let has_room = bytes <= UNCHECKED_BYTES || self.port.has_spare_memory(bytes + UNCHECKED_BYTES);
+        if has_room { Ok(()) } else { Err(OUT_OF_MEMORY) }
+    }
+
     fn check_write(&mut self, offset: u64, len: u64) -> Result<(), Failure> {
         self.check_range(offset, len)?;
         if self.mode() == Mode::ReadOnly {
@@ -427,9 +436,20 @@ impl<P: Port> Try<P> {
             && self.this.writes.written_bytes() > PROMISED_WRITE_BYTES
         {
             Err(self.fail(TOO_LARGE))
+        } else if self.this.writes.held_bytes() > self.this.writes.checked_bytes + UNCHECKED_BYTES / 2 {
+            self.check_room_for_writes()
         } else {
             Ok(())
         }
+    }
+
+    /// The buffer's lines and its table may each double before the next look.
+    #[cold]
+    fn check_room_for_writes(&mut self) -> Result<(), Failure> {
+        let writes = &mut self.this.writes;
+        writes.checked_bytes = writes.held_bytes();
+        let bytes = writes.held_bytes() + writes.page_count() * PAGE_RECORD_BYTES + UNCHECKED_BYTES;
+        self.check_memory(bytes).map_err(|failure| self.fail(failure))
     }
 
     fn check_range(&mut self, offset: u64, len: u64) -> Result<(), Failure> {

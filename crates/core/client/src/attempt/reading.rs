@@ -14,7 +14,7 @@ use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::Span;
 use smallvec::SmallVec;
 
-use super::{Mode, Progress, Try};
+use super::{Mode, OUT_OF_MEMORY, PAGE_RECORD_BYTES, Progress, Try, UNCHECKED_BYTES};
 use crate::buffers::read_set::{ALWAYS, Held};
 use crate::buffers::recycle;
 use crate::port::{Failure, Port, Query, Question, Questions, Task};
@@ -128,7 +128,7 @@ impl<P: Port> Try<P> {
         for (offset, into) in
             (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES))
         {
-            self.limit_memory();
+            self.limit_memory(into.len()).map_err(|failure| self.fail(failure))?;
             while !self.read_fetched(offset, into)? {
                 let mut missing = Extents::new();
                 self.find_missing(offset, into.len(), &mut missing);
@@ -160,7 +160,8 @@ impl<P: Port> Try<P> {
         ranges: &[(u64, usize)],
         cacheable: bool,
     ) -> Result<(), Failure> {
-        self.limit_memory();
+        let coming_bytes = ranges.iter().fold(0, |sum, &(_, len)| len.saturating_add(sum));
+        self.limit_memory(coming_bytes.min(MAX_HELD_BYTES / 2))?;
         let (mut room, mut missing) = (MAX_HELD_BYTES / 2, Extents::new());
         for &(offset, len) in ranges {
             self.check_range(offset, len as u64)?;
@@ -170,10 +171,37 @@ impl<P: Port> Try<P> {
         self.fetch(&mut missing, cacheable, None).await
     }
 
-    fn limit_memory(&mut self) {
-        if self.this.reads.held_bytes + self.this.pinned.len() * PAGE_BYTES <= MAX_HELD_BYTES {
-            return;
+    /// Lets go of what the try holds if that is too much, or if the process has no room beside it for what is about to be fetched.
+    #[inline]
+    fn limit_memory(&mut self, coming_bytes: usize) -> Result<(), Failure> {
+        if self.held_bytes() <= MAX_HELD_BYTES && self.has_room_to_fetch(coming_bytes) {
+            return Ok(());
         }
+        self.drop_held();
+        if self.has_room_to_fetch(coming_bytes) { Ok(()) } else { Err(OUT_OF_MEMORY) }
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.this.reads.held_bytes + self.this.pinned.len() * PAGE_BYTES
+    }
+
+    #[inline]
+    fn has_room_to_fetch(&mut self, coming_bytes: usize) -> bool {
+        let bytes = self.held_bytes() + coming_bytes;
+        if bytes <= self.this.reads.checked_bytes + UNCHECKED_BYTES / 2 {
+            return true;
+        }
+        // The buffer and the table may double, and an answer is copied twice on its way.
+        let tables_bytes = self.this.reads.page_count() * PAGE_RECORD_BYTES;
+        let has_room =
+            self.check_memory(bytes + tables_bytes + 2 * coming_bytes.min(MAX_FETCH_BYTES)).is_ok();
+        if has_room {
+            self.this.reads.checked_bytes = bytes;
+        }
+        has_room
+    }
+
+    fn drop_held(&mut self) {
         match self.mode() {
             Mode::Writing => self.this.reads.drop_pieces(),
             Mode::ReadOnly => {

@@ -31,6 +31,8 @@ pub struct ReadSet {
     /// No further line joins with a span that ends before this.
     pub leapt_at: Time,
     pub held_bytes: usize,
+    /// The process was seen to have the memory for the try to hold this much.
+    pub checked_bytes: usize,
 }
 
 struct Page {
@@ -86,6 +88,7 @@ impl Default for ReadSet {
             newest: Time::ZERO,
             leapt_at: Time::ZERO,
             held_bytes: 0,
+            checked_bytes: 0,
         }
     }
 }
@@ -145,6 +148,10 @@ impl ReadSet {
     /// The page's lines that are at hand, and how often it has been fetched from.
     pub fn fetched(&self, page: PageNo) -> (LineMask, u8) {
         self.pages.get(page).map_or((0, 0), |page| (page.fetched(), page.fetches))
+    }
+
+    pub fn page_count(&self) -> usize {
+        self.pages.len()
     }
 
     pub fn read_lines(&self, page: PageNo) -> LineMask {
@@ -304,5 +311,6 @@ impl ReadSet {
         self.gathered.clear();
         self.large.clear();
         self.held_bytes = 0;
+        self.checked_bytes = 0;
     }
 }

@@ -29,6 +29,8 @@ pub struct WriteBuffer {
     zeroed: BTreeMap<PageNo, PageNo>,
     step_bytes: usize,
     written_bytes: usize,
+    /// The process was seen to have memory to spare when the buffer held this much.
+    pub checked_bytes: usize,
 }
 
 #[derive(Default)]
@@ -105,6 +107,7 @@ impl WriteBuffer {
 
     pub fn clear(&mut self) {
         self.written_bytes = 0;
+        self.checked_bytes = 0;
         self.pages.clear();
         recycle(&mut self.store.bytes);
         recycle(&mut self.store.written);
@@ -127,6 +130,10 @@ impl WriteBuffer {
 
     pub fn pages(&self) -> impl Iterator<Item = (PageNo, Page<'_>)> {
         self.pages.iter().filter_map(|(number, entry)| Some((number, self.store.page(entry)?)))
+    }
+
+    pub fn page_count(&self) -> usize {
+        self.pages.len()
     }
 
     pub fn zeroed(&self) -> impl Iterator<Item = Range<PageNo>> {

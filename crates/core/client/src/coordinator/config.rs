@@ -25,6 +25,8 @@ pub struct Config {
     pub purpose: Purpose,
     /// A node on this machine. Matters only in a cluster with cells.
     pub local_node: Option<NodeId>,
+    /// The records of a fenced epoch's last tries are kept for two days. While they take more than this, no further epoch begins.
+    pub most_record_bytes: usize,
     /// Without one, nothing keeps a record of its waits.
     pub slow_log: Option<SlowLog>,
 }
@@ -41,6 +43,7 @@ impl Config {
             stamp_asks_in_flight: 2,
             direct: Direct::WhenLight,
             local_node: None,
+            most_record_bytes: 512 << 20,
             slow_log: None,
         }
     }

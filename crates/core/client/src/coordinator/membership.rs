@@ -202,6 +202,12 @@ impl Membership {
         self.voice.until += 1;
         self.voice.reached = self.shared.latest();
         let view_version = router.view().version;
+        if self.epoch.is_none() && self.shared.cache.history.is_over() {
+            return false;
+        }
+        if self.has_resigned && !router.view().is_fenced(self.last_epoch) {
+            self.tell_root(RootRequest::Leave(self.last_epoch), clock, router);
+        }
         let request = match self.epoch {
             Some(epoch) => {
                 let (readers, open_sections) = open_tries();
@@ -217,7 +223,7 @@ impl Membership {
                     activity: self.shared.tally.take(),
                 })
             }
-            None if self.shared.cache.history.is_over() => return false,
+            None if self.shared.is_full_of_records() => return true,
             None => RootRequest::Join {
                 history: router.view().history.clone(),
                 name: self.name.clone(),
@@ -225,9 +231,6 @@ impl Membership {
                 purpose: self.purpose,
             },
         };
-        if self.has_resigned && !router.view().is_fenced(self.last_epoch) {
-            self.tell_root(RootRequest::Leave(self.last_epoch), clock, router);
-        }
         self.search_for_cluster(&request, clock, router);
         self.tell_root(request, clock, router);
         true

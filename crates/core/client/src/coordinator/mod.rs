@@ -134,7 +134,7 @@ impl<T> Coordinator<T> {
             calls: SentCalls::new(),
             waiting: Waiting::new(),
             voting: Voting::new(config.direct, config.layout.timing.settle(), shared.clone()),
-            outcomes: Outcomes::new(shared.clone()),
+            outcomes: Outcomes::new(config.most_record_bytes, shared.clone()),
             completions: Completions::new(),
             shared,
         }
@@ -794,6 +794,7 @@ impl<T> Coordinator<T> {
             let future = floor.unwrap_or_else(|| self.shared.latest());
             (self.tries.readers(future, &self.clock), self.tries.len())
         };
+        self.shared.set_full_of_records(self.membership.epoch().is_none() && self.outcomes.is_full());
         if self.membership.beat(open_tries, delay, &self.clock, &mut self.router) {
             self.outcomes.expire(self.membership.epoch(), &self.clock, &mut self.router);
         }

@@ -8,7 +8,7 @@ use holdfast_wire::ids::Position;
 pub enum Impairment {
     /// The operator is about to stop it.
     Resting,
-    /// Its disk is short of room, or its log has waited too long to be trimmed.
+    /// Its disk is short of room, or writes have waited too long for a checkpoint to free some.
     FullDisk,
     /// It does not hear from the root.
     NoRoot,
@@ -31,6 +31,8 @@ pub struct Health {
     pub impairment: Option<Impairment>,
     /// The disk is short of room.
     pub disk_low: bool,
+    /// Some checkpoint has long been waiting for the disk, and the others would wait behind it.
+    pub checkpoints_hang: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,
     /// Part of the log could not be read, so the disk may hold a replica that it seems not to.
@@ -60,6 +62,7 @@ impl Health {
             shunned: false,
             impairment: None,
             disk_low: false,
+            checkpoints_hang: false,
             disk_behind: false,
             disk_in_doubt: false,
             disk_may_hide_entries: false,

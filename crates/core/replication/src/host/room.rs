@@ -13,10 +13,11 @@
 use std::collections::BTreeMap;
 
 use holdfast_wire::disk::Entry;
-use holdfast_wire::ids::GroupId;
+use holdfast_wire::ids::{Age, GroupId};
 use holdfast_wire::room::{Claim, Demand, DiskRoom, Footprint, Fullness, Quota, RoomNote, Size};
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 
 use super::Host;
 
@@ -28,6 +29,11 @@ const PAGE_DISK_BYTES: u64 = PAGE_BYTES as u64 + 40;
 const PLENTY_PAGES: u64 = 1 << 24;
 /// A start may pass through this fraction of the limit in pages that have since been freed. So small frees cost no checkpoint.
 const TOLERATED_FREED_ONE_IN: u64 = 16;
+/// Outcomes may take this fraction of the limit, or the least below, however full the node is.
+const OUTCOMES_ONE_IN: u64 = 8;
+const LEAST_OUTCOMES_BYTES: u64 = 64 << 10;
+/// Once the node is full they may add this fraction more, so that programs can come and free some pages.
+const OUTCOMES_PAST_FULL_ONE_IN: u64 = 16;
 
 /// What a replica's state takes now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,7 +42,9 @@ pub struct Bulk {
     pub pages: u64,
     /// What else it keeps for good, in memory.
     pub books_memory_bytes: u64,
-    /// The same in a checkpoint.
+    /// The part of that which is the outcomes of programs' tries and calls.
+    pub outcomes_memory_bytes: u64,
+    /// The books in a checkpoint.
     pub books_disk_bytes: u64,
     /// What a checkpoint would take besides, for tries that are under way.
     pub passing_disk_bytes: u64,
@@ -103,7 +111,27 @@ struct Totals {
     wanted_pages: u64,
     freed_pages: u64,
     books_memory_bytes: u64,
+    outcomes_memory_bytes: u64,
     footprint: Footprint,
+}
+
+/// The oldest section over several homes that the log has turned away. It needs room at all of them at once, and at their followers, and
+/// is seldom there when some is freed. So the younger ones wait until it has committed.
+#[derive(Clone, Copy, Debug)]
+struct FirstInLine {
+    section: Age,
+    /// When it was first turned away, and when last.
+    since: Now,
+    turned_away_at: Now,
+    /// When a try of it last came.
+    seen_at: Now,
+}
+
+impl FirstInLine {
+    /// It has missed a retry, whose back-off is at most the probation. Or it keeps losing for some other reason.
+    fn has_lapsed(&self, timers: &Timers, now: Now) -> bool {
+        now >= self.seen_at + timers.probation + timers.stall || now >= self.turned_away_at + timers.memory
+    }
 }
 
 /// The accounts of one node. Small groups are not in them.
@@ -122,6 +150,7 @@ pub struct Room {
     wanted: Option<(u64, Now)>,
     /// A leader's write was turned away, and no other is taken until there is all that room.
     is_closed: bool,
+    first_in_line: Option<FirstInLine>,
     /// Since the last base, a group has had to wait for pages that another has freed.
     awaits_freed: bool,
 }
@@ -137,6 +166,7 @@ impl Room {
             has_new_base: false,
             wanted: None,
             is_closed: false,
+            first_in_line: None,
             awaits_freed: false,
         }
     }
@@ -195,7 +225,7 @@ impl Room {
     }
 
     /// Whether growth waits, or soon will, for the checkpoint of a group that has shrunk.
-    pub(crate) fn needs_freed_pages(&self) -> bool {
+    pub fn needs_freed_pages(&self) -> bool {
         let Totals { freed_pages, wanted_pages, .. } = self.totals;
         let is_tight = self.awaits_freed || freed_pages + wanted_pages > self.free_memory_pages();
         is_tight && freed_pages > self.most_pages() / TOLERATED_FREED_ONE_IN
@@ -218,8 +248,20 @@ impl Room {
             self.totals.wanted_pages += need.claim.wanted_pages;
             self.totals.freed_pages += need.freed_pages();
             self.totals.books_memory_bytes += need.bulk.books_memory_bytes;
+            self.totals.outcomes_memory_bytes += need.bulk.outcomes_memory_bytes;
             self.totals.footprint = self.totals.footprint.with(need.disk_bytes());
         }
+    }
+
+    /// Whether the log's room is kept for this section, or soon will be.
+    #[inline]
+    pub fn is_first_in_line(&self, section: Age) -> bool {
+        self.first_in_line.is_some_and(|first| first.section == section)
+    }
+
+    /// The section has committed.
+    pub fn leave_line(&mut self, section: Age) {
+        self.first_in_line.take_if(|first| first.section == section);
     }
 
     /// From the group's leader here, which holds these pages or has promised them.
@@ -262,7 +304,17 @@ impl Room {
             disk_percent: self.disk.map_or(0, of_disk),
             unhoused_replicas: self.needs.values().filter(|need| need.is_unhoused).count() as u32,
             free_pages: self.free_pages(),
+            is_full_of_outcomes: self.is_full_of_outcomes(),
         }
+    }
+
+    /// Whether no further epoch may begin. Each leaves a record that can never be dropped, and that no refusal of pages holds back.
+    pub fn is_full_of_outcomes(&self) -> bool {
+        let Totals { pages, books_memory_bytes, outcomes_memory_bytes, .. } = self.totals;
+        let limit_bytes = self.data_memory_bytes;
+        let excess_bytes = (pages * PAGE_MEMORY_BYTES + books_memory_bytes).saturating_sub(limit_bytes);
+        outcomes_memory_bytes > (limit_bytes / OUTCOMES_ONE_IN).max(LEAST_OUTCOMES_BYTES)
+            && excess_bytes > limit_bytes / OUTCOMES_PAST_FULL_ONE_IN
     }
 
     /// How large a further replica could be, at least.
@@ -359,7 +411,8 @@ impl<S> Host<S> {
         let all_wanted = room.totals.wanted_pages;
         let most = free_pages.saturating_sub(all_wanted - need.claim.wanted_pages).max(share);
         // A failed disk writes no checkpoint, so nobody waits for one there. The replica stays behind instead.
-        let withheld_pages = if self.health.disk_low { 0 } else { room.withheld_pages(need) };
+        let has_failed = self.health.disk_low || self.health.checkpoints_hang;
+        let withheld_pages = if has_failed { 0 } else { room.withheld_pages(need) };
         let at_once = free_pages.min(room.free_memory_pages().saturating_sub(withheld_pages));
         let ready = at_once
             .checked_sub(all_wanted)
@@ -420,6 +473,38 @@ impl<S> Host<S> {
         self.room.taken_bytes += entry_bytes;
         self.room.set_claim(group, claim);
         Ok(())
+    }
+
+    /// [`Host::take_room`] for a try that stores something. Only one that `is_shared` among homes gets a place in line.
+    pub fn take_room_in_turn(
+        &mut self,
+        group: GroupId,
+        claim: Claim,
+        entry_bytes: u64,
+        section: Age,
+        is_shared: bool,
+    ) -> Result<(), Shortage> {
+        let now = self.clock.now;
+        self.room.first_in_line.take_if(|first| first.has_lapsed(&self.timers, now));
+        // A shortage that passes quickly needs no line.
+        let is_ahead = |first: FirstInLine| first.section < section && now >= first.since + self.timers.stall;
+        if self.room.first_in_line.is_some_and(is_ahead) {
+            return Err(Shortage::Passing);
+        }
+        let taken = self.take_room(group, claim, entry_bytes, Taker::Writer);
+        let is_turned_away = taken == Err(Shortage::Passing) && self.room.is_closed;
+        match &mut self.room.first_in_line {
+            Some(first) if first.section == section => {
+                first.seen_at = now;
+                first.turned_away_at = if is_turned_away { now } else { first.turned_away_at };
+            }
+            Some(first) if first.section < section => {}
+            first if is_shared && is_turned_away => {
+                *first = Some(FirstInLine { section, since: now, turned_away_at: now, seen_at: now });
+            }
+            _ => {}
+        }
+        taken
     }
 
     fn check_disk(

@@ -110,6 +110,12 @@ impl Checkpointer {
         if self.running.as_ref().is_some_and(goes_on) { self.outruns } else { 0 }
     }
 
+    /// Whether the disk has not answered for so long that it seems to hang.
+    pub fn stands_still<S>(&self, cx: &Host<S>) -> bool {
+        let is_overdue = |it: &Checkpoint| cx.clock.now >= it.pace.next_at + cx.timers.give_up;
+        self.running.as_ref().is_some_and(|it| it.next_wake().is_none() && !it.sealed && is_overdue(it))
+    }
+
     pub fn setbacks(&self) -> [(Setback, u32); 2] {
         [(Setback::CheckpointOutrun, self.outruns), (Setback::CheckpointLacksRoom, self.misfits)]
     }

@@ -549,20 +549,6 @@ mod tests {
     }
 
     #[test]
-    fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
-        let bytes_after = |programs: Epoch| {
-            let mut ledgers = Ledgers::default();
-            (0..programs).for_each(|epoch| ledgers.commit(epoch, 0));
-            pass_a_day(&mut ledgers, programs);
-            ledgers.weight().memory_bytes
-        };
-        let [few, many] = [10_000, 30_000].map(bytes_after);
-        holdfast_known::known_issue("ended-epochs-grow", "it grows", || {
-            assert!(many <= few, "it grows from {few} to {many} bytes")
-        });
-    }
-
-    #[test]
     fn a_crashed_epoch_is_packed_after_its_day_and_answers_as_before() {
         let mut ledgers = Ledgers::default();
         (0..5).for_each(|serial| ledgers.commit(1, serial));

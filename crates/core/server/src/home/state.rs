@@ -224,11 +224,13 @@ impl State {
     pub fn bulk(&self) -> Bulk {
         let Books { ledgers, calls, commits, .. } = &self.books;
         let prepared_bytes: usize = self.prepared.values().map(|it| PREPARED_BYTES + it.yes.bytes()).sum();
-        let books = ledgers.weight() + calls.weight() + Weight::of(self.pages.emptied_count(), 128, 16);
+        let outcomes = ledgers.weight() + calls.weight();
+        let books = outcomes + Weight::of(self.pages.emptied_count(), 128, 16);
         // A checkpoint has a spare copy of all that is not a page.
         Bulk {
             pages: self.pages.count(),
             books_memory_bytes: books.memory_bytes,
+            outcomes_memory_bytes: outcomes.memory_bytes,
             books_disk_bytes: 2 * books.encoded_bytes,
             passing_disk_bytes: 2 * (prepared_bytes as u64 + commits.weight().encoded_bytes),
             is_damaged: false,

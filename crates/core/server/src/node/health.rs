@@ -68,8 +68,11 @@ impl HealthMonitor {
         }
         cx.health.disk_behind = self.unflushed_bytes > cx.shared.config.max_unflushed_bytes;
         self.log_full_since = cx.is_log_full().then(|| self.log_full_since.unwrap_or(cx.clock.now));
-        let has_room =
-            !cx.health.disk_low && self.log_full_since.is_none_or(|it| cx.clock.now < it + cx.timers.stall);
+        // Its homes could grow only into room that the checkpoint is to release.
+        let withholds_for_good = cx.health.checkpoints_hang && cx.room.needs_freed_pages();
+        let has_room = !cx.health.disk_low
+            && !withholds_for_good
+            && self.log_full_since.is_none_or(|it| cx.clock.now < it + cx.timers.stall);
         cx.health.fit = !is_resting && has_room && !misses_root && cx.clock.now >= self.disk_slow_until;
         let record = cx.estimates.record();
         cx.health.shunned = record.is_shunned(cx.clock.now);

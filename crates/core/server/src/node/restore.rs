@@ -45,13 +45,20 @@ impl Restore {
     pub fn new(config: Config) -> Restore {
         // A start needs no old versions and no unflushed batches. So it goes on wherever the node could have been running.
         let for_pages = config.memory_limit_bytes.saturating_sub(config.memory_budget_bytes as u64 / 2);
-        let cx = new_host(config);
+        Restore::within(for_pages / BARE_PAGE_BYTES, config)
+    }
+
+    /// One that keeps no page and no entry, and is good only for [`Restore::needed_bytes`].
+    pub fn weighing(config: Config) -> Restore {
+        let mut restore = Restore::within(0, config);
+        restore.cx.budget.log_bytes = 0;
+        restore
+    }
+
+    fn within(most_pages: u64, config: Config) -> Restore {
         Restore {
-            ration: Ration::new(
-                cx.settings.data_memory_bytes / PAGE_MEMORY_BYTES,
-                for_pages / BARE_PAGE_BYTES,
-            ),
-            cx,
+            ration: Ration::new(most_pages),
+            cx: new_host(config),
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
@@ -59,13 +66,20 @@ impl Restore {
         }
     }
 
+    /// A memory limit that would do for what was replayed, by the sizing rule.
+    pub fn needed_bytes(&mut self) -> u64 {
+        self.groups.values_mut().for_each(|stored| set_ration(stored, None));
+        self.cx.shared.config.memory_needed_for(self.ration.needed_pages() * PAGE_MEMORY_BYTES)
+    }
+
     /// Starts a replica for each group that was found. One whose copy is unusable is repaired from its peers.
     pub fn finish(mut self, now: Now) -> Result<Node, TooLittleMemory> {
-        self.groups.values_mut().for_each(|stored| set_ration(stored, None));
-        if let Some(pages) = self.ration.needed_pages() {
-            let config = &self.cx.shared.config;
-            let needed_bytes = config.memory_needed_for(pages * PAGE_MEMORY_BYTES);
-            return Err(TooLittleMemory { limit_bytes: config.memory_limit_bytes, needed_bytes });
+        let needed_bytes = self.needed_bytes();
+        if self.ration.is_exceeded() {
+            return Err(TooLittleMemory {
+                limit_bytes: self.cx.shared.config.memory_limit_bytes,
+                needed_bytes,
+            });
         }
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
         let homes = self.groups.values_mut().filter_map(|stored| stored.machine.as_home());
@@ -110,7 +124,7 @@ impl Replay for Restore {
     }
 
     fn record(&mut self, record: Record) {
-        if self.ration.needed_pages().is_some() {
+        if self.ration.is_exceeded() {
             // The rest is only counted.
             self.cx.budget.log_bytes = 0;
         }

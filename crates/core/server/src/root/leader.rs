@@ -80,7 +80,7 @@ impl Leader {
                 Some(RootReply::Hearsay(Box::new(state.view.clone())))
             }
             (Peer::Compute(peer), RootRequest::Join { name, view_version, purpose, .. }) => {
-                self.join(peer, &name, purpose, view_version, state)
+                self.join(peer, &name, purpose, view_version, state, cx)
             }
             (Peer::Compute(peer), RootRequest::Leave(epoch)) => {
                 self.members.handle_leave(peer, epoch, state, cx);
@@ -130,6 +130,7 @@ impl Leader {
         purpose: Purpose,
         view_version: u64,
         state: &State,
+        cx: &Host,
     ) -> Option<RootReply> {
         // One that has given up its epoch need not wait for the fence to get another.
         if let Some(joined @ RootReply::Joined { epoch, .. }) = state.joined(peer, view_version)
@@ -141,7 +142,7 @@ impl Leader {
         if state.view.forcing.is_in_census {
             return None;
         }
-        if !state.view.admits(purpose) {
+        if !state.view.admits(purpose) || !self.supervisor.has_room_for_an_epoch(cx) {
             return Some(RootReply::Beaten {
                 latest: self.issuer.promised(state),
                 view: state.update_after(view_version),

@@ -22,6 +22,7 @@ struct NodeReports {
     noted_version: u64,
     has_room: bool,
     free_pages: u64,
+    is_full_of_outcomes: bool,
     unfit_since: Option<Now>,
     distrusted_since: Option<Now>,
 }
@@ -75,7 +76,7 @@ impl Supervisor {
         let unfit_since = (!report.is_fit).then(|| known.and_then(|known| known.unfit_since).unwrap_or(now));
         let distrusted_since =
             report.is_distrusted.then(|| known.and_then(|known| known.distrusted_since).unwrap_or(now));
-        let Report { has_room, free_pages, .. } = *report;
+        let Report { has_room, free_pages, is_full_of_outcomes, .. } = *report;
         self.nodes.insert(
             node,
             NodeReports {
@@ -84,6 +85,7 @@ impl Supervisor {
                 noted_version,
                 has_room,
                 free_pages,
+                is_full_of_outcomes,
                 unfit_since,
                 distrusted_since,
             },
@@ -126,6 +128,12 @@ impl Supervisor {
 
     pub fn is_silent(&self, node: NodeId, cx: &Host) -> bool {
         self.presence(node, cx) < Presence::Up
+    }
+
+    /// A node that has been stopped keeps nobody out. The leader's own counts before its first report.
+    pub fn has_room_for_an_epoch(&self, cx: &Host) -> bool {
+        !cx.room.is_full_of_outcomes()
+            && self.nodes.iter().all(|(&node, it)| !it.is_full_of_outcomes || self.is_silent(node, cx))
     }
 
     fn has_noted(&self, node: NodeId, version: u64) -> bool {

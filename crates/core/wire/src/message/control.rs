@@ -35,7 +35,7 @@ pub enum RootRequest {
         above: Time,
     },
     /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
-    /// [admit](View::admits) the sender.
+    /// [admit](View::admits) the sender, or some node has no room for its outcomes.
     /// A sender that is not of the root's history gets only `Hearsay`.
     Join {
         /// For the operator: host, program and process id.
@@ -180,6 +180,8 @@ pub struct Report {
     pub has_room: bool,
     /// How large a further replica could be.
     pub free_pages: u64,
+    /// See [`Fullness::is_full_of_outcomes`](crate::room::Fullness::is_full_of_outcomes).
+    pub is_full_of_outcomes: bool,
     /// See [`Condition::fit`](super::Condition::fit). No replica is made a voter while its node is not.
     pub is_fit: bool,
     /// It limps, or did lately, and so leads only in need.

@@ -27,7 +27,7 @@ static void no_room_to_pack_a_commit(void) {
   CHECK(peek(block) == 0);
 }
 
-/* A known issue. Any status will do. */
+/* Any status will do. */
 static void no_room_for_what_is_read(void) {
   const hf_addr block = fresh(4 * LEN);
   char *const bytes = memset(malloc(4 * LEN), 1, 4 * LEN);
@@ -37,4 +37,51 @@ static void no_room_for_what_is_read(void) {
   hf_end(section);
 }
 
-MAIN(CASE(no_room_to_pack_a_commit), CASE(no_room_for_what_is_read))
+static void room_for_a_part_of_what_is_read(void) {
+  const hf_addr block = fresh(4 * LEN);
+  char *const bytes = memset(malloc(4 * LEN), 1, 4 * LEN);
+  hf_section *const section = begin(0);
+  OK(hf_write(section, block + 3 * LEN, "x", 1));
+  leave_room(2 * LEN);
+  OK(hf_read(section, block, bytes, 4 * LEN));
+  OK(hf_commit(section));
+  hf_end(section);
+  for (size_t at = 0; at < 4 * LEN; at += 4 * KIB) CHECK(bytes[at] == (at == 3 * LEN ? 'x' : 0));
+}
+
+static void no_room_to_send_a_commit(void) {
+  const size_t len = LEN / 2;
+  const hf_addr block = fresh(len);
+  hf_section *const section = begin(0);
+  OK(hf_write(section, block, memset(malloc(len), 1, len), len));
+  leave_room(len + len / 4);
+  IS(HF_INVALID, hf_commit(section));
+  CHECK(strstr(hf_last_error(), "no memory"));
+  hf_end(section);
+  leave_room(RLIM_INFINITY);
+  CHECK(peek(block) == 0);
+}
+
+static void no_room_for_many_adds(void) {
+  const hf_addr block = fresh(16 * LEN);
+  hf_section *const section = begin(0);
+  leave_room(LEN / 8);
+  hf_status status = HF_OK;
+  for (size_t at = 0; at < 16 * LEN && status == HF_OK; at += 4 * KIB) status = hf_add(section, block + at, 1);
+  IS(HF_INVALID, status);
+  hf_end(section);
+}
+
+/* A known issue. Any status will do. */
+static void no_room_at_all(void) {
+  const hf_addr block = fresh(MIB);
+  hf_section *const section = begin(0);
+  static char bytes[256 * KIB];
+  leave_room(0);
+  for (size_t len = MIB; len; len /= 2)
+    for (void *volatile taken; (taken = malloc(len));) {}
+  hf_write(section, block, bytes, sizeof bytes);
+}
+
+MAIN(CASE(no_room_to_pack_a_commit), CASE(no_room_for_what_is_read), CASE(room_for_a_part_of_what_is_read),
+     CASE(no_room_to_send_a_commit), CASE(no_room_for_many_adds), CASE(no_room_at_all))

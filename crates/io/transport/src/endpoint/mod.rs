@@ -407,6 +407,11 @@ impl Endpoint {
         }
     }
 
+    /// Bounds the messages that wait to be sent by a node's memory budget.
+    pub fn limit_outgoing(&mut self, budget_bytes: usize) {
+        self.pool.limit(budget_bytes);
+    }
+
     /// A poll's timeout is rounded up to milliseconds, unless this is set. That costs one more system call for each wait.
     pub fn set_punctual(&mut self, is_punctual: bool) {
         self.is_punctual = is_punctual;

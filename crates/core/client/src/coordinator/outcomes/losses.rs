@@ -19,6 +19,8 @@ use super::acks::KEEP_OUTCOMES_FOR;
 /// A loss is kept twice as long as a witness keeps an acknowledged outcome, which for an ended epoch is a day.
 const KEEP_ONCE_ENDED: Duration = Duration::from_secs(2 * 24 * 3600);
 const BLOCK_BITS: u64 = 512;
+/// With its key, in a tree whose nodes are half full.
+const BLOCK_BYTES: usize = 2 * size_of::<(BlockKey, Block)>();
 
 type BlockKey = (HomeId, u64);
 
@@ -97,6 +99,10 @@ impl RecentTries {
         block.is_some_and(|block| block.words[word] & mask != 0)
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.by_epoch.values().map(|tries| tries.blocks.len() * BLOCK_BYTES).sum()
+    }
+
     /// The `live` epoch is known to have lasted only until the root was last heard.
     pub fn expire(&mut self, live: Option<Epoch>, root_heard_at: Now, awake: Now) {
         self.by_epoch.retain(|&epoch, tries| {
@@ -140,25 +146,6 @@ mod tests {
             assert_eq!(undrawn.map(|id| drawn.may_contain(id)), may_be_drawn, "day {nth}");
         }
         assert!(losses.by_epoch.is_empty() && drawn.by_epoch.keys().eq(&[3]));
-    }
-
-    /// Each epoch has 5 million tries in its last minutes.
-    #[test]
-    fn a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits() {
-        let blocks_after = |fences: u32| {
-            let mut tries = RecentTries::default();
-            for nth in 1..=fences {
-                let awake = KEEP_OUTCOMES_FOR * nth;
-                let id = |block| TryId { epoch: nth.into(), witness: 0, serial: block * BLOCK_BITS };
-                (0..10_000).for_each(|block| tries.insert(id(block), awake));
-                tries.expire(None, awake, awake);
-            }
-            tries.by_epoch.values().map(|it| it.blocks.len()).sum::<usize>()
-        };
-        let [few, many] = [30, 90].map(blocks_after);
-        holdfast_known::known_issue("program-bits-uncapped", "they grow", || {
-            assert!(many <= few, "they grow from {few} to {many} blocks")
-        });
     }
 
     /// The root was away for days, and fenced the program on its return.

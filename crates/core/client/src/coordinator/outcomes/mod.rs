@@ -37,6 +37,7 @@ pub struct Outcomes {
     drawn: Drawn,
     successes: Successes,
     losses: Losses,
+    most_record_bytes: usize,
     /// When the root last answered a beat, by the time spent awake. The epoch may have been fenced since, unknown to the witnesses
     /// too, and the tries of its last two minutes must then be kept for a day. So those minutes count only up to here.
     root_heard_at: Now,
@@ -62,7 +63,7 @@ pub enum Progress {
 }
 
 impl Outcomes {
-    pub fn new(shared: Arc<Shared>) -> Outcomes {
+    pub fn new(most_record_bytes: usize, shared: Arc<Shared>) -> Outcomes {
         Outcomes {
             accounts: Accounts::default(),
             unreceived: FxHashMap::default(),
@@ -70,6 +71,7 @@ impl Outcomes {
             drawn: Drawn::default(),
             successes: Successes::default(),
             losses: Losses::default(),
+            most_record_bytes,
             root_heard_at: Now::ZERO,
             shared,
         }
@@ -77,6 +79,11 @@ impl Outcomes {
 
     pub fn begin_epoch(&mut self, epoch: Epoch, clock: &Clock) {
         self.drawn.begin_epoch(epoch, self.shared.slot_map().serials.clone(), clock.awake());
+    }
+
+    /// None of the records may be dropped before its time. So the only way to bound them is to make no more.
+    pub fn is_full(&self) -> bool {
+        self.successes.memory_bytes() + self.losses.memory_bytes() > self.most_record_bytes
     }
 
     pub fn hear_root(&mut self, clock: &Clock) {

@@ -38,8 +38,9 @@ use super::call_ledger::{CallLedger, Closure, Known, Record};
 use super::state::{Command, State};
 use crate::host::Host;
 
-/// Calls beyond these bounds are dropped, and their callers send them again.
-const MAX_WAITING_BYTES: usize = 256 << 20;
+/// However small its share of the budget, a home lets this much of calls wait.
+const LEAST_WAITING_BYTES: usize = 4 << 20;
+/// Calls beyond this are dropped, and their callers send them again.
 const MAX_CLOSING_CALLS: usize = 1 << 17;
 /// However little memory a node has, a home keeps this much of its calls' results.
 const LEAST_RECORD_BYTES: u64 = 1 << 20;
@@ -108,6 +109,11 @@ impl<'a> Facts<'a> {
             (settings.data_memory_bytes / RECORDS_ONE_IN).min(shared.config.memory_budget_bytes as u64);
         self.ledger.record_bytes() as u64
             <= (nodes_bytes / budget.replica_count as u64).max(LEAST_RECORD_BYTES)
+    }
+
+    /// Calls beyond this are dropped, and their callers send them again.
+    fn most_waiting_bytes(&self) -> usize {
+        (self.cx.shared.config.memory_budget_bytes / self.cx.budget.replica_count).max(LEAST_WAITING_BYTES)
     }
 
     fn is_young(&self, echo: Reading) -> bool {
@@ -250,7 +256,7 @@ impl Calls {
         if facts.view.is_fenced(epoch) || self.closing.contains_key(&key) {
             return self.close(Closing { call: call.id, peer, closure: Closure::Withdrawn }, facts);
         }
-        if !facts.is_young(echo) || self.waiting_bytes + weight(&call) > MAX_WAITING_BYTES {
+        if !facts.is_young(echo) || self.waiting_bytes + weight(&call) > facts.most_waiting_bytes() {
             return;
         }
         if self.callers.get(key).is_none() && !facts.has_room_for_results() {

@@ -351,6 +351,9 @@ impl Leader {
     }
 
     pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State, cx: &Host) {
+        if decision != Decision::Abort {
+            self.growth.note_commit(key);
+        }
         let is_final = is_decision_final(key, &self.tries, self.clock.time(), cx);
         let former_time = match decision {
             // A try from before the root was forced on may have its time from a home that the stamps have yet to leap past.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use holdfast_replication::Leadership;
 use holdfast_replication::host::{Shortage, Taker};
-use holdfast_wire::ids::{Age, GroupId, HomeId};
+use holdfast_wire::ids::{Age, GroupId, HomeId, TryKey};
 use holdfast_wire::message::{Participants, Prepare, Refusal, SlotPart};
 use holdfast_wire::ops::{Op, Ops, are_zeroes};
 use holdfast_wire::room::Claim;
@@ -86,6 +86,8 @@ pub(super) struct Growth {
     /// The last one that ran out. If its section comes back, that is slow, and gets twice as long.
     lapsed_wish: Option<Wish>,
     doubt: Doubt,
+    /// The last try that was admitted of the section which is first in line for the log, and whether it has committed.
+    first_in_line: Option<(TryKey, Age, bool)>,
     /// While writers are held back: the bytes that they may still change, and as of when.
     credit: (u64, Now),
 }
@@ -99,6 +101,7 @@ impl Growth {
             wish: None,
             lapsed_wish: None,
             doubt: Doubt::default(),
+            first_in_line: None,
             credit: (0, Now::ZERO),
         }
     }
@@ -112,6 +115,16 @@ impl Growth {
     pub fn announce(&mut self, tries: &Tries, pages: &Pages, cx: &mut Host) {
         self.lapsed_wish = self.wish.take_if(|wish| cx.clock.now >= wish.until).or(self.lapsed_wish);
         cx.room.set_claim(self.group, self.claim(tries, pages));
+        if let Some((_, section, _)) = self.first_in_line.take_if(|&mut (.., has_committed)| has_committed) {
+            cx.room.leave_line(section);
+        }
+    }
+
+    #[inline]
+    pub fn note_commit(&mut self, committed: TryKey) {
+        if let Some((key, _, has_committed)) = &mut self.first_in_line {
+            *has_committed |= *key == committed;
+        }
     }
 
     pub fn tick(&mut self, tries: &Tries) {
@@ -166,7 +179,7 @@ impl Growth {
             }
             // A program that has just freed memory counts on having it.
             true => self
-                .take(appetite.new_pages, bytes, Some(prepare.age), self.claim(tries, pages), leadership, cx)
+                .take(appetite.new_pages, bytes, Some(prepare), self.claim(tries, pages), leadership, cx)
                 .map_err(|shortage| if pages.is_shrinking() { Shortage::Passing } else { shortage }),
             false => cx.take_room(self.group, self.claim(tries, pages), bytes as u64, Taker::Essential),
         };
@@ -207,11 +220,12 @@ impl Growth {
         &mut self,
         new_pages: u64,
         bytes: usize,
-        section: Option<Age>,
+        prepare: Option<&Prepare>,
         before: Claim,
         leadership: &Leadership,
         cx: &mut Host,
     ) -> Result<(), Shortage> {
+        let section = prepare.map(|prepare| prepare.age);
         let pages = before.pages + new_pages;
         if let Some(quota) = leadership.quota.filter(|quota| new_pages > 0 && pages > quota.ready_pages) {
             self.wish.take_if(|wish| wish.pages > quota.most_pages);
@@ -226,7 +240,15 @@ impl Growth {
             return Err(Shortage::Passing);
         }
         let claim = Claim { pages, wanted_pages: before.wanted_pages.saturating_sub(new_pages) };
-        cx.take_room(self.group, claim, bytes as u64, Taker::Writer)
+        let Some(&Prepare { key, age, ref participants, .. }) = prepare else {
+            return cx.take_room(self.group, claim, bytes as u64, Taker::Writer);
+        };
+        let is_shared = participants.iter().nth(1).is_some();
+        cx.take_room_in_turn(self.group, claim, bytes as u64, age, is_shared)?;
+        if cx.room.is_first_in_line(age) {
+            self.first_in_line = Some((key, age, false));
+        }
+        Ok(())
     }
 
     /// How many more pages every voter has room for, unless that is plenty.

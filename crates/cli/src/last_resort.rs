@@ -1,0 +1,88 @@
+//! The allocator, and what a node does when the system refuses it memory.
+//!
+//! Rust aborts such a process, with no word of how much would have done. Nor can the node work that out on the spot, since it has no
+//! memory to do it in. So it replaces itself with a run that only weighs its directory, and that run tells the operator. To the disk and
+//! to the peers this is a kill, which is always safe.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::{CString, OsString, c_char};
+use std::os::unix::ffi::OsStringExt;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use mimalloc::MiMalloc;
+
+/// Null, or a list of words as `execv` takes it, which is never freed. Without words there is nothing more to try.
+static NEXT_COMMAND: AtomicPtr<*const c_char> = AtomicPtr::new(std::ptr::null_mut());
+
+const LAST_WORDS: &str = "error: this node has too little memory even to weigh its directory. Nothing is lost. It needs 128 MiB, and \
+                          beyond that 1.3 times its data and its budget. Started with 128 MiB, it says how much that is\n";
+
+/// From now on, a refused allocation runs this command again, with one more word.
+pub fn run_again_with(word: &str) {
+    set_next_command(std::env::args_os().chain([word.into()]));
+}
+
+/// From now on, a refused allocation ends the process with a message.
+pub fn give_up() {
+    set_next_command(std::iter::empty());
+}
+
+fn set_next_command(words: impl Iterator<Item = OsString>) {
+    let words = words.map(|word| CString::new(word.into_vec()).expect("no argument has a null byte"));
+    let words: Vec<_> = words.map(|word| word.into_raw().cast_const()).chain([std::ptr::null()]).collect();
+    NEXT_COMMAND.store(words.leak().as_mut_ptr(), Release);
+}
+
+#[cold]
+fn handle_refusal() {
+    let words = NEXT_COMMAND.load(Acquire);
+    if words.is_null() {
+        return;
+    }
+    // SAFETY: the list ends with a null, and it and its strings live for ever. None of these calls allocates or takes a lock.
+    unsafe {
+        if !(*words).is_null() {
+            libc::execv(c"/proc/self/exe".as_ptr(), words);
+        }
+        libc::write(libc::STDERR_FILENO, LAST_WORDS.as_ptr().cast(), LAST_WORDS.len());
+        libc::_exit(1);
+    }
+}
+
+#[inline]
+fn checked(block: *mut u8) -> *mut u8 {
+    if block.is_null() {
+        handle_refusal();
+    }
+    block
+}
+
+pub struct Allocator;
+
+// SAFETY: every call is passed on unchanged, and its result is returned unchanged or not at all.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: by the caller's promise.
+        checked(unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: by the caller's promise.
+        checked(unsafe { MiMalloc.alloc_zeroed(layout) })
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        // SAFETY: by the caller's promise.
+        checked(unsafe { MiMalloc.realloc(block, layout, bytes) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: by the caller's promise.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}

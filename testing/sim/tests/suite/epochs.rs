@@ -1,0 +1,134 @@
+//! What ended epochs leave behind, at their witnesses and in their programs, is bounded. None of it is dropped before its time.
+
+use std::time::Duration;
+
+use holdfast_client::{Failure, Mode, joined, outcome};
+use holdfast_sim::{SECOND, Setup, World};
+use holdfast_wire::ids::TryId;
+use holdfast_wire::message::HomeRequest;
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::{Message, Peer};
+
+use crate::stage::*;
+
+const HOMES: u64 = 8;
+const BUDGET_BYTES: u64 = 1 << 20;
+
+fn joins(world: &mut World, peer: Peer) -> bool {
+    let has_joined = world.run_until(3 * SECOND, |world| world.epoch_of(peer).is_some());
+    has_joined && world.perform(peer, async |mut program| joined(&mut program).await).is_ok()
+}
+
+/// Each home is the witness of one commit.
+fn write_at_every_home(world: &mut World, peer: Peer) -> Vec<TryId> {
+    world.perform(peer, async |program| {
+        let mut ids = Vec::new();
+        for home in 0..HOMES {
+            let body = async |attempt: &mut holdfast_client::Try<_>| {
+                put(attempt, home * RUN_BYTES, 1);
+                Ok(attempt.id())
+            };
+            ids.push(run(&program, Mode::Writing, body).await.unwrap());
+        }
+        ids
+    })
+}
+
+fn have_committed(world: &mut World, peer: Peer, ids: &[TryId]) -> bool {
+    let is_committed = |&id| {
+        world.perform(peer, async move |mut program| outcome(&mut program, id).await)
+            == Ok(Outcome::Committed)
+    };
+    ids.iter().all(is_committed)
+}
+
+/// The program is paused until the root has fenced it, and then hears of that.
+fn fence(world: &mut World, peer: Peer) {
+    let epoch = world.epoch_of(peer).unwrap();
+    world.pause(peer);
+    assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().is_fenced(epoch)));
+    world.resume(peer);
+    assert!(world.run_until(10 * SECOND, |world| world.epoch_of(peer) != Some(epoch)));
+}
+
+/// Each node has 64 KiB beside its pages. One program is in doubt throughout, and comes back only when no epoch is to be had.
+#[test]
+fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
+    let setup = Setup {
+        memory_budget_bytes: BUDGET_BYTES as usize,
+        memory_limit_bytes: BUDGET_BYTES + (64 << 10) + HOMES * PAGE_BYTES as u64 * 13 / 10,
+        age_step: Some(Duration::from_millis(100)),
+        ..Setup::new(3, HOMES as u32, 3)
+    };
+    let (mut world, doubter, resident) = stage_with(setup);
+    world.oracle = None;
+    write_at_every_home(&mut world, resident);
+    let mut attempt = write_both(&mut world, doubter);
+    let id = attempt.id();
+    world.intercept(move |envelope| {
+        envelope.to == doubter && (is_yes(envelope) || matches!(envelope.message, Message::FromHome(..)))
+    });
+    assert_eq!(commit(&mut world, doubter, attempt), Err(Failure::Unknown));
+    world.pause(doubter);
+    // From now on it is as if each program crashed just before it could acknowledge its outcomes.
+    world.intercept(|envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_))));
+    let fullness = |world: &World| world.node(0).unwrap().status(false).fullness;
+    loop {
+        // The limit, a sixteenth more, and a tenth for each of the two programs whose records may be unpacked.
+        assert!(fullness(&world).memory_percent < 130, "it grows to {:?}", fullness(&world));
+        let peer = world.attach();
+        let is_refused = !joins(&mut world, peer);
+        if !is_refused {
+            write_at_every_home(&mut world, peer);
+        }
+        world.detach(peer);
+        // Until its records are packed they are far larger, and the next one may have to wait for that.
+        world.run_for(SECOND / 4);
+        if is_refused {
+            break;
+        }
+    }
+    world.stop_intercepting();
+    assert!(fullness(&world).is_full_of_outcomes && fullness(&world).memory_percent > 100);
+    // In these steps, that is more than a day.
+    world.run_for(20 * SECOND);
+    let percent = fullness(&world).memory_percent;
+    for _ in 0..3 {
+        let peer = world.attach();
+        assert!(!joins(&mut world, peer));
+    }
+    assert!(fullness(&world).memory_percent <= percent);
+
+    world.resume(doubter);
+    world.run_for(SECOND);
+    assert!(!joins(&mut world, doubter));
+    assert!(have_committed(&mut world, doubter, &[id]));
+    write_at_every_home(&mut world, resident);
+
+    world.setup.memory_limit_bytes *= 2;
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    await_whole(&mut world);
+    assert!(joins(&mut world, doubter));
+}
+
+/// The bound is that of a few epochs.
+#[test]
+fn a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits() {
+    let setup = Setup { most_record_bytes: Some(5_000), ..Setup::new(3, HOMES as u32, 3) };
+    let (mut world, peer, _) = stage_with(setup);
+    let mut ids = Vec::new();
+    for fences in 0.. {
+        assert!(fences < 10, "they grow");
+        ids.extend(write_at_every_home(&mut world, peer));
+        fence(&mut world, peer);
+        if !joins(&mut world, peer) {
+            assert!(fences > 1);
+            break;
+        }
+    }
+    assert!(world.perform(peer, async |program| program.shared().is_full_of_records()));
+    fail_over(&mut world, 0);
+    assert!(have_committed(&mut world, peer, &ids));
+}
