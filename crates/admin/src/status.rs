@@ -307,11 +307,19 @@ const MAX_SETBACKS: usize = 3;
 fn setback_in_words(&(group, setback, times): &(GroupId, Setback, u32)) -> String {
     let outrun = "writes outran it, and are held back until one succeeds";
     let no_room = "it did not fit, so make room on the disk";
+    let catching_up = format!("its catching up with {group}");
     let (step, why) = match setback {
         Setback::CheckpointOutrun => (format!("its checkpoint of {group}"), outrun),
         Setback::CopyOutrun(follower) => (format!("its copy of {group} to node {follower}"), outrun),
         Setback::CheckpointLacksRoom => (format!("its checkpoint of {group}"), no_room),
         Setback::CopyLacksRoom => (format!("the copy of {group} that it receives"), no_room),
+        Setback::LacksMemory => {
+            (catching_up, "the pages do not fit in its memory, so give it more or free some")
+        }
+        Setback::LacksDisk => {
+            (catching_up, "the pages do not fit on its disk, so make room there or free some")
+        }
+        Setback::AwaitsCheckpoint => (catching_up, "it has no room until its checkpoints have been written"),
     };
     let times = if times == 1 { "once".into() } else { format!("{times} times") };
     format!("{step} has failed {times}: {why}")

@@ -83,6 +83,12 @@ pub enum Setback {
     CheckpointLacksRoom,
     /// The copy that it was sent did not fit on the disk.
     CopyLacksRoom,
+    /// It takes no entries, since its group's pages do not fit in its node's memory.
+    LacksMemory,
+    /// The same for its disk.
+    LacksDisk,
+    /// It has long taken no entries, since a checkpoint has yet to free the room for them.
+    AwaitsCheckpoint,
 }
 
 /// What part a replica can play just now.

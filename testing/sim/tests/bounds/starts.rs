@@ -8,6 +8,7 @@ use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::message::{RepairMessage, ReplicaBody};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo, RUN_BYTES};
+use holdfast_wire::status::Setback;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::{HELD_BYTES, HELD_PAGES, PEAK_PAGES, joined};
@@ -141,7 +142,9 @@ fn a_followers_checkpoint_that_hangs_keeps_no_freed_room_from_another_home() {
 fn nor_does_a_leaders() {
     let mut world = grow_into_freed_room_while_checkpoints_hang_at(1);
     assert!(world.node(1).unwrap().status(false).checkpoints_hang);
-    world.run_for(3 * SECOND);
+    world.run_for(6 * SECOND);
+    let setbacks = world.node(1).unwrap().status(false).setbacks;
+    assert!(matches!(setbacks[..], [(GroupId::Home(1), Setback::AwaitsCheckpoint, _)]), "{setbacks:?}");
     world.kill(Peer::Node(1), Death::Killed);
     assert_starts_within(&mut world, 1, 256 * PAGES_PER_RUN, World::is_whole);
     world.demand_agreement(5 * SECOND);

@@ -59,6 +59,7 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
         memory_budget_bytes: BUDGET_BYTES as usize,
         memory_limit_bytes: BUDGET_BYTES + (64 << 10) + HOMES * PAGE_BYTES as u64 * 13 / 10,
         age_step: Some(Duration::from_millis(100)),
+        gives_notice: false,
         ..Setup::new(3, HOMES as u32, 3)
     };
     let (mut world, doubter, resident) = stage_with(setup);

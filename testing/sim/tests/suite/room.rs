@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
-use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load, spread};
+use holdfast_sim::{MILLI, SECOND, Setup, World, load, spread};
 use holdfast_storage::Disk;
 use holdfast_wire::message::{HomeRequest, ReplicaBody, RootRequest};
 use holdfast_wire::room::Fullness;
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
-use holdfast_wire::status::Standing;
+use holdfast_wire::status::{Setback, Standing};
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -207,6 +207,31 @@ fn the_fullest_voter_sets_the_limit_while_it_answers_and_stays_behind_if_the_hom
     assert_eq!((pages_at(&world, 2), fullness_of(&world, 2).unhoused_replicas), (40, 0));
 }
 
+#[test]
+fn a_replica_that_stays_behind_says_which_it_is_and_what_it_lacks() {
+    let setbacks = |world: &World| {
+        Vec::from_iter(world.node(2).unwrap().status(false).setbacks.iter().map(|it| (it.0, it.1)))
+    };
+    for lack in [Setback::LacksMemory, Setback::LacksDisk] {
+        let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));
+        if lack == Setback::LacksMemory {
+            restart_with_memory_for(&mut world, 2, 50);
+        } else {
+            world.disk(2).set_capacity(1 << 20);
+        }
+        world.run_for(2 * SECOND);
+        let links = world.isolate(&[Peer::Node(2)]);
+        world.run_for(2 * SECOND);
+        assert_eq!(scatter(&mut world, a, 0..400, 1), Ok(()));
+        world.mend(&links);
+        world.run_for(5 * SECOND);
+        assert_eq!(setbacks(&world), [(GroupId::Home(0), lack)]);
+        assert_eq!(free(&mut world, a, 40..400), Ok(()));
+        await_whole(&mut world);
+        assert_eq!(setbacks(&world), []);
+    }
+}
+
 fn is_copy(envelope: &Envelope) -> bool {
     matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(0) && matches!(it.body, ReplicaBody::Copy { .. }))
 }
@@ -370,15 +395,16 @@ fn a_backlog_never_takes_the_room_that_trimming_needs() {
     }
 }
 
-/// The disks are full and slow, and small sections take each bit of room that a checkpoint frees. Returns whether a large one commits
-/// five times within `limit`.
-fn commits_over_all_homes_beside_small_ones(stream_bytes_per_s: u64, limit: Micros) -> bool {
+async fn spread_out(attempt: &mut Try<Program>) -> Result<(), Failure> {
+    (0..24).try_for_each(|nth| attempt.write(4 * nth * PAGE, &[2; 512]))
+}
+
+/// The disks are full and slow, and small sections take each bit of room that a checkpoint frees.
+fn with_logs_kept_full(stream_bytes_per_s: u64) -> (World, Peer) {
     let setup = Setup { stream_bytes_per_s, ..Setup::new(3, 6, 3) };
     let (mut world, a, b) = with_disks_of(2 << 20, setup);
     world.oracle = None;
     fill(&mut world, a, 0, 8);
-    let spread_out =
-        async |it: &mut Try<Program>| (0..24).try_for_each(|nth| it.write(4 * nth * PAGE, &[2; 512]));
     assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, spread_out).await), Ok(()));
     for thread in 0..16 {
         world.spawn(b, async move |program| {
@@ -389,18 +415,19 @@ fn commits_over_all_homes_beside_small_ones(stream_bytes_per_s: u64, limit: Micr
         });
     }
     world.run_for(SECOND);
+    (world, a)
+}
+
+#[test]
+fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
+    let (mut world, a) = with_logs_kept_full(100 << 10);
     // One may be lucky.
     let large = world.spawn(a, async move |program| {
         for _ in 0..5 {
             assert_eq!(run(&program, Mode::Writing, spread_out).await, Ok(()));
         }
     });
-    world.run_until(limit, |_| large.is_done())
-}
-
-#[test]
-fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
-    let is_done = commits_over_all_homes_beside_small_ones(100 << 10, 30 * SECOND);
+    let is_done = world.run_until(30 * SECOND, |_| large.is_done());
     holdfast_known::known_issue("large-try-loses-on-full-disk", "has not committed", || {
         assert!(is_done, "it has not committed five times in 30 s")
     });
@@ -409,7 +436,18 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
 /// A round of checkpoints takes these disks 12 s.
 #[test]
 fn a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs() {
-    assert!(commits_over_all_homes_beside_small_ones(107 << 10, 200 * SECOND));
+    let (mut world, a) = with_logs_kept_full(107 << 10);
+    let large = world.spawn(a, async move |program| {
+        let mut commits = 0;
+        while commits < 8 {
+            match run(&program, Mode::Writing, spread_out).await {
+                Ok(()) => commits += 1,
+                // The followers' logs can be full for longer than the timeout.
+                Err(failure) => assert_eq!(failure, Failure::Unknown),
+            }
+        }
+    });
+    assert!(world.run_until(300 * SECOND, |_| large.is_done()), "it has not committed eight times");
 }
 
 /// Programs write and free at random, twice what fits, while nodes restart. No seed may end where an operator is needed.

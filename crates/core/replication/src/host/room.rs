@@ -16,6 +16,7 @@ use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::{Age, GroupId};
 use holdfast_wire::room::{Claim, Demand, DiskRoom, Footprint, Fullness, Quota, RoomNote, Size};
 use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::status::Setback;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
@@ -72,12 +73,23 @@ pub enum Taker {
     Essential,
 }
 
+/// A follower has turned its leader down so many times since it last took entries.
+#[derive(Clone, Copy, Debug)]
+struct Refusals {
+    /// Of the last one.
+    cause: Setback,
+    times: u32,
+    since: Now,
+    until: Now,
+}
+
 #[derive(Debug, Default)]
 struct Need {
     bulk: Bulk,
     /// As far as this node has room for it.
     claim: Claim,
     is_unhoused: bool,
+    refusals: Option<Refusals>,
     /// The most that it has held since its present checkpoint began. A start passes through that.
     peak_pages: u64,
     /// The same for the checkpoint that is under way.
@@ -576,7 +588,8 @@ impl<S> Host<S> {
     pub(crate) fn follow_claim(&mut self, group: GroupId, note: RoomNote, entry_bytes: u64) -> bool {
         let RoomNote::Claim { claim, to_learner } = note else { return true };
         let taker = if to_learner { Taker::Learner } else { Taker::Essential };
-        let taken = self.room.check_memory(group, claim.pages, taker).and_then(|_| {
+        let in_memory = self.room.check_memory(group, claim.pages, taker);
+        let taken = in_memory.and_then(|_| {
             match self.take_room(group, claim, entry_bytes, taker) {
                 // The claim fits, and the log is not what is in its way. That leaves tries which only further entries will decide.
                 Err(Shortage::Passing) if self.room.disk.is_some_and(|disk| disk.is_trimmed) => {
@@ -585,8 +598,31 @@ impl<S> Host<S> {
                 taken => taken,
             }
         });
-        self.room.needs.entry(group).or_default().is_unhoused = taken == Err(Shortage::Lasting);
-        taken.is_ok()
+        let need = self.room.needs.entry(group).or_default();
+        need.is_unhoused = taken == Err(Shortage::Lasting);
+        let cause = match (in_memory, taken) {
+            (_, Ok(_)) => {
+                // A heartbeat needs none of the log's room.
+                need.refusals.take_if(|it| entry_bytes > 0 || it.cause != Setback::AwaitsCheckpoint);
+                return true;
+            }
+            (Err(Shortage::Lasting), _) => Setback::LacksMemory,
+            (_, Err(Shortage::Lasting)) => Setback::LacksDisk,
+            (_, Err(Shortage::Passing)) => Setback::AwaitsCheckpoint,
+        };
+        let now = self.clock.now;
+        let (times, since) = need.refusals.map_or((0, now), |it| (it.times, it.since));
+        need.refusals = Some(Refusals { cause, times: times.saturating_add(1), since, until: now });
+        false
+    }
+
+    /// The replicas that keep turning their leaders down, why, and how often they have.
+    pub fn refusals(&self) -> impl Iterator<Item = (GroupId, Setback, u32)> {
+        self.room.needs.iter().filter_map(|(&group, need)| {
+            let Refusals { cause, times, since, until } = need.refusals?;
+            let is_lasting = cause != Setback::AwaitsCheckpoint || until >= since + self.timers.give_up;
+            (is_lasting && self.clock.now < until + self.timers.give_up).then_some((group, cause, times))
+        })
     }
 
     /// Takes room for entries that lead through so many pages, though the group has since shrunk.
