@@ -199,6 +199,7 @@ fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
         memory_limit_bytes: None,
         memory_budget_bytes: None,
         log_limit_bytes: None,
+        only_weighs: false,
     };
     let mut server = Server::start(options).unwrap();
     let (kernel, events) = UnixDatagram::pair().unwrap();
