@@ -14,3 +14,14 @@ Two more guard what the fix could have broken: `a_section_of_the_executors_proce
 
 **Cost.** A batch whose calls need different homes takes two rounds of votes, and is given 150 ms more before it is settled. The executor's process's own sections at the last home wait for the first round.
 Calls with no home in common take turns, one batch for each home at most, and most of them run twice. Calls that all need the same homes lose nothing. A batch's prepare has one more byte, and nothing that is stored changes.
+
+Calls a second in the simulator, with 128 threads, 12 homes and flushes of 1 ms. It counts no processor time, and `queues --calls` has not been measured again.
+
+| each call needs | if all could share a batch | now |
+|---|---|---|
+| one line | 24,100 | 24,100 |
+| that line, and two at random homes | 22,300 | 13,100 |
+| one of 12 lines, each at its own home | 16,700 | 5,900 |
+| one of those, and two at random homes | 17,400 | 6,000 |
+
+The slowest call took 51 ms, against 10 ms.

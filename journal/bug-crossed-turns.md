@@ -11,4 +11,4 @@
 **Cost.** One more pass over the waiting reads at each tick. Such a circle still lasts until that tick. No format changes.
 
 At first that pass looked for the place of each read behind a lock in doubt too, which took a pass over the page's queue for each. With 4,000 such reads on each of two lines of a page, a simulated second took 2.2 s to run, in place of 0.44 s.
-Those reads can get no news, and are now passed over: 0.53 s. The simulator counts no processor time, so `fairness::ticks_do_not_search_for_the_places_of_reads_behind_a_lock_in_doubt` counts those passes.
+Those reads can get no news, and are now passed over: 0.53 s. The simulator counts no processor time, so `fairness::ticks_do_not_search_for_the_places_of_reads_behind_a_lock_in_doubt` counts those passes: 880 in a second for 400 reads, and 16,880 without this.
