@@ -1,9 +1,11 @@
-# false-conflicts: after a change of leader, sections on different lines of a page conflict (open)
+# false-conflicts: after a change of leader, sections on different lines of a page conflicted
 
-**How it shows.** A try that is open across the change loses to a write to another line of the same page. Its retry commits.
+**How it showed.** A try that was open across the change lost to a write to another line of the same page. Its retry committed.
 
-**Cause.** Only the leader knows when each line was written. Its successor knows that for each page.
+**Cause.** Only the leader knew when each line was written. Its successor knew that for each page.
 
-**Why it is open.** No fix has been tried in this round.
+**Fix.** Every replica keeps the lines' times, [with the old versions](bug-reader-loses-at-hand-over.md). One that has restarted or been copied [still lacks the earlier ones](bug-versions-lost-at-restart.md).
 
-**Test.** `open::sections_on_different_lines_do_not_conflict_across_a_change_of_leader`. It is expected to fail.
+**Test.** `versions::sections_on_different_lines_do_not_conflict_across_a_change_of_leader`, and `sections_on_the_same_line_still_conflict_across_a_change_of_leader` beside it.
+
+**Cost.** See there.

@@ -1,5 +1,7 @@
 # Versions live only in the leader
 
+*Since then, [every replica keeps them](bug-reader-loses-at-hand-over.md). The rest still holds.*
+
 **The problem.** Sections conflict by 64-byte line however slow they are, and read-only sections read the past for
 30 s without blocking anybody. The starting design used one chain of undo diffs for both, on every replica.
 

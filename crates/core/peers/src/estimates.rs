@@ -200,12 +200,13 @@ impl Estimates {
     }
 
     /// How long the node must be silent to count as gone: the failover time where all is punctual, and up to a stall where anything
-    /// has lately been late. Where all is late all the time no election would help, so then it may be an outage.
+    /// has lately been late. Where all is late all the time, a new leader's first answers take a round trip more, up to an outage.
+    /// No more than one: steady delay makes no silence longer, and the election that follows takes several.
     pub fn timeout(&self, node: NodeId) -> Duration {
         let own = self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.lateness.get());
         let Timers { failover, stall, outage, .. } = self.timers;
         let for_peaks = (own.max(self.common_lateness) * TIMES_LATENESS).clamp(failover, stall);
-        outage.min(for_peaks + self.common_delay * TIMES_LATENESS)
+        outage.min(for_peaks + self.common_delay)
     }
 
     /// Shortens a wait for a silent program that allows for a stall, as far as the machines have lately been punctual.

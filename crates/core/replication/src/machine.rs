@@ -54,7 +54,7 @@ pub trait StateMachine: Sized {
     /// When a leader needs a round even if nothing happens, apart from the ticks.
     fn next_wake(&self) -> Option<Now>;
 
-    /// Since when some reader has relied on what only this leader has.
+    /// For a leader: since when some reader may have been open. A replica that started or was copied after that cannot serve it.
     fn read_since(&self) -> Option<Now>;
 
     /// For a leader: whether the learner may join these voters, as far as the machine is concerned.

@@ -21,8 +21,7 @@ pub(crate) struct Shared {
     /// The node runs on a throwaway copy. Only then may it be forced on, and then it takes no write.
     pub is_salvage: bool,
     pub lease: HeldLease,
-    /// Each leader's share of the memory budget for old versions.
-    pub version_budget_bytes: usize,
+    pub version_budgets: VersionBudgets,
     pub graveyard: Graveyard,
     /// When log entries leave, while this machine keeps to the timetable.
     pub entry_departures: Option<Departures>,
@@ -49,9 +48,31 @@ pub(crate) fn new_host(config: Config) -> Host {
         lease: HeldLease::default(),
         graveyard: Graveyard::default(),
         entry_departures: None,
-        version_budget_bytes: budget_bytes / 4,
+        version_budgets: VersionBudgets { leader_bytes: budget_bytes / 4, follower_bytes: 0 },
     };
     Host::new(settings, timers, budget_bytes / 16, note, view, shared)
+}
+
+/// Each replica's share of the memory for old versions.
+pub(crate) struct VersionBudgets {
+    pub leader_bytes: usize,
+    pub follower_bytes: usize,
+}
+
+impl VersionBudgets {
+    /// Leaders may have all of it, since only they have readers now. Followers share what those leave.
+    /// `homes` has an item for each: what its versions take, if it leads.
+    pub fn share(config: &Config, homes: &[Option<usize>]) -> VersionBudgets {
+        let all_bytes = config.memory_budget_bytes / 2;
+        let leaders = homes.iter().flatten().count();
+        let left_bytes = all_bytes.saturating_sub(homes.iter().flatten().sum());
+        // The even share leaves the leaders room to grow into until the next pulse.
+        let even_bytes = all_bytes / homes.len().max(1);
+        VersionBudgets {
+            leader_bytes: all_bytes / leaders.max(1),
+            follower_bytes: even_bytes.min(left_bytes / (homes.len() - leaders).max(1)),
+        }
+    }
 }
 
 /// Each replica's share of the memory for the log.

@@ -197,7 +197,7 @@ impl StateMachine for Machine {
 
     fn zero_page(&mut self, page: PageNo) {
         if let Machine::Home(home) = self {
-            home.state.get().pages.write(page, 0, &[], Time::ZERO);
+            home.state.get().replace_page(page, &[], Time::ZERO);
         }
     }
 

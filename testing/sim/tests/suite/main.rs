@@ -49,5 +49,6 @@ mod steps;
 mod timeouts;
 mod traps;
 mod tries;
+mod versions;
 mod votes;
 mod wide;

@@ -128,24 +128,30 @@ fn a_home_with_its_majority_goes_on_without_the_root() {
     known_issue("every-section-needs-the-root", "Unavailable", || assert_eq!(result, Ok(())));
 }
 
-#[test]
-fn a_reader_outlasts_a_change_of_leader() {
-    let (mut world, a, b) = stage();
-    let (mut reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, Y);
-    write(&mut world, b, Z, 1);
+fn restart_all(world: &mut World) {
     world.run_for(SECOND);
-    fail_over(&mut world, 0);
-    let read = world.perform(a, async move |_| get(&mut reader, Z).await);
-    known_issue("reader-loses-at-hand-over", "Conflict", || assert_eq!(read, Ok(0)));
+    lose_all_power(world);
+    start_all(world, 0..5);
+    await_whole(world);
 }
 
 #[test]
-fn sections_on_different_lines_do_not_conflict_across_a_change_of_leader() {
+fn a_reader_outlasts_a_restart_of_all_replicas() {
+    let (mut world, a, b) = stage();
+    let (mut reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, Y);
+    write(&mut world, b, Z, 1);
+    restart_all(&mut world);
+    let read = world.perform(a, async move |_| get(&mut reader, Z).await);
+    known_issue("versions-lost-at-restart", "Conflict", || assert_eq!(read, Ok(0)));
+}
+
+#[test]
+fn sections_on_different_lines_do_not_conflict_across_a_restart_of_all_replicas() {
     let (mut world, a, b) = stage();
     let (mut attempt, value) = open_and_get(&mut world, a, Mode::Writing, X);
     write(&mut world, b, X + LINE_BYTES as u64, 1);
-    fail_over(&mut world, 0);
+    restart_all(&mut world);
     put(&mut attempt, X, value + 1);
     let result = commit(&mut world, a, attempt);
-    known_issue("false-conflicts", "Conflict", || assert_eq!(result, Ok(())));
+    known_issue("versions-lost-at-restart", "Conflict", || assert_eq!(result, Ok(())));
 }

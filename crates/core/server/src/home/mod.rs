@@ -1,8 +1,8 @@
 //! A home: some of the space's pages, and the tries that are prepared on them.
 //!
 //! Every replica keeps the [`state`], which is all that the log builds: [`pages`], prepared tries and
-//! [`outcomes`]. The [`leader`] adds what can be rebuilt or done without after a failover: line
-//! [`versions`], [`locks`], [`claims`] and the [`feed`] for caches. So a [`follower`] does little more than copy
+//! [`outcomes`]. It also keeps the lines' [`versions`], in case it comes to lead. The [`leader`] adds what can be rebuilt or done
+//! without after a failover: [`locks`], [`claims`] and the [`feed`] for caches. So a [`follower`] does little more than copy
 //! bytes, and [`shared_state`] lets another thread do that.
 
 mod busy;
@@ -66,10 +66,10 @@ impl Home {
 
     /// See [`pages`].
     pub fn do_chores(&mut self, budget: &mut usize) {
-        let pages = &mut self.state.get().pages;
+        let state = self.state.get();
         match &mut self.role {
-            Role::Leader(leader) => leader.do_chores(pages, budget),
-            _ => pages.tidy(budget),
+            Role::Leader(leader) => leader.do_chores(&mut state.pages, budget),
+            _ => state.tidy(budget),
         }
     }
 
@@ -101,10 +101,11 @@ impl Home {
     }
 
     pub fn follow(&mut self) {
-        let pages = &mut self.state.get().pages;
-        pages.close_stream(leader::SLOT_STREAM);
-        pages.disown_histories();
-        self.role = Role::Follower;
+        let state = self.state.get();
+        state.pages.close_stream(leader::SLOT_STREAM);
+        if let Role::Leader(leader) = std::mem::replace(&mut self.role, Role::Follower) {
+            state.versions = Some(leader.into_versions());
+        }
     }
 
     pub fn is_serving(&self) -> bool {
@@ -127,6 +128,11 @@ impl Home {
         if let Role::Leader(leader) = &self.role { leader.read_since() } else { None }
     }
 
+    /// What its old versions take, if it leads.
+    pub fn led_version_bytes(&self) -> Option<usize> {
+        if let Role::Leader(leader) = &self.role { Some(leader.version_bytes()) } else { None }
+    }
+
     #[inline]
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Host) {
         if let Role::Leader(leader) = &mut self.role {
@@ -143,8 +149,9 @@ impl Home {
     }
 
     pub fn handle_pulse(&mut self, pulse: &Pulse, cx: &Host) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.handle_pulse(pulse, self.state.get(), cx);
+        match &mut self.role {
+            Role::Leader(leader) => leader.handle_pulse(pulse, self.state.get(), cx),
+            _ => self.state.set_readers(&pulse.readers, cx.shared.version_budgets.follower_bytes),
         }
     }
 

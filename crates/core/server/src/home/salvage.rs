@@ -23,7 +23,7 @@ impl State {
         for &number in pages {
             let page = other.pages.get(number);
             let bytes = if page.is_held() { page.read(Extent::whole(number)) } else { &[] };
-            self.pages.write(number, 0, bytes, page.written_at);
+            self.replace_page(number, bytes, page.written_at);
         }
     }
 

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use holdfast_replication::host::Bulk;
 use holdfast_replication::{StreamId, Streamed};
+use holdfast_wire::message::Readers;
 
 use super::follower::apply_entries;
 use super::state::State;
@@ -40,6 +41,8 @@ struct Backlog {
     /// Taken only while `state` is locked, which keeps them in order. Empty unless the state is here.
     entries: Mutex<VecDeque<Bytes>>,
     entry_bytes: AtomicUsize,
+    /// The latest word of the readers, and the budget for their versions, until the state takes them.
+    readers: Mutex<Option<(Readers, usize)>>,
     bulk: Mutex<Bulk>,
     peak_pages: AtomicU64,
     is_contradicted: AtomicBool,
@@ -92,6 +95,8 @@ impl Backlog {
     fn catch_up(&self) -> MutexGuard<'_, Option<Box<State>>> {
         let mut guard = lock(&self.state);
         if let Some(state) = guard.as_mut() {
+            let readers = lock(&self.readers).take();
+            readers.into_iter().for_each(|(readers, budget_bytes)| state.set_readers(&readers, budget_bytes));
             let entries = std::mem::take(&mut *lock(&self.entries));
             apply_entries(state, entries.iter());
             self.entry_bytes.fetch_sub(entries.iter().map(Bytes::len).sum(), Relaxed);
@@ -177,9 +182,18 @@ impl SharedState {
         }
     }
 
+    /// [`State::set_readers`], without waiting for the backlog.
+    pub fn set_readers(&mut self, readers: &Readers, budget_bytes: usize) {
+        match &mut self.own {
+            Some(state) => state.set_readers(readers, budget_bytes),
+            None => *lock(&self.backlog.readers) = Some((readers.clone(), budget_bytes)),
+        }
+    }
+
     /// Applies the backlog if nothing has joined it since the last call. A free in it would otherwise give no room until more was written.
     pub fn catch_up_if_idle(&mut self) {
-        if !std::mem::take(&mut self.has_new_entries) && self.unoffered_bytes > 0 {
+        let has_news = self.unoffered_bytes > 0 || lock(&self.backlog.readers).is_some();
+        if !std::mem::take(&mut self.has_new_entries) && has_news {
             self.get();
         }
     }

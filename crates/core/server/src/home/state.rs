@@ -10,11 +10,12 @@ use holdfast_wire::ceiling::Ceiling;
 use holdfast_wire::chunk::{Piece, vital_chunk};
 use holdfast_wire::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
 use holdfast_wire::message::{
-    Acks, Decision, Malformed, Mark, Participants, Return, Settled, SlotPart, Witness, decode, encode,
+    Acks, Decision, Malformed, Mark, Participants, Readers, Return, Settled, SlotPart, Witness, decode,
+    encode,
 };
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::serials::Serials;
-use holdfast_wire::space::{Extent, PAGE_BYTES};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -196,6 +197,8 @@ pub struct State {
     /// A decision was enacted early, and the log has another: a forced home had lost the first. The writes cannot be
     /// undone, so this replica has to be rebuilt.
     pub is_contradicted: bool,
+    /// No part of the replicated state. None until the root has said which readers there are, and while a leader has them.
+    pub versions: Option<Versions>,
     /// The end of a stream, as far as it has been loaded.
     loading: Vec<u8>,
 }
@@ -217,6 +220,7 @@ impl State {
             prepared: FxHashMap::default(),
             books,
             is_contradicted: false,
+            versions: None,
             loading: Vec::new(),
         }
     }
@@ -264,7 +268,7 @@ impl State {
                     if part == 0 {
                         self.pages.clear(slot);
                     }
-                    self.load(&bytes).expect("another home's stream is well formed");
+                    self.load_pieces(&bytes).expect("another home's stream is well formed");
                 }
             }
             Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
@@ -299,7 +303,32 @@ impl State {
     }
 
     pub fn enact(&mut self, ops: Ops<&[u8]>, time: Time) {
-        enact(&mut self.pages, &self.books.ownership_table, ops, time, None);
+        if enact(&mut self.pages, &self.books.ownership_table, ops, time, self.versions.as_mut()) {
+            match &mut self.versions {
+                Some(versions) => versions.empty_some(&mut self.pages, PAGES_EMPTIED_AT_ONCE),
+                None => self.pages.empty_some(&mut { PAGES_EMPTIED_AT_ONCE }),
+            }
+        }
+    }
+
+    /// For a replica that does not lead. It keeps old versions from now on.
+    pub fn set_readers(&mut self, readers: &Readers, budget_bytes: usize) {
+        let begin = || Versions::new(self.pages.latest(), budget_bytes, &self.pages);
+        self.versions.get_or_insert_with(begin).set_readers(readers, budget_bytes, &self.pages);
+    }
+
+    /// The chores of a replica that does not lead.
+    pub fn tidy(&mut self, budget: &mut usize) {
+        match &mut self.versions {
+            Some(versions) => versions.tidy(&mut self.pages, budget),
+            None => self.pages.tidy(budget),
+        }
+    }
+
+    /// Gives a page content that no try has written. Its past is then unknown, so the versions begin anew.
+    pub fn replace_page(&mut self, page: PageNo, bytes: &[u8], time: Time) {
+        self.versions = None;
+        self.pages.write(page, 0, bytes, time);
     }
 
     pub fn enact_step(&mut self, Step { key, time, ops }: Step, versions: Option<&mut Versions>) {
@@ -348,7 +377,14 @@ impl State {
         Streamed::Last(chunks)
     }
 
-    pub fn load(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
+    /// Takes a chunk of a checkpoint or a copy. Neither has the past, so the versions begin anew.
+    pub fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        self.versions = None;
+        self.load_pieces(chunk)
+    }
+
+    /// The versions outlast a slot's arrival, since no reader from before that is answered about its pages here.
+    fn load_pieces(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
         // This may replace a state that is still being freed, and the node may have no room for both.
         self.pages.graveyard.release(&mut (2 * chunk.len().div_ceil(PAGE_BYTES)));
         while !chunk.is_empty() {
@@ -375,13 +411,14 @@ impl State {
     }
 }
 
+/// Returns whether it has zeroed a range.
 fn enact(
     pages: &mut Pages,
     ownership_table: &OwnershipTable,
     ops: Ops<&[u8]>,
     time: Time,
     mut versions: Option<&mut Versions>,
-) {
+) -> bool {
     let mut write = |pages: &mut Pages, extent: Extent, bytes: &[u8], added| match &mut versions {
         Some(versions) => versions.write(pages, extent, bytes, added, time),
         None => {
@@ -421,9 +458,7 @@ fn enact(
             }
         }
     }
-    if has_zeroed && versions.is_none() {
-        pages.empty_some(&mut { PAGES_EMPTIED_AT_ONCE });
-    }
+    has_zeroed
 }
 
 /// Adds, wrapping, to the little-endian number in the first eight bytes.
@@ -436,7 +471,7 @@ pub fn add_to(bytes: &mut [u8], delta: i64) {
 mod tests {
     use holdfast_wire::message::Shipment;
     use holdfast_wire::ops::OpsBuilder;
-    use holdfast_wire::space::{PAGES_PER_RUN, PageNo, page_at};
+    use holdfast_wire::space::{PAGES_PER_RUN, page_at};
 
     use super::*;
 

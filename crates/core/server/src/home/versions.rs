@@ -1,8 +1,10 @@
-//! When each line last changed, and what it held before. Only a leader keeps this.
+//! When each line last changed, and what it held before. Every replica keeps this, so that tries outlast a change of leader.
 //!
 //! Writing tries need only the times. For read-only tries, every change leaves an undo record, kept until
 //! the root says that no reader can begin before it. The few readers that are still open by then are
 //! *pinned*: for those, a line's image is kept the first time that the line changes, and nothing after that.
+//!
+//! None of it is stored or copied, and replicas may differ in how far back they reach. Each knows how far, and refuses the rest.
 
 use std::collections::VecDeque;
 
@@ -60,6 +62,7 @@ impl Page {
     }
 }
 
+#[derive(Debug)]
 struct Undo {
     extent: Extent,
     time: Time,
@@ -69,6 +72,7 @@ struct Undo {
     previous_time: Time,
 }
 
+#[derive(Debug)]
 enum Change {
     /// What was there lies at this place in the stream of all overwritten bytes.
     Overwrote(u64),
@@ -100,7 +104,7 @@ impl Undo {
 }
 
 /// The bytes that recent writes replaced, in blocks that are used again: a write then costs no allocation.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Overwritten {
     blocks: VecDeque<Vec<u8>>,
     first_block: u64,
@@ -145,12 +149,14 @@ impl Overwritten {
 }
 
 /// What a line held for the pinned readers up to `until` that no earlier image covers.
+#[derive(Debug)]
 struct Image {
     line: u8,
     until: Time,
     bytes: [u8; LINE_BYTES],
 }
 
+#[derive(Debug)]
 pub struct Versions {
     /// In the order in which the changes were made; the front one has the number `first_undo`.
     undos: VecDeque<Undo>,
@@ -196,6 +202,11 @@ impl Versions {
         self.pinned.first().copied()
     }
 
+    /// What counts against the budget.
+    pub fn size_bytes(&self) -> usize {
+        self.image_count * size_of::<Image>() + self.undo_bytes
+    }
+
     /// No reader with an earlier stamp is told of the past any more.
     pub fn refuse_readers_before(&mut self, time: Time) {
         self.complete_from = self.complete_from.max(time);
@@ -235,7 +246,14 @@ impl Versions {
         is_needed
     }
 
-    /// [`Pages::tidy`], for a leader.
+    /// Empties up to so many of the pages that count as zeroed.
+    pub fn empty_some(&mut self, pages: &mut Pages, mut count: usize) {
+        while let Some((page, time)) = pages.take_next_zero(&mut count) {
+            self.empty(pages, page, time);
+        }
+    }
+
+    /// [`Pages::tidy`], for a replica that has versions.
     pub fn tidy(&mut self, pages: &mut Pages, budget: &mut usize) {
         while let Some((page, time)) = pages.take_next_zero(budget) {
             if self.empty(pages, page, time) {
@@ -341,9 +359,7 @@ impl Versions {
             self.first_undo += 1;
             self.complete_from = self.complete_from.max(time);
         }
-        while self.image_count * size_of::<Image>() + self.undo_bytes > self.budget_bytes
-            && self.image_count > 0
-        {
+        while self.size_bytes() > self.budget_bytes && self.image_count > 0 {
             // Out of room: the oldest readers lose.
             self.pinned.drain(..self.pinned.len().div_ceil(2));
             self.purge_images();
@@ -454,12 +470,9 @@ mod tests {
                 let page = rng.random_range(0..PAGES);
                 let chores = &mut rng.random_range(0..3);
                 match (rng.random_range(0..40), &mut leader) {
-                    (0, Some(_)) => {
-                        pages.disown_histories();
-                        leader = None;
-                    }
+                    (0, Some(_)) => leader = None,
                     (0..8, None) => {
-                        leader = Some(Versions::new(time, budget_bytes, &pages));
+                        leader = Some(Versions::new(pages.latest(), budget_bytes, &pages));
                         led_from = time;
                     }
                     (8..14, _) => {

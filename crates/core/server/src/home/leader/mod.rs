@@ -4,7 +4,7 @@
 //! request, each applied command and each round to the parts concerned; [`commits`] takes a try through them from prepare to decision.
 //!
 //! A leader acts on its whole log, not only on what is applied: a try has its locks from the moment its yes is
-//! queued, and loses them when its decision is enacted, which is before any later yes in the log. Nothing here outlives the term.
+//! queued, and loses them when its decision is enacted, which is before any later yes in the log. Only the versions outlive the term.
 
 mod acks;
 mod allowances;
@@ -72,6 +72,7 @@ use super::executors::Notice;
 use super::locks::{Access, Mode};
 use super::pages::Pages;
 use super::state::{Command, State};
+use super::versions::Versions;
 use crate::host::Host;
 
 pub struct Leader {
@@ -116,7 +117,7 @@ fn reply(home: HomeId, to: Peer, reply: HomeReply, cx: &mut Host) {
 
 impl Leader {
     /// `stamp` is above every earlier leader's ceiling, and above every time in the log.
-    pub fn new(home: HomeId, term: Term, stamp: Time, state: &State, cx: &Host) -> Leader {
+    pub fn new(home: HomeId, term: Term, stamp: Time, state: &mut State, cx: &Host) -> Leader {
         tracing::info!(home, term, prepared = state.prepared.len(), "serving");
         let mut leader = Leader {
             home,
@@ -300,7 +301,7 @@ impl Leader {
         // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
         self.clock.raise(pulse.latest.time());
         self.moves.purge_given(&pulse.readers, &mut self.log, state, cx);
-        self.retention.set_readers(&pulse.readers, state, cx);
+        self.retention.handle_pulse(pulse, state, cx);
         if !self.leadership.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.log
                 .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
@@ -510,7 +511,16 @@ impl Leader {
             .min()
     }
 
-    /// Since when some read-only try has been open, at least.
+    /// Ends the term.
+    pub fn into_versions(self) -> Versions {
+        self.retention.versions
+    }
+
+    pub fn version_bytes(&self) -> usize {
+        self.retention.versions.size_bytes()
+    }
+
+    /// Since when some read-only try may have been open.
     pub fn read_since(&self) -> Option<Now> {
         self.retention.read_since()
     }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use holdfast_wire::ids::Epoch;
-use holdfast_wire::message::Readers;
+use holdfast_wire::message::Pulse;
 use holdfast_wire::time::{Now, Time};
 
 use crate::home::state::{Command, State};
@@ -18,11 +18,13 @@ use crate::host::Host;
 
 /// A week of steps. A try that is slower still counts as that slow.
 const MAX_STEPS_REMEMBERED: usize = 1024;
+/// More than come in a reader's life.
+const MAX_PULSES_REMEMBERED: usize = 1024;
 
 pub(super) struct Retention {
     pub versions: Versions,
-    /// The stamp of the oldest open read-only try, and since when it has been the oldest.
-    oldest_reader: Option<(Time, Now)>,
+    /// The root's latest stamp at each pulse, and when that came, for those after the oldest stamp that a reader may have.
+    pulses: VecDeque<(Time, Now)>,
     /// When the last [`Command::Age`] was logged.
     aged_at: Now,
     /// The logical times of this leader's last steps, ascending.
@@ -32,26 +34,34 @@ pub(super) struct Retention {
 }
 
 impl Retention {
-    pub fn new(stamp: Time, state: &State, cx: &Host) -> Retention {
+    pub fn new(stamp: Time, state: &mut State, cx: &Host) -> Retention {
+        // A root that was forced on may have issued stamps below commits that had returned, and only the leader of that time knew.
+        let kept = state.versions.take().filter(|_| !cx.shared.is_salvage);
+        let begin = || Versions::new(stamp, cx.shared.version_budgets.leader_bytes, &state.pages);
         Retention {
-            versions: Versions::new(stamp, cx.shared.version_budget_bytes, &state.pages),
-            oldest_reader: None,
+            versions: kept.unwrap_or_else(begin),
+            pulses: VecDeque::new(),
             aged_at: cx.clock.now,
             steps: VecDeque::new(),
             steps_without_sweep: 0,
         }
     }
 
-    pub fn set_readers(&mut self, readers: &Readers, state: &State, cx: &Host) {
-        self.versions.set_readers(readers, cx.shared.version_budget_bytes, &state.pages);
-        self.oldest_reader = self.versions.oldest_reader().map(|stamp| {
-            self.oldest_reader.filter(|known| known.0 == stamp).unwrap_or((stamp, cx.clock.now))
-        });
+    pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Host) {
+        self.versions.set_readers(&pulse.readers, cx.shared.version_budgets.leader_bytes, &state.pages);
+        let latest = pulse.latest.time();
+        if self.pulses.back().is_none_or(|&(last, _)| last < latest)
+            && self.pulses.len() < MAX_PULSES_REMEMBERED
+        {
+            self.pulses.push_back((latest, cx.clock.now));
+        }
+        let oldest = self.versions.oldest_reader().unwrap_or(self.versions.horizon());
+        self.pulses.drain(..self.pulses.partition_point(|&(latest, _)| latest <= oldest));
     }
 
-    /// Since when some read-only try has been open, at least.
+    /// Since when some read-only try may have been open, or since this leader's first pulse.
     pub fn read_since(&self) -> Option<Now> {
-        self.oldest_reader.map(|(_, since)| since)
+        self.pulses.front().map(|&(_, came_at)| came_at)
     }
 
     /// A try wants to know whether what it read at `read_at` still holds.

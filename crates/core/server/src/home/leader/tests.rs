@@ -34,8 +34,8 @@ impl Bench {
         let nodes = vec![NodeInfo { address: "node:1".into(), domain: String::new() }];
         let config = Config::new(0, Layout::new(nodes, 2, 1, 1 << 40), 0);
         let cx = new_host(Config { chunk_bytes: 1, ..config });
-        let state = State::new(0, 2);
-        Bench { leader: Leader::new(0, term, START, &state, &cx), state, cx }
+        let mut state = State::new(0, 2);
+        Bench { leader: Leader::new(0, term, START, &mut state, &cx), state, cx }
     }
 
     /// Returns the entries that it has logged.
@@ -134,7 +134,7 @@ fn a_census_hands_no_slot_to_a_home_that_has_a_zero_in_doubt() {
         returns: Vec::new(),
         ops: ops.finish(),
     });
-    bench.leader = Leader::new(0, FORCED_TERM, START, &bench.state, &bench.cx);
+    bench.leader = Leader::new(0, FORCED_TERM, START, &mut bench.state, &bench.cx);
     bench.map_to(0, 1, 5, START);
     bench.round();
     assert_eq!(bench.state.books.ownership_table.of_slot(1), Ownership::Never);
@@ -159,7 +159,7 @@ fn inherit_a_former_roots_try() -> (Bench, TryKey) {
         returns: Vec::new(),
         ops: ops.finish(),
     });
-    bench.leader = Leader::new(0, 1, START, &bench.state, &bench.cx);
+    bench.leader = Leader::new(0, 1, START, &mut bench.state, &bench.cx);
     bench.cx.view.next_epoch = 2;
     bench.cx.view.begin_census();
     (bench, key)

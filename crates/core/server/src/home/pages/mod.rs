@@ -7,7 +7,6 @@
 //! |---|---|---|
 //! | a free, or a slot that is dropped | its range, in [`zeroing`] | emptying the pages |
 //! | forgetting which pages were zeroed long ago | the time | dropping their records |
-//! | a leader that steps down | none: its histories stay true until a write drops them | dropping the rest |
 //! | a replica that is dropped | its table, in the [`Graveyard`] | freeing it |
 //!
 //! Walks, like those of the [`streams`], keep only a [`Place`] in the [`table`].
@@ -50,7 +49,7 @@ pub struct Page {
     bytes: Option<Content>,
     /// No byte of the page has changed since.
     pub written_at: Time,
-    /// Empty unless a leader made the page's last write, and no part of the replicated state.
+    /// Empty unless the page's last write went through the replica's versions, and no part of the replicated state.
     pub history: History,
 }
 
@@ -85,9 +84,9 @@ pub struct Pages {
     most_backlog_bytes: usize,
     /// How far a sweep has come, and the time before which it forgets.
     sweep: Option<(Place, Time)>,
-    /// How far the dropping of a former leader's histories has come.
-    dropping_histories: Option<Place>,
-    /// No history has an undo record with a higher number. Each leader numbers on from here, so none takes a former one's for its own.
+    /// No change has had a later time.
+    latest: Time,
+    /// No history has an undo record with a higher number. Versions that begin anew number on from here, and take none for their own.
     pub last_undo: u64,
     pub graveyard: Graveyard,
     /// Set while the node starts.
@@ -112,7 +111,7 @@ impl Pages {
             streams: Vec::new(),
             most_backlog_bytes: streams::MOST_BACKLOG_BYTES,
             sweep: None,
-            dropping_histories: None,
+            latest: Time::ZERO,
             last_undo: 0,
             graveyard: Graveyard::default(),
             ration: None,
@@ -177,6 +176,11 @@ impl Pages {
         self.absent.written_at
     }
 
+    /// No page at all has changed since.
+    pub fn latest(&self) -> Time {
+        self.latest
+    }
+
     /// Whether [`Pages::count`] is about to fall.
     pub fn is_shrinking(&self) -> bool {
         !self.zeroing.is_empty()
@@ -203,7 +207,7 @@ impl Pages {
 
 /// Changing.
 impl Pages {
-    /// With no bytes, zeroes the whole page and frees its memory. It touches no other page, whose old bytes a leader's readers may need.
+    /// With no bytes, zeroes the whole page and frees its memory. It touches no other page, whose old bytes readers may need.
     pub fn write(&mut self, page: PageNo, start: u16, bytes: &[u8], time: Time) {
         if let Some(zeroed_at) = self.take_zero(page) {
             self.empty(page, zeroed_at);
@@ -252,6 +256,7 @@ impl Pages {
         time: Time,
         look: impl FnOnce(&mut Page),
     ) {
+        self.latest = self.latest.max(time);
         if let Some(ration) = &mut self.ration
             && !ration.allows(number, self.table.get(number).is_some_and(Page::is_held), !bytes.is_empty())
         {
@@ -293,6 +298,7 @@ impl Pages {
     }
 
     fn zero_places(&mut self, places: Range<Place>, time: Time) {
+        self.latest = self.latest.max(time);
         if let Some(first_held) = self.table.held.next(places.start) {
             self.zeroing.add(first_held..places.end, time);
         }
@@ -301,6 +307,7 @@ impl Pages {
     /// Undoes [`Pages::notes`], once the records are loaded.
     pub fn take_notes(&mut self, (absent_since, zeroing): (Time, Vec<Stretch>)) {
         self.absent.written_at = absent_since;
+        self.latest = zeroing.iter().map(|&(_, time)| time).fold(self.latest.max(absent_since), Time::max);
         zeroing.into_iter().for_each(|(places, time)| self.zeroing.add(places, time));
     }
 
@@ -308,17 +315,12 @@ impl Pages {
     pub fn sweep(&mut self, time: Time) {
         self.sweep = Some((self.sweep.map_or(0, |(place, _)| place), time));
     }
-
-    /// Its leader has stepped down.
-    pub fn disown_histories(&mut self) {
-        self.dropping_histories = Some(0);
-    }
 }
 
 /// Chores. Each page that is visited costs one of the `budget`.
 impl Pages {
     pub fn has_chores(&self) -> bool {
-        !self.zeroing.is_empty() || self.sweep.is_some() || self.dropping_histories.is_some()
+        !self.zeroing.is_empty() || self.sweep.is_some()
     }
 
     /// The next page that counts as zeroed and has its bytes, and since when. The caller must empty it.
@@ -361,17 +363,6 @@ impl Pages {
                     self.table.forget(page_at(place));
                 }
                 (place + 1, time)
-            });
-        }
-        // If it leads again, they are of use again.
-        self.dropping_histories.take_if(|_| first_undo < u64::MAX);
-        while *budget > 0
-            && let Some(from) = self.dropping_histories
-        {
-            *budget -= 1;
-            self.dropping_histories = self.table.next(from).map(|place| {
-                self.table.change(page_at(place), Time::ZERO, |page| page.history = History::default());
-                place + 1
             });
         }
     }

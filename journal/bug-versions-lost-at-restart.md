@@ -1,0 +1,12 @@
+# versions-lost-at-restart: a try can lose needlessly if its home fails over to a replica that has just restarted (open)
+
+**How it shows.** A try is open while a replica restarts or is copied, and then that replica is elected, for instance because all restarted. A read-only try gets `HF_CONFLICT` for a page that was written since it began. A writing one loses to a write to another line of a page that it read.
+The same holds if the replica ran out of room for versions as a follower. No answer is wrong, and the retry succeeds.
+
+A writing try that stays open for over ten minutes can also lose once on an empty page, when the home forgets which pages were freed.
+
+**Cause.** Old versions and the lines' times are only in memory.
+
+**Why it is open.** [Keeping them at every replica](bug-reader-loses-at-hand-over.md) cured the other changes of leader. To outlast a restart they would have to be in every checkpoint and copy. That changes the format, and was not tried.
+
+**Test.** `open::a_reader_outlasts_a_restart_of_all_replicas` and `open::sections_on_different_lines_do_not_conflict_across_a_restart_of_all_replicas`. They are expected to fail.
