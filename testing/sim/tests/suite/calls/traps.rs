@@ -494,9 +494,10 @@ fn so_is_one_whose_witness_failed_over_between_the_two() {
     let job = send(&mut world, caller);
     assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, first);
     world.kill(first, Death::Killed);
-    fail_over(&mut world, 0);
+    world.kill(Peer::Node(0), Death::PowerLoss);
     let victim = world.run_until_sent(P6_BOUND, is_handing_out).unwrap().to;
     world.kill(victim, Death::Killed);
+    world.start(0);
     [&stuck, &survivor].into_iter().for_each(|bumper| bumper.is_stuck.set(false));
     assert_eq!(world.finish(job), Ok(None), "a third executor has run the call");
 }
