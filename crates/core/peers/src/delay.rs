@@ -45,7 +45,12 @@ impl Delay {
 
     /// Whether the last `count` trips have all been far longer than is `usual` for others, and long enough to be asked again.
     pub fn is_grave(&self, count: usize, usual: Duration, timers: &Timers) -> bool {
-        self.0.into_iter().take(count).all(|trip| trip > timers.retry.max(usual * TIMES_USUAL))
+        self.has_exceeded(count, timers.retry.max(usual * TIMES_USUAL))
+    }
+
+    /// Whether the last `count` trips have all been longer than `limit`.
+    pub fn has_exceeded(&self, count: usize, limit: Duration) -> bool {
+        self.0.into_iter().take(count).all(|trip| trip > limit)
     }
 
     /// Whether three quarters of the trips have been far longer than is `usual` for others, and half long enough to matter.

@@ -100,8 +100,15 @@ impl Estimate {
         self.word.filter(|&(_, at)| now < at + age).map(|(probe, _)| probe)
     }
 
-    pub fn is_excused(&self) -> bool {
-        self.word.is_some_and(|(probe, _)| probe.is_excused)
+    /// Whether inherited work may explain its lag. That does not cover trips so long that a section of a few would freeze.
+    pub fn is_excused(&self, timers: &Timers) -> bool {
+        let is_bearable = || !self.delay.has_exceeded(LAGGING_TRIPS, timers.failover);
+        self.word.is_some_and(|(probe, _)| probe.is_excused && (probe.is_last_heir || is_bearable()))
+    }
+
+    /// Whether it is an heir, and is late beyond that excuse.
+    pub fn has_outrun_its_excuse(&self, timers: &Timers) -> bool {
+        self.word.is_some_and(|(probe, _)| probe.is_excused) && self.delay.generous() > timers.failover
     }
 
     pub fn is_probed(&self) -> bool {

@@ -65,10 +65,12 @@ impl Estimates {
         nodes.into_iter().for_each(|node| self.peers.entry(node).or_default().is_watched = true);
     }
 
-    /// This node leads so many homes in place of their preferred leaders.
-    pub fn note_inherited(&mut self, homes: usize, now: Now) {
+    /// This node leads so many `homes` in place of their preferred leaders, and has `led` homes in all.
+    pub fn note_inherited(&mut self, homes: usize, led: usize, now: Now) {
         let is_prompt = !matters(self.common_delay, &self.timers);
-        if self.record.note_inherited(homes, is_prompt, now) {
+        if self.record.note_inherited(homes, led, is_prompt, now) {
+            self.record
+                .note_predecessor(self.peers.values().any(|peer| peer.has_outrun_its_excuse(&self.timers)));
             // The word must be ahead of the backlog.
             self.probe_at = now;
         }
@@ -148,6 +150,7 @@ impl Estimates {
             usual: lower_median(others.map(|(_, it)| it.delay.yardstick())),
             lags: peer.lags,
             is_excused: self.record.is_excused(now),
+            is_last_heir: self.record.is_last_heir(),
             bad_samples: peer.own_bad_samples() as u8,
         }
     }
@@ -233,7 +236,7 @@ impl Estimates {
 
     /// Whether it lags, and work that it has inherited does not explain that.
     pub fn lags_without_excuse(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.lags && !peer.is_excused())
+        self.peers.get(&node).is_some_and(|peer| peer.lags && !peer.is_excused(&self.timers))
     }
 
     /// When anything last came straight from the node, if it is one that this node keeps track of.

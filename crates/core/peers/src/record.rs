@@ -7,6 +7,9 @@
 //!
 //! The work may also be too much for the node that takes it on. If that one gave it up in turn, with its own, each heir would get more
 //! than the last. So an heir is excused for being late until it has shown that it can carry the load.
+//!
+//! But an heir may also fail in earnest, and hold everybody up for as long as its excuse lasts. So its followers heed the excuse only
+//! up to a point. If they pass that, the next heir's excuse has no such limit, and the chain ends there.
 
 use std::time::Duration;
 
@@ -25,8 +28,11 @@ pub struct Record {
     /// A conviction counts too.
     suspected_at: Option<Now>,
     relapses: usize,
+    led: usize,
     inherited: usize,
     excused_until: Now,
+    /// It has its excuse for the work of a node that had one itself.
+    is_last_heir: bool,
 }
 
 impl Record {
@@ -36,16 +42,21 @@ impl Record {
             convicted: None,
             suspected_at: None,
             relapses: 0,
+            led: 0,
             inherited: 0,
             excused_until: Now::ZERO,
+            is_last_heir: false,
         }
     }
 
     /// Returns whether it has a new excuse.
-    pub(crate) fn note_inherited(&mut self, homes: usize, is_prompt: bool, now: Now) -> bool {
-        let is_more = homes > std::mem::replace(&mut self.inherited, homes);
+    pub(crate) fn note_inherited(&mut self, homes: usize, led: usize, is_prompt: bool, now: Now) -> bool {
+        // A home that it led before, and for which the root now prefers another, is no new work.
+        let leads_more = led > std::mem::replace(&mut self.led, led);
+        let is_more = homes > std::mem::replace(&mut self.inherited, homes) && leads_more;
         // New work does not explain a limp that came before it.
         let is_more = is_more && self.limped_within(self.timers.give_up, now).is_none();
+        self.is_last_heir &= self.is_excused(now);
         if is_more || (homes > 0 && !is_prompt && self.is_excused(now)) {
             self.excused_until = now + self.timers.give_up;
         } else if homes == 0 && is_prompt {
@@ -53,6 +64,15 @@ impl Record {
             self.excused_until = Now::ZERO;
         }
         is_more
+    }
+
+    /// It has just got a new excuse.
+    pub(crate) fn note_predecessor(&mut self, was_an_heir: bool) {
+        self.is_last_heir |= was_an_heir;
+    }
+
+    pub(crate) fn is_last_heir(&self) -> bool {
+        self.is_last_heir
     }
 
     /// How many homes it leads in another's place.

@@ -36,6 +36,8 @@ pub struct Probe {
     pub lags: bool,
     /// If the sender is late, homes that it leads in another's place may explain that.
     pub is_excused: bool,
+    /// It has those from a node that had the same excuse, so they are to move no further, however late it is.
+    pub is_last_heir: bool,
     /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.
     pub bad_samples: u8,
 }

@@ -91,6 +91,24 @@ fn sections_on_one_line_keep_the_bound_while_all_disks_stall_at_random() {
     });
 }
 
+/// All disks finish their work only every 200 ms, and once after 800 ms.
+#[test]
+fn sections_on_one_line_keep_the_bound_through_a_hiccup_of_slow_disks() {
+    let (mut world, a, _) = stage();
+    let slowest = Slowest::default();
+    slowest.start(&mut world, a, 8, MILLI, &[X, Y]);
+    let stall = |world: &mut World, lasts: Micros| {
+        let until = world.now() + lasts;
+        world.nodes().for_each(|node| world.drive(node).stalled_until = until);
+        world.run_for(lasts + 2 * MILLI);
+    };
+    (0..15).for_each(|_| stall(&mut world, 200 * MILLI));
+    assert!(slowest.is_within_bound(), "slow disks alone miss the bound: {} us", slowest.0.get());
+    stall(&mut world, 800 * MILLI);
+    (0..15).for_each(|_| stall(&mut world, 200 * MILLI));
+    known_issue("erratic-disks", TOO_SLOW, || slowest.demand_bound(&mut world, SECOND));
+}
+
 #[test]
 fn a_program_that_loses_a_fifth_of_its_packets_keeps_the_bound() {
     let (mut world, a, b) = stage();

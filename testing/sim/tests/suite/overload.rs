@@ -112,3 +112,35 @@ fn an_heir_that_has_carried_the_load_has_no_excuse() {
     world.limp(&[Peer::Node(1)], LATE);
     assert!(world.run_until(3 * SECOND, |world| world.leader(GroupId::Home(1)) == Some(2)));
 }
+
+/// The root prefers node 1 while node 0 limps, and node 0 again once that has been well for a while.
+#[test]
+fn a_leader_that_the_root_no_longer_prefers_has_inherited_nothing_and_has_no_excuse() {
+    let mut setup = Setup::new(3, 1, 3);
+    setup.layout.timing.repair_ms = 2_000;
+    let (mut world, ..) = stage_with(setup);
+    let preferred = |world: &World| world.view().map(|view| view.homes[0].wanted[0]);
+    world.limp(&[Peer::Node(0)], LATE);
+    assert!(world.run_until(20 * SECOND, |world| preferred(world).is_some_and(|it| it != 0)));
+    world.cure(Peer::Node(0));
+    assert!(world.run_until(20 * SECOND, World::has_preferred_leaders));
+    let heir = world.leader(GroupId::Home(0)).unwrap();
+    assert_ne!(heir, 0);
+    world.intercept(|it| is_raft(it, "take-over"));
+    assert!(world.run_until(60 * SECOND, |world| preferred(world) == Some(0)));
+    world.limp(&[Peer::Node(heir)], LATE);
+    let has_moved = |world: &World| world.leader(GroupId::Home(0)).is_some_and(|it| it != heir);
+    assert!(world.run_until(2 * SECOND, has_moved));
+}
+
+#[test]
+fn an_heir_that_turns_very_late_loses_its_homes_and_the_next_one_keeps_them() {
+    const VERY_LATE: Limp = Limp::Late(300 * MILLI);
+    let mut world = stage_heir();
+    world.limp(&[Peer::Node(1)], VERY_LATE);
+    assert!(world.run_until(2 * SECOND, |world| world.leader(GroupId::Home(1)) == Some(2)));
+    world.cure(Peer::Node(1));
+    world.run_for(500 * MILLI);
+    world.limp(&[Peer::Node(2)], VERY_LATE);
+    assert!(!world.run_until(3 * SECOND, |world| world.leader(GroupId::Home(2)) != Some(2)));
+}

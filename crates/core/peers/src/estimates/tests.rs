@@ -154,5 +154,7 @@ fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
     mesh.run(25, |_, _| 1);
     assert!((500 * MS..510 * MS).contains(&mesh.nodes[0].timeout(2)));
     mesh.run(1_500, |_, _| 120);
+    assert_eq!(mesh.nodes[0].timeout(2), (500 + 240) * MS);
+    mesh.run(2_500, |_, _| 300);
     assert_eq!(mesh.nodes[0].timeout(2), 1000 * MS);
 }

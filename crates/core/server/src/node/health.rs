@@ -95,9 +95,9 @@ impl HealthMonitor {
     }
 }
 
-/// How many of the groups that this node leads are homes that prefer another.
+/// How many of the homes that this node leads prefer another.
 pub(super) fn count_inherited(led: impl Iterator<Item = GroupId>, cx: &Host) -> usize {
-    let homes = led.filter(|&group| group != GroupId::Root).filter_map(|home| cx.view.group(home));
+    let homes = led.filter_map(|home| cx.view.group(home));
     homes.filter(|home| home.wanted.first() != Some(&cx.me())).count()
 }
 

@@ -59,7 +59,14 @@ impl Node {
 
     pub(super) fn handle_message_batch(&mut self, sender: Peer, message_batch: &MessageBatch) {
         let now = self.cx.clock.now;
-        self.post.iter_mut().for_each(|post| post.router.hear(sender, message_batch, now));
+        // A node's word that it limps waits in the very queue that makes it limp, and its older offers still come.
+        let lags = matches!(sender, Peer::Node(node) if self.cx.estimates.lags_without_excuse(node));
+        let corrected = lags.then(|| MessageBatch {
+            offer: Offer { relay: false, shunned: true, ..message_batch.offer },
+            ..message_batch.clone()
+        });
+        let heard = corrected.as_ref().unwrap_or(message_batch);
+        self.post.iter_mut().for_each(|post| post.router.hear(sender, heard, now));
         for (label, body) in message_batch.envelopes() {
             let Some(post) = &mut self.post else { return };
             let Some(Label { from, to, .. }) = post.router.sort(sender, label, body, now) else { continue };
