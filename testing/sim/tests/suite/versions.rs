@@ -121,3 +121,22 @@ fn a_reader_outlasts_a_rolling_restart() {
     let is_over = |world: &World| world.view().is_some_and(|view| !(0..3).any(|it| view.duty(it).restarts()));
     assert!(world.run_until(20 * SECOND, is_over), "{}", world.describe());
 }
+
+#[test]
+fn a_new_leader_hides_from_a_reader_what_it_enacted_in_steps_as_a_follower() {
+    let (mut world, a, b) = stage_with(Setup { ops_per_step: Some(2), ..Setup::new(5, 2, 3) });
+    let write_all = |world: &mut World, value: u64| {
+        let body = async move |attempt: &mut Try<Program>| {
+            (1..16).try_for_each(|page| attempt.write(page * Z, &value.to_le_bytes()))
+        };
+        assert_eq!(world.perform(b, async move |it| run(&it, Mode::Writing, body).await), Ok(()));
+    };
+    write_all(&mut world, 1);
+    let (mut reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, Y);
+    write_all(&mut world, 2);
+    world.run_for(SECOND);
+    fail_over(&mut world, 0);
+    for page in 1..16 {
+        reader = assert_sees_the_past(&mut world, a, reader, page);
+    }
+}

@@ -331,13 +331,19 @@ impl State {
         self.pages.write(page, 0, bytes, time);
     }
 
+    /// A leader brings its `versions`.
     pub fn enact_step(&mut self, Step { key, time, ops }: Step, versions: Option<&mut Versions>) {
         let Some(Prepared { yes, enacted }) = self.prepared.get_mut(&key) else { return };
         let ops = yes.ops.take_first(ops as usize);
         self.is_contradicted |= enacted.is_some_and(|enacted| enacted != Decision::Commit(time));
         if enacted.is_none() {
             crate::planted::note_commit(key, time);
-            enact(&mut self.pages, &self.books.ownership_table, ops.borrowed(), time, versions);
+            match versions {
+                Some(_) => {
+                    _ = enact(&mut self.pages, &self.books.ownership_table, ops.borrowed(), time, versions)
+                }
+                None => self.enact(ops.borrowed(), time),
+            }
         }
     }
 
@@ -411,7 +417,7 @@ impl State {
     }
 }
 
-/// Returns whether it has zeroed a range.
+/// Returns whether it has zeroed a range. If the replica has versions they must be given, or readers would be shown this as their past.
 fn enact(
     pages: &mut Pages,
     ownership_table: &OwnershipTable,
