@@ -14,7 +14,7 @@ A try that was queued started no claims, and each of its tries was queued somewh
 | **and all lines at once** | 525 | 3.14 | 1,011 | 1,115 |
 | and keeping its claims while it is queued | 356 | 2.53 | 1,179 | 1,259 |
 
-What is left is [the sum of the turns](bug-few-busy-lines.md).
+On real processes, one run at a load of 46 to 71 on 32 cores had a slowest section of 2.56 s, and 474 of about 88,000 over 2 s. What is left is [the sum of the turns](bug-few-busy-lines.md).
 
 **Test.** `crowd::two_hundred_programs_on_twenty_busy_lines_keep_the_bound`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The home keeps the set of pages that have a turn or a waiter, and a tick visits only those. A holder remembers when it got its first claim. The commit itself was [too wide for one step](bug-wide-try-stalls-node.md).
 
-**Test.** `claims::tests::a_tick_visits_only_the_pages_where_somebody_waits` counts the pages that are visited.
+**Test.** `claims::tests::a_tick_visits_only_the_pages_where_somebody_waits` counts the pages that are visited. On real processes, such a section now commits in 1 to 6 s beside one that writes its counter a hundred times a second. That program is our own, and was not run before the fix.
 
-**Cost.** One insertion into a set for each read that waits. A prepare still releases all its section's claims in one round.
+**Cost.** One insertion into a set for each read that waits. A prepare still releases all its section's claims in one round, which [can cost an election](bug-large-entry-stalls-node.md).
