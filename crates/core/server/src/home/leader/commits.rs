@@ -290,6 +290,7 @@ impl Leader {
         self.witness.note_yes(&yes);
         self.calls.note_yes(key, &yes.returns);
         if votes_last {
+            self.growth.note_commit(key);
             // In one entry, so that no successor has the yes alone, and must ask a home that may be lost by then.
             self.log.push_together(Command::Prepare(yes), Command::Decide(key, Decision::Commit(proposal)));
         } else {
