@@ -8,6 +8,8 @@
 
 The questions to the allocator are gone. When it fails, at a start or later, the node replaces its process with one that keeps no page and only counts, and that one gives the message. If even that finds no memory, a fixed message gives the rule. Room for the threads' stacks is asked for before they start.
 
+With 300 MiB of data, a release build named a figure or started under each limit that we tried from 48 to 800 MiB, and gave the rule from 8 to 32 MiB. With 4 MiB the command aborts before it has read its arguments.
+
 A cgroup refuses nothing, and kills instead. There only the count protects a start. That was not tried.
 
 **Test.** `starts::a_node_whose_data_cannot_fit_says_how_much_it_needs_and_starts_with_that`, in the simulator's `bounds`, fails if the count is taken out. The three tests of `commands/memory.rs` run real nodes under hard limits from 16 MiB on, and fail without the second fix.

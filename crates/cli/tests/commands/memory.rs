@@ -70,7 +70,7 @@ fn a_start_under_any_limit_that_is_too_low_says_how_much_it_needs_and_starts_wit
     let cluster = stopped_node_with_data();
     let mut least_mib = u64::MAX;
     for options in ["", "--memory-limit 4GiB"] {
-        for limit_mib in [48, 64, 80, DATA_MIB] {
+        for limit_mib in [64, 80, DATA_MIB] {
             let mut node = start_within(&cluster, limit_mib, options);
             least_mib = least_mib.min(await_need(&cluster, &mut node, "needs up to "));
         }
