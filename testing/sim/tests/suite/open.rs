@@ -146,6 +146,18 @@ fn a_home_with_its_majority_goes_on_without_the_root() {
     known_issue("every-section-needs-the-root", "Unavailable", || assert_eq!(result, Ok(())));
 }
 
+/// Its stamps take about as long as those of a program that counts as limping, and each of its sections waits for several answers.
+#[test]
+fn a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound() {
+    let (mut world, a, b) = stage();
+    let others = Slowest::default();
+    others.start(&mut world, a, 2, MILLI, &[X]);
+    Slowest::default().start(&mut world, b, 10, MILLI, &[X, Z, 2 * Z, Y]);
+    others.demand_bound(&mut world, SECOND);
+    world.limp(&[b], Limp::Starved(120 * MILLI));
+    known_issue("limping-seeds", TOO_SLOW, || others.demand_bound(&mut world, 15 * SECOND));
+}
+
 fn restart_all(world: &mut World) {
     world.run_for(SECOND);
     lose_all_power(world);

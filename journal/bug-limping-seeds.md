@@ -1,0 +1,11 @@
+# limping-seeds: a program that is short of a core holds up the others on its lines (open)
+
+**How it shows.** In seed 584 of `--limps --regime one-at-a-time`, the only one of 3,500 that failed, a section took 3.06 s. A machine's node and program waited 70 to 140 ms for a core after each round. The node gave up its homes after 1.2 s.
+The program went on claiming busy lines for 3.3 s, before it found that it limps.
+
+**Cause.** A program yields once its stamps take over 100 ms, and one near that limit finds out late or never. Until then each of its tries may hold a line for its full bound, and its threads' turns add up.
+
+**Why it is open.** Two other causes of such seeds are fixed: [an excuse without a heritage](bug-excuse-without-heritage.md), and [a relay behind its backlog](bug-relay-behind-its-backlog.md). No fix has been tried for this one.
+A lower limit only moves it. The home would have to judge the claimant, by the time for which all of one program's tries together keep others waiting.
+
+**Test.** `open::a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound`. It is expected to fail.
