@@ -4,7 +4,7 @@
 
 **Cause.** A digest left out every page that a prepared try writes, and a leader in dispute decides no try. So the next digests agreed. And the word of a dispute travelled with Raft's votes, which a recovery election does not use.
 
-**Fix.** A digest leaves out only the bytes that prepared tries write. The word travels with the answer to an append, since every leader needs those from a majority before it serves. A dispute still ends if a prepared try writes all the very bytes that differ: that is part of [differing-leader-answers](bug-differing-leader-answers.md).
+**Fix.** A digest leaves out only the bytes that prepared tries write. The word travels with the answer to an append, since every leader needs those from a majority before it serves. For a try that writes all the very bytes that differ, see [differing-leader-answers](bug-differing-leader-answers.md).
 
 **Test.** `a_dispute_does_not_end_because_a_prepared_try_writes_to_the_page` and `a_dispute_does_not_end_because_one_of_a_pair_restarts` in the simulator.
 

@@ -11,13 +11,15 @@ A prepare from before the silence may be waiting at a home for a sign of life, a
 
 To take away the root's grace would not do: a live program needs that time to find the new leader.
 
-**Still open.** The program's own clock stands still through the pause, as a suspended machine's may, and the root keeps failing over or is away for all that time. The try commits. It is validated as ever, and no fence has been
-told to anybody, so no answer is wrong. If a fence did come, it [holds](bug-suspended-program-commits.md).
+**Fix, for a program whose clock stood still.** Its clock now [counts a suspension](bug-late-fenced-write.md), but a hypervisor can still stop it. So each stamp brings a reading from every replica of the root that confirmed it
+(`Membership::compare_clocks`). Two majorities share a replica. If all the shared ones have gained 4 s on the program since it asked for the earlier stamp, beyond half as much again as its own time, that was a long silence.
+Counting from the ask, a slow link cannot look like that. A node's readings are its machine's uptime, so a restart of its process hides nothing.
 
-Neither end has a clock that saw the 10 s. The homes' readings show the gap only if a home has kept its leader, and look the same when a message has waited on a narrow link. To fail tries on that evidence would fail healthy ones.
-To count the root's terms would miss a root that was away. If all nodes restart meanwhile, only a wall clock could tell, and none is trusted. None of these was built.
+**Still open.** No clock that the program can compare saw the pause. If every machine was stopped, this is to all of them the run in which none was, and no fix can exist. If the root's machines rebooted, or all of its members were replaced,
+only a wall clock could tell, and none is trusted. The try commits. It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
 
 **Test.** `fences::a_try_that_was_open_through_a_long_silence_does_not_commit_though_no_fence_came` and `fences::nor_does_one_whose_prepare_was_on_its_way`.
-For the rest, `fences::nor_does_one_whose_programs_clock_stood_still` is expected to fail.
+For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still`. For the rest, `fences::nor_does_one_if_every_clock_stood_still` is expected to fail.
 
 **Cost.** A program cannot tell being cut off from an outage of the root. So after an outage of over 4 s, the writing tries that were open through it run again, and a program that was in mid-commit gets a new epoch.
+Each answer to an ask for a stamp has a reading (wire version 38). If the clocks of a majority of the root jump ahead together, open writing tries run again.

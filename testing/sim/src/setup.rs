@@ -149,6 +149,7 @@ impl Setup {
         setup.stream_bytes_per_s = setup.chunk_bytes as u64 * spread(rng, 100, 4_000);
         setup.busy_tries = [0, 2, 48][setup.chunk_bytes % 3];
         setup.ages_prepares = timed || setup.chunk_bytes.is_multiple_of(2);
+        setup.gives_notice = timed || setup.chunk_bytes.is_multiple_of(4);
         setup.ceiling_step = spread(rng, if timed { 64 } else { 2 }, 1 << 12);
         setup.feed_changes = spread(rng, 1, 64) as usize;
         setup.held_commits = Some(1 + setup.feed_changes % 4);

@@ -20,7 +20,10 @@ pub struct Tally {
 impl Tally {
     /// Counts an answer. Once the grant can be believed, returns it and the leader that gave it.
     pub fn count(&mut self, from: NodeId, mandate: Mandate, grant: Option<Grant>) -> Option<(NodeId, Grant)> {
-        if !self.mandates.contains(&(from, mandate)) {
+        let is_same = |&(node, it): &(NodeId, Mandate)| {
+            node == from && Mandate { reading: mandate.reading, ..it } == mandate
+        };
+        if !self.mandates.iter().any(is_same) {
             self.mandates.push((from, mandate));
         }
         let term = mandate.term;
@@ -38,7 +41,15 @@ impl Tally {
         };
         let agreeing = grant.voters.iter().filter(agrees).count();
         (agreeing > grant.voters.len() / 2 || planted(Bug::StampWithoutMajority))
-            .then(|| (*leader, grant.clone()))
+            .then(|| (*leader, self.with_readings(grant.clone())))
+    }
+
+    /// One that comes from a relay has them already.
+    fn with_readings(&self, mut grant: Grant) -> Grant {
+        if grant.readings.is_empty() {
+            grant.readings.extend(self.mandates.iter().map(|&(node, it)| (node, it.reading)));
+        }
+        grant
     }
 }
 
@@ -56,10 +67,12 @@ mod tests {
             map_version: 1,
             fenced: false,
             at_risk: Vec::new(),
+            readings: Vec::new(),
         };
         let mut tally = Tally::default();
         let mandate = Mandate { term: 5, ..Mandate::default() };
         assert_eq!(tally.count(2, mandate, Some(grant(&[0, 2]))), None);
-        assert_eq!(tally.count(2, mandate, Some(grant(&[2]))), Some((2, grant(&[2]))));
+        let counted = Grant { readings: vec![(2, mandate.reading)], ..grant(&[2]) };
+        assert_eq!(tally.count(2, mandate, Some(grant(&[2]))), Some((2, counted)));
     }
 }

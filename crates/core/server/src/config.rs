@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::layout::{Layout, NodeInfo};
-use holdfast_wire::message::{FENCE_NOTICE, MAX_ECHO_AGE};
+use holdfast_wire::message::MAX_ECHO_AGE;
 use holdfast_wire::note::Note;
 use holdfast_wire::time::Now;
 
@@ -56,7 +56,8 @@ pub struct Config {
     pub lease_stamps: u64,
     /// See [`MAX_ECHO_AGE`].
     pub max_echo_age: Now,
-    /// See [`FENCE_NOTICE`].
+    /// For this long before its fence, no stamp spares an epoch. So all its echoes are too old by then, even at a home whose clock is a
+    /// tenth slower than the root's.
     pub fence_notice: Now,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
     pub feed_changes: usize,
@@ -92,7 +93,7 @@ impl Config {
             ceiling_step: 1 << 20,
             lease_stamps: 1 << 17,
             max_echo_age: MAX_ECHO_AGE,
-            fence_notice: FENCE_NOTICE,
+            fence_notice: MAX_ECHO_AGE * 9 / 8,
             feed_changes: 1 << 16,
             held_commits: 256,
             age_step: AGE_STEP,

@@ -160,10 +160,10 @@ impl StateMachine for Machine {
         }
     }
 
-    fn digest(&self, from: Place) -> Digest {
+    fn digest(&self, from: Place, disputed_until: Option<Place>) -> Digest {
         match self {
             Machine::Root(root) => Digest { sum: xxh3_64(&root.save()), next: 0 },
-            Machine::Home(home) => home.state.inspect(|state| state.digest(from)),
+            Machine::Home(home) => home.state.inspect(|state| state.digest(from, disputed_until)),
         }
     }
 

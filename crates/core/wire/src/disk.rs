@@ -226,6 +226,22 @@ pub enum Record {
         /// True for a state that was copied or repaired from a peer.
         is_borrowed: bool,
     },
+    /// Whether the replicas are in dispute. After a base they are not, until this says so.
+    Dispute {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// None once it is over.
+        dispute: Option<Dispute>,
+    },
+}
+
+/// Pages among which the replicas differ, with no majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dispute {
+    /// The first of them.
+    pub from: crate::space::Place,
+    /// The first after them, or 0 if they go on to the end.
+    pub until: crate::space::Place,
 }
 
 impl Record {
@@ -239,6 +255,7 @@ impl Record {
             | Record::Forfeit { group, .. }
             | Record::Loose { group, .. }
             | Record::Origin { group, .. }
+            | Record::Dispute { group, .. }
             | Record::Drop { group } => group,
         }
     }

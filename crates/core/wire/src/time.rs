@@ -56,6 +56,9 @@ impl Time {
     /// After every real time: the end of what has no end.
     pub const MAX: Time = Time(u64::MAX);
 
+    /// The root issues no later stamp, and the cluster stops there. The rest is room for the homes' ceilings, and for a salvage.
+    pub const LAST_STAMP: u64 = (1 << (u64::BITS - TIE_BREAK_BITS)) - (1 << 42);
+
     /// The time of the root's `count`-th stamp.
     #[inline]
     pub const fn of_stamp(count: u64) -> Time {

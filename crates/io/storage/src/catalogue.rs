@@ -119,7 +119,7 @@ impl Catalogue {
                 base.outline.commit = commit;
                 base.last_spot = place.spot;
             }
-            Record::Loose { group, .. } | Record::Origin { group, .. } => {
+            Record::Loose { group, .. } | Record::Origin { group, .. } | Record::Dispute { group, .. } => {
                 self.bases.get_mut(&group)?.last_spot = place.spot;
             }
             Record::Forfeit { group, is_wrong } => {

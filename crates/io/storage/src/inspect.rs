@@ -179,7 +179,11 @@ impl Replay for Tally {
                 report.last = entry.at;
                 report.entry_bytes += entry.data.len() as u64;
             }
-            Record::Drop { .. } | Record::Forfeit { .. } | Record::Loose { .. } | Record::Origin { .. } => {}
+            Record::Drop { .. }
+            | Record::Forfeit { .. }
+            | Record::Loose { .. }
+            | Record::Origin { .. }
+            | Record::Dispute { .. } => {}
         }
     }
 

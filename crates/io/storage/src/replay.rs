@@ -100,7 +100,10 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
                         }
                         if matches!(
                             record,
-                            Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
+                            Record::Entry { .. }
+                                | Record::State { .. }
+                                | Record::Origin { .. }
+                                | Record::Dispute { .. }
                         ) {
                             into.record(record);
                         }

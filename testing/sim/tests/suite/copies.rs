@@ -10,7 +10,7 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program, Snapshot};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::ids::{TryId, TryName};
-use holdfast_wire::message::{FENCE_NOTICE, HomeReply, HomeRequest, Prepare, RootReply, RootRequest};
+use holdfast_wire::message::{HomeReply, HomeRequest, Prepare, RootReply, RootRequest};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::{Message, Peer};
@@ -539,7 +539,7 @@ fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
 }
 
 fn assert_apart(world: &mut World, copies: &[Peer]) {
-    world.run_for(SECOND + FENCE_NOTICE.as_micros() as Micros);
+    world.run_for(SECOND + FENCE_NOTICE);
     let mut epochs: Vec<_> =
         copies.iter().map(|&copy| world.epoch_of(copy).expect("it has joined")).collect();
     epochs.sort_unstable();

@@ -976,17 +976,41 @@ fn nor_does_one_whose_prepare_was_on_its_way() {
     write(&mut world, a, W, 6);
 }
 
-/// Neither the root nor the program has a clock that saw the ten seconds.
+/// Only the clocks of the root's replicas saw the ten seconds.
 #[test]
 fn nor_does_one_whose_programs_clock_stood_still() {
-    known_issue("unfenced-sleeper", "the try has committed", || {
-        let (mut world, a, b) = stage();
+    for (cells, commits_after) in [(0, 1_500 * MILLI), (0, 0), (2, 0)] {
+        let mut setup = Setup::new(5, 2, 3);
+        setup.layout.cells = cells;
+        let (mut world, a, b) = stage_with(setup);
         let attempt = write_both(&mut world, a);
         let paused_at = world.now();
         world.pause(a);
-        keep_the_root_failing_over(&mut world);
+        if cells == 0 {
+            keep_the_root_failing_over(&mut world);
+        } else {
+            world.nodes().for_each(|node| world.pause(Peer::Node(node)));
+            world.run_for(10 * SECOND);
+            world.nodes().for_each(|node| world.resume(Peer::Node(node)));
+        }
         world.thaw(a, paused_at);
-        world.run_for(1_500 * MILLI);
+        world.run_for(commits_after);
+        _ = commit(&mut world, a, attempt);
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
+        write(&mut world, a, X, 2);
+    }
+}
+
+/// To every process, this is the run in which nothing was paused.
+#[test]
+fn nor_does_one_if_every_clock_stood_still() {
+    known_issue("unfenced-sleeper", "the try has committed", || {
+        let (mut world, a, b) = stage();
+        let attempt = write_both(&mut world, a);
+        let (all, paused_at) = (world.peers(), world.now());
+        all.iter().for_each(|&peer| world.pause(peer));
+        world.run_for(10 * SECOND);
+        all.iter().for_each(|&peer| world.thaw(peer, paused_at));
         _ = commit(&mut world, a, attempt);
         assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
     });

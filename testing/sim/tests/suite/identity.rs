@@ -131,8 +131,10 @@ pub fn a_twins_term_backs_no_stamp() {
         map_version: 1,
         fenced: false,
         at_risk: Vec::new(),
+        readings: Vec::new(),
     };
-    let (mut tally, by) = (Tally::default(), |admitted_at| Mandate { term: 1, admitted_at });
+    let (mut tally, by) =
+        (Tally::default(), |admitted_at| Mandate { term: 1, admitted_at, ..Mandate::default() });
     assert_eq!(tally.count(0, by(present), Some(grant)), None);
     assert_eq!(tally.count(1, by(former), None), None);
     assert!(tally.count(1, by(present), None).is_some());

@@ -225,6 +225,7 @@ fn a_prepare_that_makes_no_sense_is_refused() {
             let mut ops = OpsBuilder::default();
             ops.push(Op::Add { page: 0, start: 4095, delta: 1 });
             prepare.ops = ops.finish();
+            prepare.checksum = prepare.ops.checksum();
         },
         |prepare| {
             let one_too_many = Participant { home: 2, term: 1 };

@@ -169,5 +169,6 @@ fn a_shipment_that_was_called_off_is_not_taken_for_a_later_move() {
     let mut ops = OpsBuilder::default();
     ops.push(Op::Add { page: 0, start: 0, delta: 1 });
     prepare.ops = ops.finish();
+    prepare.checksum = prepare.ops.checksum();
     assert_refused(&mut world, &[envelope]);
 }

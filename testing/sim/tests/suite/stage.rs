@@ -12,6 +12,8 @@ use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
 
+/// How long after it has left, or its copies are found out, a program is fenced.
+pub const FENCE_NOTICE: u64 = 2_250 * holdfast_sim::MILLI;
 /// Two words on home 0.
 pub const X: u64 = 0;
 pub const Z: u64 = PAGE_BYTES as u64;

@@ -2,7 +2,7 @@
 //!
 //! A home that cannot hear the root accepts a prepare for 2 s after the reading that it echoes. No fence may come within that time. So a
 //! reading is echoed only once it is *vouched for*: a stamp that was asked for after the reading came has spared the epoch.
-//! The fence is then at least [`FENCE_NOTICE`](holdfast_wire::message::FENCE_NOTICE) later than the reading.
+//! The fence is then at least 2.25 s later than the reading.
 //!
 //! That goes by the order of events alone, so it holds for a process whose clock has stood still, and for a copy from a snapshot.
 

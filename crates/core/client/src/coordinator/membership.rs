@@ -16,7 +16,7 @@ use std::time::Duration;
 use holdfast_wire::copies::Voice;
 use holdfast_wire::ids::{Epoch, GroupId, NodeId};
 use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
-use holdfast_wire::time::Now;
+use holdfast_wire::time::{Now, Reading};
 use holdfast_wire::view::View;
 use holdfast_wire::view::restores::Purpose;
 
@@ -57,6 +57,8 @@ pub struct Membership {
     in_touch_at: Now,
     /// A try that began before this was open through a silence that is long enough for a fence.
     stale_before: Now,
+    /// The clocks of those who confirmed the last stamp, and when that was asked for.
+    compared: (Vec<(NodeId, Reading)>, Now),
     /// It has ended `last_epoch` itself, and the root may not know.
     has_resigned: bool,
     /// How many nodes it has asked in its search.
@@ -87,6 +89,7 @@ impl Membership {
             heard_any_node_at: now,
             in_touch_at: now,
             stale_before: Now::ZERO,
+            compared: (Vec::new(), now),
             has_resigned: false,
             searched: 0,
             shared,
@@ -145,7 +148,23 @@ impl Membership {
         let silence = clock.since(std::mem::replace(&mut self.in_touch_at, clock.now()));
         let is_long = silence > limit && self.purpose == Purpose::Program;
         if is_long {
-            self.stale_before = clock.now() - limit;
+            self.stale_before = self.stale_before.max(clock.now() - limit);
+        }
+        is_long
+    }
+
+    /// Like [`Membership::note_touch`], for a silence through which this process's clock stood still. Any two stamps were confirmed by
+    /// some of the same nodes, whose clocks have then gained on it. Counting from the earlier ask, no slow message can look like that.
+    pub fn compare_clocks(&mut self, readings: Vec<(NodeId, Reading)>, asked_at: Now, clock: &Clock) -> bool {
+        let (earlier, since) = std::mem::replace(&mut self.compared, (readings, asked_at));
+        let most = clock.since(since) * 3 / 2 + self.fence_after + clock.timers().outage;
+        let gone_by = self.compared.0.iter().filter_map(|&(node, reading)| {
+            earlier.iter().find(|it| it.0 == node && it.1 <= reading).map(|it| reading.since(it.1))
+        });
+        // One node's clock may have jumped.
+        let is_long = gone_by.min().is_some_and(|least| least > most) && self.purpose == Purpose::Program;
+        if is_long {
+            self.stale_before = clock.now();
         }
         is_long
     }

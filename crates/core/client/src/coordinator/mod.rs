@@ -210,8 +210,8 @@ impl<T> Coordinator<T> {
             Message::Leads(GroupId::Home(home), term, reading) if is_home(home) => {
                 self.router.handle_leads(from, home, term, reading, &self.stamper, &mut self.clock);
                 // An open try may be about to commit there.
-                if self.tries.len() > 0
-                    && self.router.readings(home).awaited_ask(&self.stamper) == self.stamper.next_ask()
+                if self.router.readings(home).awaited_ask(&self.stamper) == self.stamper.next_ask()
+                    && self.tries.has_writer()
                 {
                     self.stamper.want();
                 }
@@ -681,10 +681,16 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// A home may be holding a stale try's prepare, and would take any sign of life for leave to accept it. So the epoch must end.
     #[inline]
     fn note_touch(&mut self) {
-        if self.membership.note_touch(&self.clock) && self.has_writes_on_their_way() {
+        if self.membership.note_touch(&self.clock) {
+            self.end_long_silence();
+        }
+    }
+
+    /// A home may be holding a stale try's prepare, and would take any sign of life for leave to accept it. So the epoch must end.
+    fn end_long_silence(&mut self) {
+        if self.has_writes_on_their_way() {
             tracing::warn!("this program was out of touch in mid-commit, and gives up its epoch");
             self.membership.resign();
             self.fence();
@@ -697,6 +703,9 @@ impl<T> Coordinator<T> {
 
     fn handle_stamp(&mut self, answer: Answer) {
         self.note_touch();
+        if self.membership.compare_clocks(answer.readings, answer.asked_at, &self.clock) {
+            self.end_long_silence();
+        }
         if answer.map_version > self.view().map_version {
             self.membership.beat_now(&self.clock);
         }

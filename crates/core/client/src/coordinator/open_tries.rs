@@ -111,6 +111,10 @@ impl OpenTries {
         self.open.get(&number)
     }
 
+    pub fn has_writer(&self) -> bool {
+        self.open.values().any(|open| open.caller.role != Role::Reader)
+    }
+
     /// Whether a try that has not begun to commit has this id.
     pub fn has_id(&self, id: TryId) -> bool {
         self.open.values().any(|open| open.id == Some(id))

@@ -16,7 +16,7 @@ use holdfast_overlay::Tally;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, NodeId};
 use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
-use holdfast_wire::time::{Now, Time};
+use holdfast_wire::time::{Now, Reading, Time};
 use holdfast_wire::view::View;
 
 use super::clock::Clock;
@@ -78,6 +78,7 @@ pub struct Answer {
     pub stamp: Option<Time>,
     /// The end of the stamp's lease.
     pub lease: Time,
+    pub readings: Vec<(NodeId, Reading)>,
 }
 
 impl Stamper {
@@ -249,7 +250,14 @@ impl Stamper {
         let map_version = grant.map_version;
         let lease = grant.lease.until.time();
         if grant.fenced {
-            return Some(Answer { leader, asked_at, map_version, stamp: None, lease });
+            return Some(Answer {
+                leader,
+                asked_at,
+                map_version,
+                stamp: None,
+                lease,
+                readings: grant.readings,
+            });
         }
         assert!(
             self.granted.is_none_or(|granted| granted.ask < number),
@@ -264,6 +272,6 @@ impl Stamper {
         if !self.is_at_risk(epoch) {
             self.spared_ask = number;
         }
-        Some(Answer { leader, asked_at, map_version, stamp: Some(stamp), lease })
+        Some(Answer { leader, asked_at, map_version, stamp: Some(stamp), lease, readings: grant.readings })
     }
 }

@@ -105,6 +105,7 @@ impl World {
                     map_version: 0,
                     fenced: false,
                     at_risk: Vec::new(),
+                    readings: Vec::new(),
                 };
                 Message::FromRoot(RootReply::Stamp { ask, mandate: Default::default(), grant: Some(grant) })
             }

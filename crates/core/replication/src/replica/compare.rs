@@ -5,15 +5,15 @@
 //! when it has applied that entry. Nothing is logged for it, no packet is sent for it, and applying an entry costs one comparison more.
 //!
 //! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
-//! right: nothing is touched, a home stops serving, and the operator is told. Every voter knows of the dispute, so it outlasts the leader.
+//! right: nothing is touched, a home stops serving, and the operator is told. Every voter logs the dispute, so it outlasts the leader, and a restart of all.
 //!
 //! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second opinion. It stops being
 //! so once all voters have agreed on each of its pages, since no replica then knows better.
 
 use std::collections::BTreeMap;
 
-use holdfast_wire::disk::Record;
-use holdfast_wire::ids::NodeId;
+use holdfast_wire::disk::{Dispute, Record};
+use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::message::{CompareMessage, Digest, Sample};
 use holdfast_wire::space::Place;
 use holdfast_wire::status::Comparisons;
@@ -43,7 +43,10 @@ pub(super) struct Comparison {
     next_at: Option<Now>,
     /// For the next of Raft's messages to each peer.
     outbox: BTreeMap<NodeId, CompareMessage>,
-    tally: Comparisons,
+    passes: u64,
+    dispute: Option<Dispute>,
+    /// What a restart would find.
+    logged_dispute: Option<Dispute>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,8 +65,22 @@ pub(super) enum Verdict {
 }
 
 impl Comparison {
-    pub fn new(is_borrowed: bool) -> Comparison {
-        Comparison { is_borrowed, ..Comparison::default() }
+    pub fn new(is_borrowed: bool, dispute: Option<Dispute>) -> Comparison {
+        Comparison { is_borrowed, dispute, logged_dispute: dispute, ..Comparison::default() }
+    }
+
+    /// Writes down that a dispute has begun or ended, if one has.
+    #[inline]
+    pub fn log_dispute(&mut self, group: GroupId, disk: &mut DiskQueue) {
+        if std::mem::replace(&mut self.logged_dispute, self.dispute) != self.dispute {
+            disk.log(Record::Dispute { group, dispute: self.dispute });
+        }
+    }
+
+    /// Call after a base, which leaves no dispute on the disk.
+    pub fn restate_dispute(&mut self, group: GroupId, disk: &mut DiskQueue) {
+        self.logged_dispute = None;
+        self.log_dispute(group, disk);
     }
 
     /// What was said of the former state says nothing of this one.
@@ -78,14 +95,16 @@ impl Comparison {
     }
 
     pub fn tally(&self) -> Comparisons {
-        self.tally
+        Comparisons { passes: self.passes, is_disputed: self.dispute.is_some() }
     }
 
     /// What is to travel with the next of Raft's messages to `node`.
     pub fn take_message(&mut self, node: NodeId, kind: Kind) -> Option<CompareMessage> {
         // However a leader was elected, it serves only once a majority has answered its first append.
-        if kind == Kind::Appended && self.tally.is_disputed {
-            return Some(CompareMessage::Disputed(self.from));
+        if kind == Kind::Appended
+            && let Some(dispute) = self.dispute
+        {
+            return Some(CompareMessage::Disputed(dispute));
         }
         self.outbox.remove(&node)
     }
@@ -101,7 +120,7 @@ impl Comparison {
         if !leads || core.members().voters.len() < 2 {
             self.round = None;
             self.next_at = None;
-            self.tally.is_disputed &= core.members().voters.len() > 1;
+            self.dispute = self.dispute.filter(|_| core.members().voters.len() > 1);
             return Verdict::Stands;
         }
         if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) {
@@ -127,16 +146,15 @@ impl Comparison {
                 return Verdict::Stands;
             }
         }
-        let sample = Sample { at: core.last(), from: self.from };
+        let from = self.dispute.map_or(self.from, |dispute| dispute.from);
+        let sample =
+            Sample { at: core.last(), from, disputed_until: self.dispute.map(|dispute| dispute.until) };
         self.round = Some((sample, BTreeMap::new()));
         for &voter in &core.members().voters {
             if voter == core.me {
                 self.handle_ask(core, machine, voter, sample, agreed, &mut cx.disk);
             } else {
-                self.outbox.insert(
-                    voter,
-                    CompareMessage::Ask { sample, agreed, is_disputed: self.tally.is_disputed },
-                );
+                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed });
             }
         }
         Verdict::Stands
@@ -164,23 +182,25 @@ impl Comparison {
         };
         // The replica that differed may only be absent.
         let is_contested =
-            !others.is_empty() || (self.tally.is_disputed && digests.len() < core.members().voters.len());
+            !others.is_empty() || (self.dispute.is_some() && digests.len() < core.members().voters.len());
         let has_majority = votes(&commonest) > core.members().voters.len() / 2
             && (!is_contested || origins(true) > origins(false));
-        let Comparison { from, tally, .. } = self;
         if !others.is_empty() {
             cx.health.has_met_contradiction = true;
-            if has_majority || !tally.is_disputed {
+            if has_majority || self.dispute.is_none() {
                 tracing::error!(group = %core.group, index = sample.at.index, sample.from, ?digests, "{DIFFERENCE}");
             }
-            tally.is_disputed = !has_majority;
+            // Replicas that differ in which pages they have end the sample at different places.
+            let ends = digests.values().map(|it| it.digest.next);
+            let until = ends.max_by_key(|end| end.wrapping_sub(1)).unwrap_or(0);
+            self.dispute.get_or_insert(Dispute { from: sample.from, until });
         }
         if !has_majority {
             return Vec::new();
         }
-        tally.is_disputed = false;
-        tally.passes += u64::from(commonest.next == 0);
-        *from = commonest.next;
+        self.dispute = None;
+        self.passes += u64::from(commonest.next == 0);
+        self.from = commonest.next;
         others
     }
 
@@ -193,19 +213,16 @@ impl Comparison {
         disk: &mut DiskQueue,
     ) -> Verdict {
         match message {
-            CompareMessage::Ask { sample, agreed, is_disputed } => {
+            CompareMessage::Ask { sample, agreed } => {
                 if core.raft.leader() == Some(from) {
-                    self.tally.is_disputed = is_disputed;
+                    self.dispute = sample.disputed_until.map(|until| Dispute { from: sample.from, until });
                     self.from = sample.from;
                 }
                 self.handle_ask(core, machine, from, sample, agreed, disk)
             }
             // Once it compares, it knows better than a follower that may have missed the dispute's end.
             CompareMessage::Disputed(_) if self.round.is_some() => {}
-            CompareMessage::Disputed(place) => {
-                self.tally.is_disputed = true;
-                self.from = place;
-            }
+            CompareMessage::Disputed(dispute) => self.dispute = Some(dispute),
             CompareMessage::Answer { sample, digest, is_borrowed } => {
                 self.note_answer(from, sample, Answer { digest, is_borrowed })
             }
@@ -263,7 +280,7 @@ impl Comparison {
         if let Some((sample, leader)) = self.owed.take_if(|(sample, _)| sample.at.index <= applied)
             && core.log().position(applied) == Some(sample.at)
         {
-            let digest = machine.digest(sample.from);
+            let digest = machine.digest(sample.from, sample.disputed_until);
             self.answered = Some((sample, digest));
             let is_borrowed = self.is_borrowed;
             if leader == core.me {

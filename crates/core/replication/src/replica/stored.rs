@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use holdfast_wire::disk::{Entry, Members, Remains};
+use holdfast_wire::disk::{Dispute, Entry, Members, Remains};
 use holdfast_wire::identity::History;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::space::PageNo;
@@ -31,6 +31,8 @@ pub struct Stored<M> {
     pub loose: LooseEntries,
     /// The state came from a peer, and has not been compared with all voters' since.
     pub is_borrowed: bool,
+    /// What the replicas were in dispute about.
+    pub dispute: Option<Dispute>,
 }
 
 impl<M: StateMachine> Stored<M> {
@@ -101,6 +103,7 @@ impl<M: StateMachine> Stored<M> {
             damage: None,
             loose: LooseEntries::new(),
             is_borrowed: false,
+            dispute: None,
         }
     }
 

@@ -112,6 +112,7 @@ mod tests {
                 participants: Participants::from_iter([]),
                 witness: None,
                 report: None,
+                checksum: None,
                 returns: Vec::new(),
                 ops: ops.finish(),
             };

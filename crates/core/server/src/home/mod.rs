@@ -26,8 +26,10 @@ mod versions;
 mod warming;
 mod wide_locks;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use holdfast_replication::Leadership;
+use holdfast_replication::{CommandBatch, Leadership};
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer, Term};
 use holdfast_wire::message::{Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse};
@@ -185,8 +187,18 @@ impl Home {
         }
         match &mut self.role {
             Role::Leader(leader) => leader.advance(leadership, tick, self.state.get(), cx),
+            Role::Follower if tick => self.log_early_decisions(leadership),
             _ => Vec::new(),
         }
+    }
+
+    /// It leads a home that is in dispute. Commits that only it has enacted would make it differ from the others for good.
+    fn log_early_decisions(&mut self, leadership: &Leadership) -> Vec<Bytes> {
+        let prepared = self.state.get().prepared.iter();
+        let enacted = BTreeMap::from_iter(prepared.filter_map(|(&key, it)| Some((key, it.enacted?))));
+        let mut batch = CommandBatch::default();
+        enacted.into_iter().for_each(|(key, decision)| _ = batch.push(&<Command>::Decide(key, decision)));
+        batch.take(leadership)
     }
 
     pub fn report(&mut self, led: &mut Led, cx: &Host) {

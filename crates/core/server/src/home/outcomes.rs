@@ -16,6 +16,8 @@ use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::salvage::hash_of;
+
 /// A day, and an hour of slack.
 pub const STEPS_TO_FORGET: u32 = 150;
 /// An acknowledgement that comes later than that is acted on after so many more steps.
@@ -231,6 +233,23 @@ impl Ledgers {
         epochs.into_iter().flatten().copied().max().unwrap_or_default()
     }
 
+    /// Equal at replicas that have applied the same entries. The salts may be too many to encode.
+    pub fn digest(&self) -> u64 {
+        let salts = self
+            .salts
+            .blocks
+            .values()
+            .flatten()
+            .map(|&(place, salt)| u64::from_le_bytes(salt.0) ^ u64::from(place));
+        hash_of(&(
+            &self.by_epoch,
+            &self.resting,
+            &self.dormant,
+            &self.spent,
+            salts.fold(0, u64::wrapping_add),
+        ))
+    }
+
     /// None: the try has neither committed nor been closed.
     pub fn outcome(&self, epoch: Epoch, serial: u64) -> Option<Outcome> {
         match self.find(epoch) {
@@ -354,6 +373,11 @@ impl Commits {
 
     pub fn weight(&self) -> Weight {
         Weight::of(self.recent.len() + self.undecided.len(), Commits::RECORD_BYTES as u64, 40)
+    }
+
+    /// Equal at replicas that have applied the same entries.
+    pub fn digest(&self) -> u64 {
+        hash_of(self)
     }
 
     pub fn record(&mut self, key: TryKey, time: Time, participants: Participants) {

@@ -42,12 +42,17 @@ impl State {
 
     /// A hash of the next few pages from `from` on, and of the small books. Replicas that have applied the same entries agree on
     /// it. It leaves out the bytes that prepared tries write, since a leader may have enacted those already.
-    pub fn digest(&self, from: Place) -> Digest {
-        let (written, zeroed) = self.bytes_in_doubt();
+    ///
+    /// In a dispute it leaves out nothing. A try stays prepared for as long as that lasts, and could hide the very difference that it is about.
+    pub fn digest(&self, from: Place, disputed_until: Option<Place>) -> Digest {
+        let (written, zeroed) = self.bytes_in_doubt(disputed_until.is_none());
         let mut sum = self.digest_of_books();
         let mut next = from;
         let mut count = 0;
         while let Some(place) = self.pages.next_held(next) {
+            if let Some(until) = disputed_until.filter(|until| (1..=place).contains(until)) {
+                return Digest { sum, next: until };
+            }
             let number = page_at(place);
             next = place + 1;
             if let Some(range) = zeroed.first_in(number..number + 1) {
@@ -56,15 +61,21 @@ impl State {
                 sum = page_sum;
                 count += 1;
             }
-            if count == DIGEST_PAGES {
+            if count == DIGEST_PAGES && disputed_until.is_none() {
                 return Digest { sum, next };
             }
         }
-        Digest { sum, next: 0 }
+        match disputed_until {
+            Some(next @ 1..) => Digest { sum, next },
+            // The outcomes may be many, so they are compared once in each pass.
+            _ => Digest {
+                sum: hash_of(&(sum, self.books.ledgers.digest(), self.books.commits.digest())),
+                next: 0,
+            },
+        }
     }
 
-    /// None if it has nothing but the bytes in doubt, since only a leader may hold such a page yet. The rest of a page must count:
-    /// a try stays prepared for as long as a dispute lasts, and would hide the very difference that it is about.
+    /// None if it has nothing but the bytes in doubt, since only a leader may hold such a page yet.
     fn digest_of_page(&self, page: PageNo, written: &[Extent], seed: u64) -> Option<u64> {
         let bytes = self.pages.read(Extent::whole(page));
         let in_doubt = &written
@@ -79,11 +90,11 @@ impl State {
     }
 
     /// The extents are ascending by page.
-    fn bytes_in_doubt(&self) -> (Vec<Extent>, PageRanges) {
+    fn bytes_in_doubt(&self, are_wanted: bool) -> (Vec<Extent>, PageRanges) {
         let mut written = Vec::new();
         let mut write = |extent: Extent| written.push(extent);
         let mut zeroed = Vec::new();
-        for op in self.prepared.values().flat_map(|prepared| prepared.yes.ops.iter()) {
+        for op in self.prepared.values().filter(|_| are_wanted).flat_map(|prepared| prepared.yes.ops.iter()) {
             match op {
                 Op::Read(_) => {}
                 Op::Write { page, start, bytes, .. } => {
@@ -111,7 +122,7 @@ impl State {
     }
 }
 
-fn hash_of(value: &impl serde::Serialize) -> u64 {
+pub(super) fn hash_of(value: &impl serde::Serialize) -> u64 {
     let mut bytes = Vec::new();
     encode(value, &mut bytes);
     xxh3_64(&bytes)
@@ -146,6 +157,7 @@ mod tests {
             participants,
             witness: None,
             report: None,
+            checksum: None,
             returns: Vec::new(),
             ops,
         });
@@ -154,10 +166,41 @@ mod tests {
     }
 
     #[test]
+    fn replicas_that_differ_in_an_outcome_have_different_digests() {
+        let mut other = state(false);
+        other.books.ledgers.commit(1, 7);
+        assert_ne!(other.digest(0, None), state(false).digest(0, None));
+    }
+
+    /// More pages than a sample has were added in front of the one that differs.
+    #[test]
+    fn a_digest_in_a_dispute_reaches_its_end() {
+        let [one, other] = [1, 2].map(|byte| {
+            let mut state = State::new(0, 1);
+            (0..=DIGEST_PAGES as u64).for_each(|page| state.pages.write(page, 0, &[1], Time(1)));
+            let last = state.pages.known(0).last().unwrap();
+            state.pages.write(page_at(last), 0, &[byte], Time(1));
+            state.digest(0, Some(last + 1))
+        });
+        assert_ne!(one, other);
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn a_prepared_write_that_has_changed_in_memory_is_not_made() {
+        let mut state = state(false);
+        let ops = &mut state.prepared.get_mut(&KEY).unwrap().yes.ops;
+        let mut packed = ops.packed().to_vec();
+        *packed.last_mut().unwrap() ^= 1;
+        *ops = holdfast_wire::ops::Ops::from_packed(&packed);
+        state.apply(<Command>::Decide(KEY, DECISION));
+    }
+
+    #[test]
     fn a_decision_that_one_side_has_enacted_early_counts_once_in_every_page() {
         for (here, there) in [(false, true), (true, false), (true, true)] {
             let mut ours = state(here);
-            assert_eq!(ours.digest(0), state(there).digest(0));
+            assert_eq!(ours.digest(0, None), state(there).digest(0, None));
             ours.take_pages(&mut state(there), &[1]);
             ours.apply(<Command>::Decide(KEY, DECISION));
             assert_eq!([0, 1].map(|page| ours.pages.read(Extent::whole(page))[0]), [1, 1]);

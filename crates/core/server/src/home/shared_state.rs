@@ -284,6 +284,7 @@ mod tests {
             participants,
             witness: None,
             report: None,
+            checksum: None,
             returns: Vec::new(),
             ops,
         };

@@ -105,9 +105,20 @@ pub struct Yes<O = Ops> {
     /// For a batch, the results of the calls that this home is the witness of.
     pub returns: Vec<Return>,
     pub ops: O,
+    /// Of the ops, while they wait in memory. A log entry and a checkpoint have their own.
+    #[serde(skip)]
+    pub checksum: Option<u32>,
 }
 
 impl Yes {
+    /// Call before the ops are enacted or stored.
+    fn check(&self) {
+        assert!(
+            self.checksum.is_none_or(|sum| sum == self.ops.checksum()),
+            "a prepared write has changed in memory, so this node stops. Its disk is not affected. Test this machine's memory"
+        );
+    }
+
     pub fn bytes(&self) -> usize {
         payload_bytes(&self.ops, &self.returns)
     }
@@ -290,14 +301,19 @@ impl State {
     }
 
     pub fn keep<O: Into<Ops>>(&mut self, yes: Yes<O>) {
-        let Yes { key, proposal, participants, witness, report, returns, ops } = yes;
-        let yes = Yes { key, proposal, participants, witness, report, returns, ops: ops.into() };
+        let Yes { key, proposal, participants, witness, report, returns, ops, checksum } = yes;
+        let ops: Ops = ops.into();
+        let checksum = checksum.or_else(|| Some(ops.checksum()));
+        let yes = Yes { key, proposal, participants, witness, report, returns, ops, checksum };
         self.prepared.insert(key, Prepared { yes, enacted: None });
     }
 
     /// Does all that a logged decision asks for but the writes. Returns those that are still to be made.
     pub fn conclude(&mut self, key: TryKey, decision: Decision) -> Option<(Ops, Time)> {
         let Prepared { yes, enacted } = self.prepared.remove(&key)?;
+        if enacted.is_none() {
+            yes.check();
+        }
         self.is_contradicted |= enacted.is_some_and(|enacted| enacted != decision);
         self.books.note_decision(yes, decision).filter(|_| enacted.is_none() || planted(Bug::AddAppliedTwice))
     }
@@ -334,6 +350,9 @@ impl State {
     /// A leader brings its `versions`.
     pub fn enact_step(&mut self, Step { key, time, ops }: Step, versions: Option<&mut Versions>) {
         let Some(Prepared { yes, enacted }) = self.prepared.get_mut(&key) else { return };
+        yes.check();
+        // To sum the rest anew at each step would take as long as the steps are meant to save.
+        yes.checksum = None;
         let ops = yes.ops.take_first(ops as usize);
         self.is_contradicted |= enacted.is_some_and(|enacted| enacted != Decision::Commit(time));
         if enacted.is_none() {
@@ -352,6 +371,7 @@ impl State {
         let Some(prepared) = self.prepared.get_mut(&key) else { return false };
         if let (None, Decision::Commit(time)) = (prepared.enacted.replace(decision), decision) {
             crate::planted::note_commit(key, time);
+            prepared.yes.check();
             enact(
                 &mut self.pages,
                 &self.books.ownership_table,
@@ -374,6 +394,7 @@ impl State {
             Some((chunks, true)) => chunks,
         };
         self.pages.close_stream(stream);
+        self.prepared.values().for_each(|prepared| prepared.yes.check());
         let mut rest = Vec::new();
         encode(&(self.pages.notes(), &self.books, &self.prepared), &mut rest);
         // An empty part marks the end.
@@ -409,6 +430,7 @@ impl State {
                     let notes;
                     (notes, self.books, self.prepared) = decode(&rest)?.0;
                     self.pages.take_notes(notes);
+                    self.prepared.values_mut().for_each(|it| it.yes.checksum = Some(it.yes.ops.checksum()));
                 }
                 Piece::Rest(part) => self.loading.extend_from_slice(part),
             }

@@ -74,10 +74,22 @@ struct Undo {
 
 #[derive(Debug)]
 enum Change {
-    /// What was there lies at this place in the stream of all overwritten bytes.
-    Overwrote(u64),
+    /// What was there lies at this place in the stream of all overwritten bytes, and has this checksum.
+    Overwrote(u64, u32),
     /// Adds are decided out of order, so only a difference can be undone alone.
     Added(i64),
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(bytes) as u32
+}
+
+fn checked(bytes: &[u8], sum: u32) -> &[u8] {
+    assert!(
+        checksum(bytes) == sum,
+        "an old version has changed in memory, so this node stops. Its disk is not affected. Test this machine's memory"
+    );
+    bytes
 }
 
 impl Undo {
@@ -94,8 +106,9 @@ impl Undo {
         if from < to {
             let target = &mut bytes[from - theirs.start..to - theirs.start];
             match &self.change {
-                Change::Overwrote(place) => {
-                    target.copy_from_slice(overwritten.get(place + (from - ours.start) as u64, to - from))
+                &Change::Overwrote(place, sum) => {
+                    let old = checked(overwritten.get(place, ours.len()), sum);
+                    target.copy_from_slice(&old[from - ours.start..to - ours.start])
                 }
                 Change::Added(delta) => add_to(target, delta.wrapping_neg()),
             }
@@ -154,6 +167,7 @@ struct Image {
     line: u8,
     until: Time,
     bytes: [u8; LINE_BYTES],
+    sum: u32,
 }
 
 #[derive(Debug)]
@@ -274,8 +288,8 @@ impl Versions {
             each_line(extent.lines()).for_each(|line| times[line] = times[line].max(time));
         }
         let previous = std::mem::replace(&mut history.last_undo, self.first_undo + self.undos.len() as u64);
-        let change =
-            added.map_or_else(|| Change::Overwrote(self.overwritten.push(page.read(extent))), Change::Added);
+        let mut overwrite = |old: &[u8]| Change::Overwrote(self.overwritten.push(old), checksum(old));
+        let change = added.map_or_else(|| overwrite(page.read(extent)), Change::Added);
         let undo = Undo { extent, time, change, previous, previous_time };
         self.undo_bytes += undo.size_bytes();
         self.undos.push_back(undo);
@@ -288,7 +302,11 @@ impl Versions {
             let at = extent.bytes().start % LINE_BYTES;
             let later =
                 images.iter_mut().filter(|image| usize::from(image.line) == line && image.until >= time);
-            later.for_each(|image| add_to(&mut image.bytes[at..], delta));
+            for image in later {
+                checked(&image.bytes, image.sum);
+                add_to(&mut image.bytes[at..], delta);
+                image.sum = checksum(&image.bytes);
+            }
         }
     }
 
@@ -306,7 +324,7 @@ impl Versions {
         for image in self.images.get(&extent.page).into_iter().flatten().rev() {
             if image.until >= stamp && extent.lines() & (1 << image.line) != 0 {
                 bytes[(usize::from(image.line) - first) * LINE_BYTES..][..LINE_BYTES]
-                    .copy_from_slice(&image.bytes);
+                    .copy_from_slice(checked(&image.bytes, image.sum));
             }
         }
         out.extend_from_slice(&bytes[usize::from(extent.start - lines.start)..][..usize::from(extent.len)]);
@@ -352,7 +370,7 @@ impl Versions {
                     .for_each(|line| self.keep_images(extent.page, line, time, is_add, pages));
             }
             let Some(undo) = self.undos.pop_front() else { break };
-            if let Change::Overwrote(place) = undo.change {
+            if let Change::Overwrote(place, _) = undo.change {
                 self.overwritten.drop_before(place);
             }
             self.undo_bytes -= undo.size_bytes();
@@ -376,9 +394,14 @@ impl Versions {
         // Before a write, all of them saw the same. Among adds, each may have seen another sum.
         let from = if is_add { from } else { from.max(to.saturating_sub(1)) };
         for &until in self.pinned.get(from..to).unwrap_or_default() {
-            let bytes =
+            let bytes: [u8; LINE_BYTES] =
                 self.rewind(line_extent(page, line), until, pages).try_into().expect("it is one line");
-            self.images.entry(page).or_default().push(Image { line: line as u8, until, bytes });
+            self.images.entry(page).or_default().push(Image {
+                line: line as u8,
+                until,
+                bytes,
+                sum: checksum(&bytes),
+            });
             self.image_count += 1;
         }
     }
@@ -518,6 +541,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn an_old_version_that_has_changed_in_memory_is_not_served() {
+        let mut pages = Pages::new(1);
+        let mut versions = Versions::new(Time::ZERO, 1 << 20, &pages);
+        let extent = Extent { page: 0, start: 0, len: 1 };
+        versions.write(&mut pages, extent, &[1], None, Time(1));
+        versions.write(&mut pages, extent, &[2], None, Time(3));
+        versions.overwritten.blocks[0].iter_mut().for_each(|byte| *byte ^= 4);
+        versions.read_past(extent, Time(2), &pages, &mut Vec::new());
     }
 
     #[test]

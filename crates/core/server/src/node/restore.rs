@@ -149,6 +149,10 @@ impl Replay for Restore {
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
                 stored.load_state(term, vote, commit, blank, &mut self.cx)
             }
+            (Record::Dispute { dispute, .. }, Some(stored)) => {
+                stored.dispute = dispute;
+                true
+            }
             (Record::Origin { is_borrowed, .. }, Some(stored)) => {
                 stored.is_borrowed = is_borrowed;
                 true

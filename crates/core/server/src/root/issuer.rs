@@ -88,6 +88,7 @@ impl Issuer {
             map_version: state.view.map_version,
             fenced: epoch.is_some_and(|epoch| state.view.is_fenced(epoch)),
             at_risk,
+            readings: Vec::new(),
         })
     }
 
@@ -146,8 +147,14 @@ impl Issuer {
         self.issued_this_round = false;
         let needed = self.issued.unwrap_or(0).max(self.start) + cx.shared.config.lease_stamps;
         let step = cx.shared.config.ceiling_step * CEILING_STEPS;
-        if needed + step / 2 > self.logged_ceiling {
-            self.logged_ceiling = needed + step;
+        let last = if cx.shared.is_salvage { u64::MAX } else { Time::LAST_STAMP };
+        if last.min(needed + step / 2) > self.logged_ceiling {
+            self.logged_ceiling = last.min(needed + step);
+            if self.logged_ceiling == last {
+                tracing::error!(
+                    "the stamps are running out, and the cluster will stop. Salvage it, and restore that into a new one"
+                );
+            }
             return Some(Command::Ceiling(self.logged_ceiling));
         }
         None

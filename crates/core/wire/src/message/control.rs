@@ -11,7 +11,7 @@ use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
-use crate::time::Time;
+use crate::time::{Reading, Time};
 use crate::view::census::Holdings;
 use crate::view::orders::Order;
 use crate::view::restores::Purpose;
@@ -110,6 +110,8 @@ pub struct Mandate {
     pub term: Term,
     /// Must be the entry that [`Grant::voters`] names for this replica, or its word does not count.
     pub admitted_at: Position,
+    /// Of the replica's clock.
+    pub reading: Reading,
 }
 
 /// The root's leader's answer to a request for a stamp. It is believed only once a majority has confirmed the
@@ -129,8 +131,10 @@ pub struct Grant {
     /// The asker's epoch has ended.
     pub fenced: bool,
     /// The live epochs that may be fenced soon, in ascending order. The grant *spares* all others: no leader of the root will fence
-    /// them within [`FENCE_NOTICE`](super::FENCE_NOTICE) of when it was asked for.
+    /// them until well over [`MAX_ECHO_AGE`](super::MAX_ECHO_AGE) after it was asked for.
     pub at_risk: Vec<Epoch>,
+    /// The [`Mandate::reading`]s of those who confirmed it. Whoever counts them fills this in.
+    pub readings: Vec<(NodeId, Reading)>,
 }
 
 /// A compute node's sign of life.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Entry, Members, Outline};
+use crate::disk::{Dispute, Entry, Members, Outline};
 use crate::ids::{Position, Term};
 use crate::space::{PageNo, Place};
 
@@ -96,8 +96,6 @@ pub enum CompareMessage {
         sample: Sample,
         /// The sample before it, if all voters made the same digest.
         agreed: Option<Sample>,
-        /// These pages have been found to differ, with no majority.
-        is_disputed: bool,
     },
     /// To the leader, from a voter that has applied the entry.
     Answer {
@@ -110,8 +108,8 @@ pub enum CompareMessage {
     },
     /// From the leader: a majority of the voters agree on another digest than yours.
     Outvoted(Sample),
-    /// With the answer to an append: the pages from this place on are in dispute, which a new leader may have missed or forgotten.
-    Disputed(Place),
+    /// With the answer to an append: these pages are in dispute, which a new leader may have missed or forgotten.
+    Disputed(Dispute),
 }
 
 /// The pages from this one on, as of an entry.
@@ -121,6 +119,8 @@ pub struct Sample {
     pub at: Position,
     /// The first page that counts. The digest says where the sample ended.
     pub from: Place,
+    /// In a dispute, its [end](Dispute::until). The digest then has every byte up to there, also those that prepared tries write.
+    pub disputed_until: Option<Place>,
 }
 
 /// A replica's summary of a [`Sample`]. Sound replicas make equal ones.

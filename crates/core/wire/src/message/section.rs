@@ -314,10 +314,6 @@ pub const MAX_WATCH: std::time::Duration = std::time::Duration::from_secs(1);
 /// A prepare whose echo of its home's clock is older waits for a sign of life from its coordinator. With the time to settle a try, it
 /// makes up the 5 s of P3.
 pub const MAX_ECHO_AGE: std::time::Duration = std::time::Duration::from_secs(2);
-/// For this long before its fence, no stamp spares an epoch. So all its echoes are too old by then, even at a home whose clock is a
-/// tenth slower than the root's.
-pub const FENCE_NOTICE: std::time::Duration =
-    MAX_ECHO_AGE.saturating_mul(9).checked_div(8).expect("8 is not 0");
 /// The unit of [`Prepare::settle_delay`]. A try gets one for each MiB.
 pub const SETTLE_DELAY_STEP: std::time::Duration = std::time::Duration::from_millis(25);
 
@@ -477,6 +473,9 @@ pub struct Prepare {
     pub kept: Option<Box<Subscription>>,
     /// What the try read and wrote at this home alone.
     pub ops: Ops,
+    /// Their [checksum](Ops::checksum), as the coordinator made it.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
 }
 
 /// Tells a participant that it is the try's witness, and must keep the outcome for programs to ask about.

@@ -237,6 +237,12 @@ impl<B: AsRef<[u8]>> Ops<B> {
         self.0.as_ref()
     }
 
+    /// What shows whether they have changed in somebody's memory.
+    #[inline]
+    pub fn checksum(&self) -> u32 {
+        xxhash_rust::xxh3::xxh3_64(self.packed()) as u32
+    }
+
     /// Their packed size.
     #[inline]
     pub fn len_bytes(&self) -> usize {

@@ -386,6 +386,7 @@ impl Nemesis {
                 self.wanderer(world);
                 None
             }
+            Fault::CallerLeaves if !world.setup.gives_notice => wakers::leave_in_mid_batch(world),
             Fault::CallerLeaves => {
                 let is_a_call = |Envelope { message, .. }: &Envelope| {
                     matches!(message, Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { .. })))

@@ -19,6 +19,31 @@ fn some_others(world: &mut World, peer: Peer) -> Vec<Peer> {
     world.peers().into_iter().filter(|&other| other != peer && world.rng.random_bool(share)).collect()
 }
 
+/// A caller leaves while a batch with its call is on its way, and that arrives about when the homes hear of the fence.
+pub(super) fn leave_in_mid_batch(world: &mut World) -> Option<Remedy> {
+    let callers_in = |envelope: &Envelope| match &envelope.message {
+        Message::ToHome(_, HomeRequest::Prepare(prepare)) => {
+            prepare.batch.as_ref().map(|it| it.callers.clone())
+        }
+        _ => None,
+    };
+    let batch = world.run_until_sent(SECOND, move |envelope| callers_in(envelope).is_some())?;
+    world.intercept(move |envelope| callers_in(envelope).is_some());
+    let batch =
+        world.run_until_sent(100 * MILLI, move |envelope| callers_in(envelope).is_some()).unwrap_or(batch);
+    let callers = callers_in(&batch)?;
+    let is_a_caller =
+        |&peer: &Peer| peer != batch.from && world.epoch_of(peer).is_some_and(|it| callers.contains(&it));
+    let caller = world.computes().into_iter().find(is_a_caller);
+    if let Some(caller) = caller {
+        world.detach(caller);
+        let late = spread(&mut world.rng, 20 * MILLI, 300 * MILLI);
+        world.run_for(late);
+    }
+    world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
+    caller.map(|_| Remedy::Attach)
+}
+
 /// Some of a process's connections close and stay shut for a while. Its followers elect at once, while it goes on.
 pub(super) fn reset_links(world: &mut World, peer: Peer) -> Remedy {
     let others = some_others(world, peer);

@@ -3,7 +3,7 @@
 use holdfast_client::outcome;
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
-use holdfast_wire::message::RootReply;
+use holdfast_wire::message::{RootReply, RootRequest};
 use holdfast_wire::outcome::Outcome;
 
 use super::*;
@@ -185,23 +185,22 @@ fn a_batch_is_not_accepted_long_after_its_caller_has_died() {
     assert_too_late(&mut world, &prepare);
 }
 
-/// The executor runs the call as late as the witness still wants it. Home 2 only takes part, and does not hear of the fence.
+/// Only the caller's beats are lost, so the witness wants its call to the last. Home 2 only takes part, and does not hear of the fence.
 #[test]
 fn nor_from_the_moment_of_its_callers_fence() {
     let mut batches = 0;
-    for runs_after in (100..2_000).step_by(300).map(|ms| ms * MILLI) {
+    for calls_at in [300, 1_500, 2_500, 2_800].map(|ms| ms * MILLI) {
         let (mut world, caller, _) = stage_word(Setup::new(9, 3, 3));
         let executor = attach(&mut world);
         let looker = Looker::start(&mut world, executor);
-        let is_held = |it: &Envelope| is_batch(it, 2) || is_settling(it);
         part_home_2_from_the_root(&mut world);
+        let is_beat = |it: &Envelope| matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
+        let is_held =
+            move |it: &Envelope| it.from == caller && is_beat(it) || is_batch(it, 2) || is_settling(it);
         world.intercept(is_held);
-        looker.dithers.set(true);
+        world.run_for(calls_at);
         assert_eq!(looker.look(&mut world, caller, W), Some(5));
-        world.kill(caller, Death::PowerLoss);
-        world.run_for(runs_after);
-        looker.dithers.set(false);
-        world.run_for(100 * MILLI);
+        world.run_for(20 * MILLI);
         // Or the executor's own visits would close the home.
         world.intercept(move |it| is_held(it) || matches!(it.message, Message::ToHome(2, _)));
         assert!(world.run_until(P3_BOUND, is_fenced));
@@ -210,7 +209,7 @@ fn nor_from_the_moment_of_its_callers_fence() {
             assert_too_late(&mut world, &prepare);
         }
     }
-    assert!(batches >= 2, "a call outlives its caller for a while");
+    assert!(batches > 0, "a caller's calls go on for a while without its beats");
 }
 
 /// Home 1's leader sleeps while it is replaced. `behind` has [`Y`] in its cache, and hears nothing of that.

@@ -1318,6 +1318,49 @@ fn a_dispute_does_not_end_because_a_prepared_try_writes_to_the_page() {
     assert!(scene.world.leader(HOME).is_some());
 }
 
+#[test]
+fn a_dispute_does_not_end_because_all_restart() {
+    for has_checkpoint in [false, true] {
+        let mut scene = Scene::with(Setup::new(3, 1, 2));
+        scene.commit_to_all();
+        scene.commit_wrongly_at(&[1]);
+        scene.assert_disputed();
+        if has_checkpoint {
+            (0..2).for_each(|node| scene.checkpoint(node));
+        }
+        lose_all_power(&mut scene.world);
+        start_all(&mut scene.world, 0..3);
+        assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
+        scene.assert_disputed();
+    }
+}
+
+/// The try is prepared after the digests are made. Its other home never gets its share, so it will abort.
+#[test]
+fn a_dispute_does_not_end_because_a_prepared_try_writes_the_bytes_that_differ() {
+    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 2, 3));
+    let is_answer = |envelope: &Envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        let ReplicaBody::Raft(raft) = &message.body else { return false };
+        message.group == HOME && matches!(raft.compare.as_deref(), Some(CompareMessage::Answer { .. }))
+    };
+    scene.world.run_until_sent(5 * SECOND, is_answer).unwrap();
+    scene.world.intercept(|envelope| is_prepare(envelope, 1) || is_settling(envelope));
+    scene.world.spawn(scene.peer, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [place(commit, 0), Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
+        attempt.commit().await
+    });
+    assert!(scene.world.run_until(2 * SECOND, |world| world.leader(HOME).is_none()));
+    assert_eq!(scene.replica(0).prepared, 1);
+    assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
+    scene.world.stop_intercepting();
+    scene.world.start(2);
+    scene.world.run_for(15 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 1, 0]);
+    assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
+}
+
 /// The others are the wrong replica and its copy.
 #[test]
 fn a_dispute_does_not_end_because_the_replica_that_is_right_goes_away() {

@@ -179,7 +179,8 @@ impl<T> Voting<T> {
         let mut unsent_ops = &ops[..];
         let mut ballots = Vec::with_capacity(shares.len());
         for (home, len_bytes) in shares {
-            let ops = unsent_ops.split_off(..len_bytes as usize).expect("the shares add up");
+            let ops =
+                Ops::from_packed(unsent_ops.split_off(..len_bytes as usize).expect("the shares add up"));
             let prepare = Prepare {
                 key,
                 participants: participants.clone(),
@@ -195,7 +196,8 @@ impl<T> Voting<T> {
                 map_version,
                 batch: batch.next(),
                 kept: self.subscription(home, &kept),
-                ops: Ops::from_packed(ops),
+                checksum: ops.checksum(),
+                ops,
             };
             let sent_on = self.held_back.send(home, prepare, clock, router);
             ballots.push(Ballot { home, sent_on, yes: false, holders: SmallVec::new() });

@@ -144,6 +144,11 @@ impl Leader {
         if cx.view.is_fenced(epoch) && !planted(Bug::IgnoredFence) {
             return Err(Refusal::Fenced(epoch));
         }
+        // Every replica would get the same wrong bytes.
+        if prepare.ops.checksum() != prepare.checksum {
+            tracing::error!(epoch, "a prepare has changed in memory, here, at a gateway or in its program");
+            return Err(Refusal::Stale);
+        }
         // A participant that does not exist could never be asked, and the locks would stay.
         let names_stranger = prepare.participants.iter().any(|to| to.home as usize >= cx.view.homes.len());
         if !prepare.ops.is_valid() || names_stranger || self.clock.is_wild(prepare.after, cx) {
@@ -252,7 +257,7 @@ impl Leader {
         cx: &Host,
     ) {
         let settle_delay = self.allowances.grant(&prepare, cx.clock.now);
-        let Prepare { key, participants, witness, direct, ops, batch, kept, .. } = prepare;
+        let Prepare { key, participants, witness, direct, ops, checksum, batch, kept, .. } = prepare;
         let session = batch.as_ref().map(|batch| batch.session);
         let votes_last = batch.as_ref().is_some_and(|batch| batch.votes_last);
         let returns = batch.map(|batch| batch.returns).unwrap_or_default();
@@ -269,7 +274,8 @@ impl Leader {
             }
             _ => None,
         };
-        let yes = Yes { key, proposal, participants, witness, report, returns, ops };
+        let yes =
+            Yes { key, proposal, participants, witness, report, returns, ops, checksum: Some(checksum) };
         // The witness settles first, so that usually only one participant does.
         let deference = if witness.is_some() { Duration::ZERO } else { cx.timers.retry };
         // Coordinators that ask for more time know that commits are slow, however punctual the machines are.

@@ -131,6 +131,7 @@ fn a_census_hands_no_slot_to_a_home_that_has_a_zero_in_doubt() {
         participants: [0, 1].into_iter().map(|home| Participant { home, term: 1 }).collect(),
         witness: None,
         report: None,
+        checksum: None,
         returns: Vec::new(),
         ops: ops.finish(),
     });
@@ -156,6 +157,7 @@ fn inherit_a_former_roots_try() -> (Bench, TryKey) {
         participants: [0, 1].into_iter().map(|home| Participant { home, term: 1 }).collect(),
         witness: None,
         report: None,
+        checksum: None,
         returns: Vec::new(),
         ops: ops.finish(),
     });
@@ -252,6 +254,7 @@ fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
         map_version: 0,
         fenced: false,
         at_risk: Vec::new(),
+        readings: Vec::new(),
     };
     home.handle_stamp(0, ask, Mandate::default(), Some(grant));
     home.advance(&Leadership::default(), true, &mut cx);
