@@ -4,6 +4,10 @@
 
 **Cause.** Every copy holds the same 32 bytes.
 
-**Why it is open.** The third program sends the same question whichever copy it heard from, so no answer is right in both runs. [copies-share-ids](bug-copies-share-ids.md) has the forms that are fixed.
+**Why no fix can exist.** Let the original commit, and let a copy hand the id to a third program and die before any message of its own has reached the cluster. To the cluster and to that program, this is the run in which there was no copy
+and the original handed the id on. There the answer must be "committed", so not even a refusal is right in both.
+
+To answer `HF_FORGOTTEN` for every epoch that was fenced as copied does not reach that run, nor the one in the test, where the original is dead before the copy wakes and no copies are ever found out. And it would take right answers from all
+the epoch's other ids, which `nobody_is_told_of_one_copys_try_by_the_name_of_the_others` demands. It was not built. [copies-share-ids](bug-copies-share-ids.md) has the forms that are fixed.
 
 **Test.** `copies::nor_is_a_third_program_that_has_the_name_from_that_copy`. It is expected to fail.
