@@ -424,10 +424,14 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
     // One may be lucky.
     let large = world.spawn(a, async move |program| {
         for _ in 0..5 {
-            assert_eq!(run(&program, Mode::Writing, spread_out).await, Ok(()));
+            run(&program, Mode::Writing, spread_out).await?;
         }
+        Ok(())
     });
-    let is_done = world.run_until(30 * SECOND, |_| large.is_done());
+    let result = world.run_until(30 * SECOND, |_| large.is_done()).then(|| world.finish(large));
+    // A vote that waits for a full log until the timeout leaves the try in doubt. That is the same bug.
+    assert!(matches!(result, None | Some(Ok(()) | Err(Failure::Unknown))), "{result:?}");
+    let is_done = result == Some(Ok(()));
     holdfast_known::known_issue("large-try-loses-on-full-disk", "has not committed", || {
         assert!(is_done, "it has not committed five times in 30 s")
     });
