@@ -1,6 +1,6 @@
 # large-entry-stalls-node: a leader takes in a large try in one round (open)
 
-**How it shows.** A try of 16 MiB over 262,144 pages of one home still gave its leader one round of 0.4 to 1.1 s, and cost elections. That was at a load of 120 to 165 on 32 cores. At a load of 46 the round took 0.36 s, and still cost elections. So did a contended section that had read 200,000 pages, with 0.26 s. Each section committed, in two to six tries. None has been timed on a quiet machine.
+**How it shows.** A try of 16 MiB over 262,144 pages of one home still gave its leader one round of 0.4 to 1.1 s, and cost elections. That was at a load of 120 to 165 on 32 cores. At loads of 46 and 22 the round took 0.36 and 0.45 s, and each try still cost an election. So did a contended section that had read 200,000 pages, with 0.26 s. Each section committed, in two to six tries. Another thread's slowest section took about 0.5 s beside the writer.
 
 **Cause.** The try's share is one message and one log entry, of 19 MB here. In one round the leader decodes, validates, encodes and seals it, and copies it for each follower. In a profile, validating and locking took about 60 ms. The rest was copying, mostly the kernel's clearing of fresh memory. For the section that had only read them, it was checking and releasing its 200,000 claims.
 

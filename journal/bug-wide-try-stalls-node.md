@@ -11,4 +11,7 @@ That leaves the one round in which the leader takes the try in, which is [open](
 
 **Test.** `wide::no_replica_takes_in_more_than_a_few_thousand_pages_at_once`. The others in `wide.rs` read, fail over, lose power and move a slot in mid-try. `seeds_whose_tries_are_enacted_in_steps_pass` runs storms with steps of one or two ops. `a_very_wide_try_has_the_same_locks_outside_the_hash_table` compares the list with the table.
 
+On real processes the case `many-frees` holds. In two runs of a program that frees 80,000 blocks twice, the leader's longest round took 115 and 205 ms. Its second section took over 20 s in one try, also after a pause for the first one's steps, which is not explained.
+`holdfast chaos --faults large-free --homes 1 --large-mib 2048` did not pass at a load of 60 to 80: its 160,000 allocations and their frees did not end within their 180 s. Until then it had no election, and no section over 0.76 s.
+
 **Cost.** Disk format 19, for one more command. A directory of format 18 is still read, and is then marked as 19, so there is no way back. A wide try's last lines stay locked for one flush for each 2,048 ops, after its commit has returned. A read of them waits, and a write that has not read them loses its try. `hf_outcome` waits for the last step.
