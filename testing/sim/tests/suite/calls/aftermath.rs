@@ -189,20 +189,19 @@ fn a_batch_is_not_accepted_long_after_its_caller_has_died() {
 #[test]
 fn nor_from_the_moment_of_its_callers_fence() {
     let mut batches = 0;
-    for calls_at in [0, 300, 1_500, 2_200, 2_500, 2_700].map(|ms| ms * MILLI) {
+    for calls_at in [0, 300, 1_500, 2_200, 2_600].map(|ms| ms * MILLI) {
         let (mut world, caller, _) = stage_word(Setup::new(9, 3, 3));
         let executor = attach(&mut world);
-        let looker = Looker::start(&mut world, executor);
+        assert_eq!(read(&mut world, executor, [X]), Ok([0]));
+        world.run_for(200 * MILLI);
         part_home_2_from_the_root(&mut world);
         let is_beat = |it: &Envelope| matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
         let is_held =
             move |it: &Envelope| it.from == caller && is_beat(it) || is_batch(it, 2) || is_settling(it);
         world.intercept(is_held);
         world.run_for(calls_at);
-        // Its stamp tells the caller that the root is there.
-        assert_eq!(read(&mut world, caller, [X]), Ok([0]));
-        looker.look(&mut world, caller, W);
-        world.run_until(400 * MILLI, |_| looker.seen.get().is_some());
+        let looker = Looker::start(&mut world, executor);
+        assert_eq!(looker.look(&mut world, caller, W), Some(5));
         world.run_for(20 * MILLI);
         // Or the executor's own visits would close the home.
         world.intercept(move |it| is_held(it) || matches!(it.message, Message::ToHome(2, _)));
