@@ -454,6 +454,32 @@ fn a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs() {
     assert!(world.run_until(300 * SECOND, |_| large.is_done()), "it has not committed eight times");
 }
 
+/// As a call does that goes to its executor, or a program that dies.
+#[test]
+fn a_section_that_was_turned_away_and_never_returns_does_not_hold_up_the_others() {
+    let setup = Setup { stream_bytes_per_s: 100 << 10, ..Setup::new(3, 6, 3) };
+    let (mut world, a, b) = with_disks_of(2 << 20, setup);
+    world.oracle = None;
+    fill(&mut world, a, 0, 8);
+    let mut is_turned_away = |_| {
+        let result = world.perform(a, async |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            spread_out(&mut attempt).await?;
+            attempt.commit().await
+        });
+        world.run_for(10 * MILLI);
+        matches!(result, Err(Failure::Conflict(_)))
+    };
+    assert!((0..1000).any(|_| (0..5).all(&mut is_turned_away)));
+    world.nodes().for_each(|node| world.disk(node).set_capacity(1 << 30));
+    world.run_for(600 * MILLI);
+    // Having met a later time, the process makes sections that are younger.
+    open_and_get(&mut world, b, Mode::Writing, Z);
+    let began = world.now();
+    assert_eq!(world.perform(b, async |program| run(&program, Mode::Writing, spread_out).await), Ok(()));
+    assert!(world.now() - began < 500 * MILLI, "it took {} µs", world.now() - began);
+}
+
 /// Programs write and free at random, twice what fits, while nodes restart. No seed may end where an operator is needed.
 #[test]
 fn a_cluster_that_is_kept_at_its_limits_always_comes_through() {

@@ -144,6 +144,13 @@ impl FirstInLine {
     fn has_lapsed(&self, timers: &Timers, now: Now) -> bool {
         now >= self.seen_at + timers.probation + timers.stall || now >= self.turned_away_at + timers.memory
     }
+
+    /// A shortage that passes quickly needs no line. And a section may never come again, as a call does that goes to its executor.
+    /// Its back-off grows with the time that it has been losing, so the others wait for it no longer than that calls for.
+    fn holds_others_back(&self, timers: &Timers, now: Now) -> bool {
+        now >= self.since + timers.stall
+            && now < self.seen_at + timers.stall + self.seen_at.saturating_sub(self.since)
+    }
 }
 
 /// The accounts of one node. Small groups are not in them.
@@ -498,8 +505,8 @@ impl<S> Host<S> {
     ) -> Result<(), Shortage> {
         let now = self.clock.now;
         self.room.first_in_line.take_if(|first| first.has_lapsed(&self.timers, now));
-        // A shortage that passes quickly needs no line.
-        let is_ahead = |first: FirstInLine| first.section < section && now >= first.since + self.timers.stall;
+        let is_ahead =
+            |first: FirstInLine| first.section < section && first.holds_others_back(&self.timers, now);
         if self.room.first_in_line.is_some_and(is_ahead) {
             return Err(Shortage::Passing);
         }
