@@ -6,6 +6,6 @@
 
 **Fix.** A term that was reported is in [the end record](bug-last-frame.md), and is remembered whatever befalls its frame. A frame that was not reported is erased, entries and all. Entries are now loose only behind an unknown end, where the replica does not count as whole.
 
-**Test.** In storage, `ends::a_vote_is_remembered_though_its_frame_is_gone`, and `ends::nothing_is_logged_until_what_a_torn_frame_has_left_is_erased`, which uses the term again. A loose entry that adds a member in the middle of a campaign still has no test.
+**Test.** In storage, `ends::a_vote_is_remembered_though_its_frame_is_gone`, and `ends::nothing_is_logged_until_what_a_torn_frame_has_left_is_erased`, which uses the term again. `puppets::a_candidate_stands_again_when_a_late_loose_entry_adds_a_member` covers a loose entry that adds a member in the middle of a campaign. Without the guard, the candidate waits for ever for a vote that it never asks for.
 
 **Cost.** That of the end record.

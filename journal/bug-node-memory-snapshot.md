@@ -7,7 +7,8 @@
 **Why no fix can exist.** Take a second run, in which node 1 is paused and cut off at the moment of the snapshot, and resumed when node 0 dies. Nodes 1 and 2 have the same memories and disks, their clocks have leapt alike, and their links to node 0 break alike.
 A pause and then a death must not stop two live nodes of three: that is [dismissed-majority](bug-dismissed-majority.md). So a node cannot give up its admission merely because all its links broke, or because time has leapt.
 
-**What was done.** Many hypervisors change a generation id when they resume a snapshot, and Linux from 6.8 on announces that among its device events. A node now listens for it, and starts afresh, as one old disk.
+**What was done.** Many hypervisors change a generation id when they resume a snapshot, and Linux from 5.18 on notes that in its log. A node that may read `/dev/kmsg` now watches for that line, and starts afresh, as one old disk. The systemd unit does not let it, unless the operator grants that.
+A first version listened for a device event, which needs no privilege. But Linux had that event only in 6.8, and took it out again in 6.9, so it would never have come.
 The news comes a moment after the machine resumes, and the node looks once a millisecond, so it can still act on what reaches it in between. It was tested with a socket that stands in for the kernel, and never on a machine that was really resumed.
 It costs a system call each millisecond in a busy node, and a restart after a resume that lost nothing.
 

@@ -9,7 +9,7 @@
 2. Node 0 is only cut off, which those two cannot tell from the first. If they go on they acknowledge a write. Then node 1 comes back empty, and node 2 with a disk from when it was rejected.
 3. Node 2 crashes, node 1's machine is replaced, and node 2 starts again. Node 0 cannot tell this from the second, since a firewall's refusal is a dead process's. It is how `twin-and-empty-disk` begins, and it must need no operator.
 
-So either the first run waits, or the third does, or the second loses a write.
+So either the first run waits, or the third does, or the second loses a write. The second has two bad disks, which is more than the guarantees assume. So this is a choice among three costs, and the rarest wait was chosen.
 
 **What was tried.** Letting a quorum of replicas that have kept running recover without the rest: the first run goes on, and the second loses its write. Ending no admission: the third waits.
 

@@ -6,6 +6,7 @@
 
 **Fix.** Each member of the root keeps in its marker the version of the view that last registered a member. If any member has kept running, the root is `LOST` unless its best log leads that far. It goes on when the successor is back in reach.
 If all have restarted the rule does not apply, so directories that are all put back on purpose still start. The model has no markers, so it does not have this rule, which only ever refuses.
+It had two bugs of its own: [twin-wipes-marker](bug-twin-wipes-marker.md) and [lost-after-put-back](bug-lost-after-put-back.md).
 
 **Test.** In `absentees::`: `a_marker_that_has_outlasted_its_directory_exposes_a_twin`, `a_member_that_has_heard_of_the_successor_only_from_the_view_exposes_a_twin`, and `directories_that_are_all_put_back_on_purpose_go_on`.
 

@@ -30,7 +30,8 @@ impl NoteFile {
         let [first, copy] = paths.each_ref().map(|path| read(path));
         // The last process may have got no further than a rename.
         let is_written = first == copy && flush_name(&paths[0]).is_ok();
-        let note = first.or(copy).unwrap_or_default();
+        // The last start is not kept up here, and may be of a future that was given up.
+        let note = Note { last_start: 0, ..first.or(copy).unwrap_or_default() };
         let written = if is_written { note.clone() } else { Note::default() };
         (NoteFile { paths, written, retry_at: None }, note)
     }

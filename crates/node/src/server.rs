@@ -165,9 +165,9 @@ impl Server {
         self.metrics.clone()
     }
 
-    /// For tests: takes the datagrams of this socket for the kernel's device events.
+    /// For tests: takes the datagrams of this socket for the records of the kernel's log.
     #[doc(hidden)]
-    pub fn take_device_events_from(&mut self, socket: OwnedFd) {
+    pub fn take_kernel_log_from(&mut self, socket: OwnedFd) {
         self.snapshots.listen_to(socket);
     }
 

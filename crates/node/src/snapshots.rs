@@ -1,65 +1,69 @@
 //! Hearing that the machine has been resumed from a snapshot with its memory.
 //!
 //! Such a node is the same process as before, and has forgotten what it promised since. Many hypervisors then change the machine's
-//! generation id. Linux does not show the id, but from 6.8 on it announces each change among its device events, which anybody may read.
+//! generation id. Linux does not show the id, but from 5.18 on it notes each change in its log, which not every process may read.
 
 use std::os::fd::OwnedFd;
 
 use holdfast_wire::Now;
 use holdfast_wire::timers::Timers;
-use rustix::io::Errno;
-use rustix::net::netlink::{KOBJECT_UEVENT, SocketAddrNetlink};
-use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, bind, recv, socket_with};
+use rustix::fs::{Mode, OFlags, SeekFrom, open, seek};
+use rustix::io::{Errno, read};
 
-/// The events that the kernel itself sends.
-const KERNELS_GROUP: u32 = 1;
-const LONGEST_EVENT_BYTES: usize = 4096;
-/// A busy node has many rounds in a millisecond, and the kernel takes about as long to announce a change.
+const KERNEL_LOG: &str = "/dev/kmsg";
+/// Each read gives one record, and fails if that does not fit.
+const LONGEST_RECORD_BYTES: usize = 8192;
+/// A record of the kernel's own begins with its level, 5. No process can write one whose first number is below 8.
+const NOTICE: &[u8] = b"5,";
+const NEW_GENERATION: &[u8] = b"random: crng reseeded due to virtual machine fork\n";
+/// A busy node has many rounds in a millisecond, and the kernel takes about as long to note a change.
 const LOOKS_IN_A_TICK: u32 = 25;
 
 pub struct Snapshots {
-    /// None where the kernel's events cannot be read.
-    events: Option<OwnedFd>,
+    /// None where the kernel's log cannot be read.
+    log: Option<OwnedFd>,
     interval: Now,
     look_at: Now,
 }
 
 impl Snapshots {
     pub fn new(timers: &Timers) -> Snapshots {
-        let events = listen().inspect_err(|error| tracing::debug!(%error, "no device events")).ok();
-        Snapshots { events, interval: timers.tick / LOOKS_IN_A_TICK, look_at: Now::ZERO }
+        let unreadable = |error: &Errno| tracing::debug!(%error, "cannot read {KERNEL_LOG}");
+        let log = open_at_its_end().inspect_err(unreadable).ok();
+        Snapshots { log, interval: timers.tick / LOOKS_IN_A_TICK, look_at: Now::ZERO }
     }
 
-    /// Reads the events from this socket instead.
-    pub fn listen_to(&mut self, events: OwnedFd) {
-        self.events = Some(events);
+    /// Reads the records from there instead. It must not block.
+    pub fn listen_to(&mut self, log: OwnedFd) {
+        self.log = Some(log);
     }
 
     /// Whether the generation id has changed since the last look.
     pub fn was_resumed(&mut self, now: Now) -> bool {
-        let Some(events) = self.events.as_ref().filter(|_| now >= self.look_at) else { return false };
+        let Some(log) = self.log.as_ref().filter(|_| now >= self.look_at) else { return false };
         self.look_at = now + self.interval;
-        let mut event = [0; LONGEST_EVENT_BYTES];
+        let mut record = [0; LONGEST_RECORD_BYTES];
         loop {
-            match recv(events, &mut event, RecvFlags::DONTWAIT) {
-                Ok((bytes, _)) if is_new_generation(&event[..bytes]) => return true,
-                // Other events have overflowed the queue, and those behind them are still to be read.
-                Ok((1.., _)) | Err(Errno::NOBUFS) => {}
+            match read(log, &mut record) {
+                Ok(bytes) if is_new_generation(&record[..bytes]) => return true,
+                // Some records have been overwritten, and those behind them are still to be read.
+                Ok(1..) | Err(Errno::PIPE) => {}
                 _ => return false,
             }
         }
     }
 }
 
-fn listen() -> rustix::io::Result<OwnedFd> {
-    let socket =
-        socket_with(AddressFamily::NETLINK, SocketType::DGRAM, SocketFlags::CLOEXEC, Some(KOBJECT_UEVENT))?;
-    bind(&socket, &SocketAddrNetlink::new(0, KERNELS_GROUP))?;
-    Ok(socket)
+/// What is there already is from before this process, and must not make it restart again.
+fn open_at_its_end() -> rustix::io::Result<OwnedFd> {
+    let log = open(KERNEL_LOG, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    seek(&log, SeekFrom::End(0))?;
+    Ok(log)
 }
 
-fn is_new_generation(event: &[u8]) -> bool {
-    event.split(|&byte| byte == 0).any(|field| field == b"NEW_VMGENID=1")
+fn is_new_generation(record: &[u8]) -> bool {
+    let text = record.splitn(2, |&byte| byte == b';').nth(1);
+    record.starts_with(NOTICE) && text.is_some_and(|text| text.starts_with(NEW_GENERATION))
 }
 
 #[cfg(test)]
@@ -69,17 +73,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_new_generation_counts_and_it_is_found_behind_other_events() {
-        let (kernel, events) = UnixDatagram::pair().unwrap();
+    fn only_the_kernels_own_word_counts_and_it_is_found_behind_other_records() {
+        let (kernel, log) = UnixDatagram::pair().unwrap();
+        log.set_nonblocking(true).unwrap();
         let mut snapshots = Snapshots::new(&Timers::new(Now::from_millis(200)));
-        snapshots.listen_to(events.into());
-        let other = b"add@/devices/virtual/net/veth0\0ACTION=add\0INTERFACE=NEW_VMGENID=1\0SEQNUM=7\0";
-        kernel.send(other).unwrap();
+        snapshots.listen_to(log.into());
+        let forged = b"13,7,900,-;random: crng reseeded due to virtual machine fork\n";
+        kernel.send(forged).unwrap();
+        kernel.send(b"5,8,901,-;audit: comm=;random: crng reseeded due to virtual machine fork\n").unwrap();
         assert!(!snapshots.was_resumed(Now::ZERO));
-        kernel.send(other).unwrap();
-        kernel
-            .send(b"change@/devices/platform/VMGENCTR:00\0ACTION=change\0NEW_VMGENID=1\0SEQNUM=9\0")
-            .unwrap();
+        kernel.send(forged).unwrap();
+        kernel.send(b"5,9,902,-;random: crng reseeded due to virtual machine fork\n").unwrap();
         assert!(snapshots.was_resumed(Now::from_millis(1)));
         assert!(!snapshots.was_resumed(Now::from_millis(2)));
     }

@@ -11,8 +11,9 @@ use holdfast::Error;
 use holdfast_node::{Ending, Options, Server};
 use holdfast_storage::{RealDisk, inspect};
 use holdfast_testbed::Cluster;
-use holdfast_wire::message::decode;
+use holdfast_wire::message::{decode, encode};
 use holdfast_wire::note::Note;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::load::{Load, SECTION_BYTES};
 use crate::{LOG_LIMIT_BYTES, NODES, files, running_cluster, wait_until};
@@ -202,9 +203,10 @@ fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
         only_weighs: false,
     };
     let mut server = Server::start(options).unwrap();
-    let (kernel, events) = UnixDatagram::pair().unwrap();
-    server.take_device_events_from(events.into());
-    kernel.send(b"change@/devices/platform/VMGENCTR:00\0ACTION=change\0NEW_VMGENID=1\0").unwrap();
+    let (kernel, log) = UnixDatagram::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    server.take_kernel_log_from(log.into());
+    kernel.send(b"5,9,902,-;random: crng reseeded due to virtual machine fork\n").unwrap();
     let stop = Arc::new(AtomicBool::new(false));
     let at_last = stop.clone();
     thread::spawn(move || {
@@ -214,15 +216,38 @@ fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
     assert_eq!(server.serve(&stop).unwrap(), Ending::Restart);
 }
 
+fn last_start(cluster: &Cluster, node: u32) -> u64 {
+    decode::<Note>(&fs::read(cluster.marker(node)).unwrap()).unwrap().0.last_start
+}
+
 #[test]
 fn a_members_marker_follows_a_peers_restart() {
     let mut cluster = running_cluster();
-    let last_start = |cluster: &Cluster| {
-        let marker = fs::read(cluster.marker(0)).unwrap();
-        decode::<Note>(&marker).unwrap().0.last_start
-    };
-    let before = last_start(&cluster);
+    let before = last_start(&cluster, 0);
     cluster.kill(1);
     cluster.start_node(1);
-    wait_until("the marker knows of the start", || last_start(&cluster) > before);
+    wait_until("the marker knows of the start", || last_start(&cluster, 0) > before);
+}
+
+/// Node 1's marker knows of a start far beyond the logs, as it would if both directories had been put back. Its note lacks
+/// its second file, so the next start writes it again, with what the marker knows.
+#[test]
+fn a_pair_that_was_put_back_on_purpose_bears_the_next_restart() {
+    const FAR: u64 = 1 << 20;
+    let mut cluster = Cluster::start_with(2, 1, |layout| layout.replicas = 2);
+    cluster.kill_all();
+    let (marker, _) = decode::<Note>(&fs::read(cluster.marker(1)).unwrap()).unwrap();
+    let mut bytes = Vec::new();
+    encode(&Note { last_start: FAR, ..marker }, &mut bytes);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    fs::write(cluster.marker(1), bytes).unwrap();
+    fs::remove_file(cluster.dir(1).join("note.copy")).unwrap();
+
+    cluster.start_all();
+    cluster.wait_healthy();
+    wait_until("the marker has gone back", || last_start(&cluster, 1) < FAR);
+    cluster.kill(1);
+    cluster.wait_for("node 0 to step down", |status| status.root.leader.is_none());
+    cluster.start_node(1);
+    cluster.wait_healthy();
 }

@@ -1224,6 +1224,17 @@ enum Sleep {
 ///
 /// Either way the nodes that are left have the same disks and memories, and node 0's clock shows the same.
 fn node_0_sleeps(nodes: u32, loss: Loss, sleep: Sleep, is_replaced: bool) -> World {
+    node_0_sleeps_and_is_alone_for(SECOND, nodes, loss, sleep, is_replaced)
+}
+
+/// The others start so long after it has woken. For the first half second it takes itself for the leader.
+fn node_0_sleeps_and_is_alone_for(
+    alone: Micros,
+    nodes: u32,
+    loss: Loss,
+    sleep: Sleep,
+    is_replaced: bool,
+) -> World {
     let (mut world, a, _) = stage_with(Setup::new(nodes, 2, nodes));
     write(&mut world, a, X, 1);
     (2..nodes).for_each(|node| world.kill(Peer::Node(node), Death::Killed));
@@ -1250,7 +1261,7 @@ fn node_0_sleeps(nodes: u32, loss: Loss, sleep: Sleep, is_replaced: bool) -> Wor
     }
     put_disk(&mut world, 1, disk);
     world.set_note(1, marker);
-    wake_the_twin(&mut world, (sleep == Sleep::Unnoticed).then_some(hung_at), 1..nodes);
+    wake_the_twin(&mut world, (sleep == Sleep::Unnoticed).then_some(hung_at), alone, 1..nodes);
     world
 }
 
@@ -1320,6 +1331,29 @@ fn a_marker_that_has_outlasted_its_directory_exposes_a_twin() {
     }
 }
 
+/// It gives node 1 its own old view, which must not wipe out what the marker knew.
+#[test]
+fn a_twin_that_still_takes_itself_for_the_leader_is_exposed_by_a_marker() {
+    for nodes in [2, 3] {
+        for loss in [Loss::DirectoryEmptied, Loss::DirectoryOld] {
+            for sleep in [Sleep::Unnoticed, Sleep::Noticed] {
+                let mut world = node_0_sleeps_and_is_alone_for(0, nodes, loss, sleep, true);
+                assert_ne!(read_anew(&mut world), Ok([1]), "{STALE}");
+            }
+            let mut world = node_0_sleeps_and_is_alone_for(0, nodes, loss, Sleep::Unnoticed, false);
+            assert_eq!(read_anew(&mut world), Ok([1]));
+        }
+    }
+}
+
+#[test]
+fn a_twin_that_has_slept_and_still_takes_itself_for_the_leader_does_not_vouch() {
+    for nodes in [2, 3] {
+        let mut world = node_0_sleeps_and_is_alone_for(0, nodes, Loss::Emptied, Sleep::Noticed, true);
+        assert_ne!(read_anew(&mut world), Ok([1]), "{STALE}");
+    }
+}
+
 /// Their markers know of a later start, and must not hold them up, then or at the next restart.
 #[test]
 fn directories_that_are_all_put_back_on_purpose_go_on() {
@@ -1384,7 +1418,7 @@ fn node_0_hangs_and_node_2_only_votes(is_replaced: bool, hears_the_view: bool) -
     world.kill(Peer::Node(2), Death::PowerLoss);
     world.stop_intercepting();
     put_disk(&mut world, 1, old);
-    wake_the_twin(&mut world, None, 1..3);
+    wake_the_twin(&mut world, None, SECOND, 1..3);
     read_anew(&mut world)
 }
 
@@ -1466,12 +1500,12 @@ fn a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_lo
 }
 
 /// Nobody reaches node 0's successor from now on. The twin's clock may have stood still since `stopped_at`.
-fn wake_the_twin(world: &mut World, stopped_at: Option<Micros>, others: Range<NodeId>) {
+fn wake_the_twin(world: &mut World, stopped_at: Option<Micros>, alone: Micros, others: Range<NodeId>) {
     world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
     world.forget_the_past();
     world.swap_twins(0);
     stopped_at.into_iter().for_each(|at| world.thaw(Peer::Node(0), at));
-    world.run_for(SECOND);
+    world.run_for(alone);
     start_all(world, others);
     world.run_for(A_FEW_SECONDS);
 }

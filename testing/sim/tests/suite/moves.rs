@@ -51,18 +51,29 @@ fn trap_12_a_move_drains_the_slots_prepares() {
 /// The section is in doubt at home 0 for as long as that hears no decision. It has locked X, and not Z.
 #[test]
 fn a_slot_that_cannot_leave_for_a_section_in_doubt_goes_on_serving() {
-    let (mut world, a, b) = stage();
-    let attempt = write_both(&mut world, a);
+    serves_beside_a_section_in_doubt(Setup::new(5, 2, 3), 0);
+}
+
+/// Such a section's locks are kept in a list of their own.
+#[test]
+fn a_slot_that_cannot_leave_for_a_very_wide_section_in_doubt_goes_on_serving() {
+    serves_beside_a_section_in_doubt(Setup { ops_per_step: Some(1), ..Setup::new(5, 2, 3) }, 8);
+}
+
+fn serves_beside_a_section_in_doubt(setup: Setup, more_pages: u64) {
+    let (mut world, a, b) = stage_with(setup);
+    let mut attempt = write_both(&mut world, a);
+    (0..more_pages).for_each(|nth| put(&mut attempt, (2 + nth) * PAGE_BYTES as u64, 1));
     world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     order_the_move(&mut world, b);
     world.run_for(SECOND);
     for value in 0..100 {
+        let began = world.now();
         let (mut attempt, _) = open_and_get(&mut world, b, Mode::Writing, Z);
         put(&mut attempt, Z, value);
-        let began = world.now();
         assert_eq!(commit(&mut world, b, attempt), Ok(()));
-        assert!(world.now() - began < 50 * MILLI, "a commit took {} us", world.now() - began);
+        assert!(world.now() - began < 50 * MILLI, "a section took {} us", world.now() - began);
         world.run_for(20 * MILLI);
     }
     assert!(!has_moved(&world));

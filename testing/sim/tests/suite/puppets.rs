@@ -996,6 +996,34 @@ fn a_candidate_does_not_win_a_later_term_by_the_votes_of_an_earlier_one() {
     }
 }
 
+/// The entry was asked for before the campaign, and adds node 3, whose process that campaign does not know.
+#[test]
+fn a_candidate_stands_again_when_a_late_loose_entry_adds_a_member() {
+    let mut it = Puppets::around_restarted(0);
+    assert!(it.stands_among(|_| Some(Account::default())));
+    let first_term = it.status().term;
+    let mut data = Vec::new();
+    encode(&it.changed_to(&[0, 1, 2], &[3]), &mut data);
+    let entry = Entry { at: after(it.last), reconfigures: true, data: data.into() };
+    it.say(1, ReplicaBody::Repair(RepairMessage::Loose(vec![entry])));
+    assert_eq!(it.status().last, after(it.last));
+
+    // All three vote whenever they are asked, and so nodes 1 and 2 do in the first term too.
+    for _ in 0..200 {
+        for (node, message) in it.listen(5 * MILLI) {
+            let ReplicaBody::Probe { round, candidacy, .. } = message.body else { continue };
+            let voted_in = candidacy.map(|it| it.term);
+            let account = Account { term: voted_in.unwrap_or(it.term), voted_in, ..Account::default() };
+            let body = ReplicaBody::Account { round, account: Box::new(account) };
+            it.deliver(node, ReplicaMessage { from: STRANGER, admitted_at: None, ..it.message(1, body) });
+        }
+        if it.leads() {
+            return assert!(it.status().term > first_term, "it won without the new member");
+        }
+    }
+    panic!("it waits for a vote that it never asks for");
+}
+
 #[test]
 fn an_outsiders_answer_does_not_stand_in_for_a_silent_members() {
     let mut it = Puppets::around_restarted(0);

@@ -256,13 +256,17 @@ fn a_program_that_attaches_as_a_node_with_an_order_to_force_returns_is_served() 
     write(&mut world, program, X, 2);
 }
 
-/// Node 3 has seen the first order. Node 2 then has its former disk back, and gets a second order with node 3's view.
+/// Node 2 restarts behind a cut, and gets the first order in node 3's sight. It then has its former disk back, and gets a second order with node 3's
+/// view. Had the first been obeyed, that view would list the earlier process at a higher version, as if it were the successor.
 #[test]
 fn a_node_that_is_told_twice_to_go_on_as_the_root_does_not_end() {
     let (mut world, _) = stage_nodes(6);
     let links = world.isolate(&[2, 3].map(Peer::Node));
     world.run_for(2 * SECOND);
     let (disk, note) = (world.drive(2).disk.copy(), world.note(2).clone());
+    kill(&mut world, [2]);
+    world.start(2);
+    world.run_for(2 * SECOND);
     world.order_force(GroupId::Root, &[2, 3]);
     world.run_for(2 * SECOND);
 

@@ -109,7 +109,8 @@ impl Locks {
     ) -> Option<Time> {
         let holds = self.holds.iter().filter(|(page, _)| page_matters(**page)).flat_map(|(_, holds)| holds);
         let zeroes = self.zeroes.iter().filter(|(ranges, _)| ranges.iter().any(&range_matters));
-        holds.map(|hold| hold.proposals[0]).chain(zeroes.map(|(_, proposal)| *proposal)).min()
+        let wide = self.wide.iter().filter(|wide| wide.pages().any(&page_matters)).map(|wide| wide.proposal);
+        holds.map(|hold| hold.proposals[0]).chain(zeroes.map(|(_, proposal)| *proposal)).chain(wide).min()
     }
 
     pub fn zeroes(&self) -> impl Iterator<Item = Range<PageNo>> + '_ {

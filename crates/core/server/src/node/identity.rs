@@ -107,10 +107,6 @@ impl Node {
             let leavers = cx.view.duties.iter().filter(|(_, duty)| !duty.stays()).map(|(&node, _)| node);
             cx.identity.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
         }
-        // It goes back too, for an operator who has put every directory back on purpose.
-        let members = Some(&cx.view.root.members).filter(|members| members.contains(&cx.me()));
-        let starts = members.into_iter().flatten().filter_map(|&node| cx.view.registered_at(node));
-        cx.identity.note.last_start = starts.max().unwrap_or_default();
         if cx.view.restoring_as_of > cx.identity.note.restore_mark.as_of {
             cx.identity.note.restore_mark = cx.view.restore_mark();
         }
@@ -122,5 +118,11 @@ impl Node {
             cx.identity.registered_at = Some(own.version);
             cx.identity.last_registered_at = cx.identity.registered_at;
         }
+        let members = Some(&cx.view.root.members).filter(|members| members.contains(&cx.me()));
+        let starts = members.into_iter().flatten().filter_map(|&node| cx.view.registered_at(node));
+        // It goes back too, for an operator who has put every directory back on purpose. But a view that is older than this
+        // process may be a twin's.
+        let known = Some(cx.identity.note.last_start).filter(|_| !cx.identity.is_registered());
+        cx.identity.note.last_start = starts.chain(known).max().unwrap_or_default();
     }
 }
