@@ -2,8 +2,9 @@
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_known::known_issue;
-use holdfast_sim::world::{Job, Program};
-use holdfast_sim::{SECOND, Setup, World};
+use holdfast_sim::world::{Death, Job, Program};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_storage::MemoryDisk;
 use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, Peer};
@@ -126,4 +127,57 @@ fn a_slot_that_moves_meanwhile_takes_its_part_along() {
         world.run_until(20 * SECOND, |world| [0, 30].map(|slot| world.view().unwrap().slots[slot]) == [1; 2])
     );
     assert_eq!(values(&mut world, b, PAGES, Mode::ReadOnly), [1]);
+}
+
+/// The log has the commit, so the successor need not ask.
+#[test]
+fn a_new_leader_enacts_the_rest_while_the_other_home_is_away() {
+    let (mut world, _, b) = stage_half_enacted();
+    world.intercept(|it| is_decision(it, 0) || is_settling(it));
+    fail_over(&mut world, 0);
+    assert_eq!(read(&mut world, b, [place(0), place(PAGES - 1)]), Ok([1, 1]));
+}
+
+/// Home 1 is forced on from a replica that never had its yes. Home 0 has lost nothing.
+#[test]
+fn a_salvage_keeps_all_or_none_of_an_intact_homes_part() {
+    let (mut world, a, _) = stage_wide(Some(4));
+    world.intercept(|it| matches!((it.from, it.to), (Peer::Node(2 | 3), Peer::Node(4))));
+    let section = spawn_adds(&mut world, a, PAGES);
+    assert_eq!(world.finish(section), Ok(()));
+    assert!(world.run_until(SECOND, |world| status_of(world, 0).pages >= PAGES / 4));
+    lose_all_power(&mut world);
+    world.kill(a, Death::Killed);
+    world.stop_intercepting();
+    (2..4).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    start_all(&mut world, 0..5);
+    for _ in 0..5 {
+        world.run_for(SECOND);
+        world.give_up_lost_disks(|_| true);
+        world.force_a_lost_group();
+    }
+    await_whole(&mut world);
+    let newcomer = world.attach();
+    assert_eq!(read(&mut world, newcomer, [place(0), place(PAGES - 1), Y]), Ok([1, 1, 0]));
+}
+
+/// The try is in doubt at home 0, and its locks are a list of their own. It has not locked [`Z`].
+#[test]
+fn a_slot_that_cannot_leave_for_a_very_wide_try_in_doubt_goes_on_serving() {
+    let (mut world, a, b) = stage_wide(Some(4));
+    world.intercept(|it| is_decision(it, 0) || is_settling(it));
+    let body =
+        async |it: &mut Try<Program>| (0..PAGES).map(place).chain([X, Y]).try_for_each(|at| it.add(at, 1));
+    assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
+    order_move(&mut world, b, 0, 1);
+    world.run_for(SECOND);
+    for value in 0..100 {
+        let began = world.now();
+        write(&mut world, b, Z, value);
+        assert!(world.now() - began < 50 * MILLI, "a section took {} us", world.now() - began);
+        world.run_for(20 * MILLI);
+    }
+    world.stop_intercepting();
+    assert!(world.run_until(5 * SECOND, |world| world.view().unwrap().slots[0] == 1));
+    assert_eq!(read(&mut world, b, [X, Y, Z]), Ok([1, 1, 99]));
 }

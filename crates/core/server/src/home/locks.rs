@@ -286,7 +286,8 @@ mod tests {
                 let lines = Lines { page, mask: 1 };
                 let is_near = locks.first_in(&PageRanges::new(vec![page..page + 2, 150..151])).is_some();
                 let blocks = [Mode::Read, Mode::Write, Mode::Add].map(|mode| locks.blocks(lines, mode));
-                (blocks, locks.earliest_write(lines), locks.written_lines(page), is_near)
+                let earliest = locks.earliest_among(|locked| locked == page, |_| false);
+                (blocks, earliest, locks.earliest_write(lines), locks.written_lines(page), is_near)
             };
             (Vec::from_iter((0..200).map(about)), BTreeSet::from_iter(locks.pages()))
         };

@@ -195,7 +195,7 @@ impl Home {
     /// It leads a home that is in dispute. Commits that only it has enacted would make it differ from the others for good.
     fn log_early_decisions(&mut self, leadership: &Leadership) -> Vec<Bytes> {
         let prepared = self.state.get().prepared.iter();
-        let enacted = BTreeMap::from_iter(prepared.filter_map(|(&key, it)| Some((key, it.enacted?))));
+        let enacted = BTreeMap::from_iter(prepared.filter_map(|(&key, it)| Some((key, it.enacted.early()?))));
         let mut batch = CommandBatch::default();
         enacted.into_iter().for_each(|(key, decision)| _ = batch.push(&<Command>::Decide(key, decision)));
         batch.take(leadership)

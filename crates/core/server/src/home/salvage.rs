@@ -30,11 +30,9 @@ impl State {
     fn enact_like(&mut self, other: &State) {
         for (key, theirs) in &other.prepared {
             let ours = self.prepared.get_mut(key).expect("the same entries prepare the same tries");
-            if ours.enacted.is_some() {
-                continue;
-            }
+            let (None, Some(decision)) = (ours.enacted.early(), theirs.enacted.early()) else { continue };
             ours.enacted = theirs.enacted;
-            if let Some(Decision::Commit(time)) = theirs.enacted {
+            if let Decision::Commit(time) = decision {
                 self.enact(theirs.yes.ops.borrowed(), time);
             }
         }
@@ -136,7 +134,7 @@ mod tests {
     use holdfast_wire::time::Time;
 
     use super::*;
-    use crate::home::state::{Command, Yes};
+    use crate::home::state::{Command, Enacted, Step, Yes};
 
     const KEY: TryKey = TryKey { epoch: 1, order: 1, tag: 0 };
     const DECISION: Decision = Decision::Commit(Time(5));
@@ -161,7 +159,8 @@ mod tests {
             returns: Vec::new(),
             ops,
         });
-        state.prepared.get_mut(&KEY).unwrap().enacted = is_enacted.then_some(DECISION);
+        state.prepared.get_mut(&KEY).unwrap().enacted =
+            if is_enacted { Enacted::Early(DECISION) } else { Enacted::No };
         state
     }
 
@@ -194,6 +193,19 @@ mod tests {
         *packed.last_mut().unwrap() ^= 1;
         *ops = holdfast_wire::ops::Ops::from_packed(&packed);
         state.apply(<Command>::Decide(KEY, DECISION));
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn nor_is_one_that_has_changed_between_steps() {
+        let mut state = state(false);
+        let step = || <Command>::Step(Step { key: KEY, time: Time(5), ops: 1 });
+        state.apply(step());
+        let ops = &mut state.prepared.get_mut(&KEY).unwrap().yes.ops;
+        let mut packed = ops.packed().to_vec();
+        *packed.last_mut().unwrap() ^= 1;
+        *ops = holdfast_wire::ops::Ops::from_packed(&packed);
+        state.apply(step());
     }
 
     #[test]

@@ -371,7 +371,7 @@ mod tests {
 
         // The next entry commits this try.
         let prepared = shared_state.get().prepared.values_mut().next().unwrap();
-        prepared.enacted = Some(Decision::Abort);
+        prepared.enacted = crate::home::state::Enacted::Early(Decision::Abort);
         shared_state.apply_later(entry(10), 1 << 20);
         run_task(&mut shared_state);
         assert!(shared_state.is_contradicted());

@@ -31,6 +31,7 @@ use super::versions::Versions;
 const PREPARED_BYTES: usize = 64;
 /// Enough for the usual frees, so that the node's own thread seldom has to take a follower's state from a helper for its chores.
 const PAGES_EMPTIED_AT_ONCE: usize = 256;
+const SUMMED_BLOCK_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command<O = Ops> {
@@ -111,14 +112,6 @@ pub struct Yes<O = Ops> {
 }
 
 impl Yes {
-    /// Call before the ops are enacted or stored.
-    fn check(&self) {
-        assert!(
-            self.checksum.is_none_or(|sum| sum == self.ops.checksum()),
-            "a prepared write has changed in memory, so this node stops. Its disk is not affected. Test this machine's memory"
-        );
-    }
-
     pub fn bytes(&self) -> usize {
         payload_bytes(&self.ops, &self.returns)
     }
@@ -166,9 +159,69 @@ impl<'a> Command<Ops<&'a [u8]>> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepared {
     pub yes: Yes,
+    pub enacted: Enacted,
+    /// From the first step on, these stand in for the yes's checksum, so that a step need not sum all the rest. They count from the end.
+    #[serde(skip)]
+    block_sums: Vec<u32>,
+}
+
+impl Prepared {
+    /// Call before the ops are enacted or stored.
+    fn check(&self) {
+        assert_unchanged(self.yes.checksum.is_none_or(|sum| sum == self.yes.ops.checksum()));
+        assert_unchanged(
+            block_sums(self.yes.ops.packed()).zip(&self.block_sums).all(|(now, &then)| now == then),
+        );
+    }
+
+    /// Takes off the first ops, and checks them.
+    fn take_first(&mut self, count: usize) -> Ops {
+        if self.block_sums.is_empty() {
+            self.block_sums = block_sums(self.yes.ops.packed()).collect();
+            self.check();
+            self.yes.checksum = None;
+        }
+        let before = self.yes.ops.clone();
+        let first = self.yes.ops.take_first(count);
+        let untouched = self.yes.ops.len_bytes() / SUMMED_BLOCK_BYTES;
+        let touched = &before.packed()[..before.len_bytes() - untouched * SUMMED_BLOCK_BYTES];
+        let rest_of_block = block_sums(&touched[first.len_bytes()..]).next();
+        assert_unchanged(block_sums(touched).eq(self.block_sums.drain(untouched..)));
+        self.block_sums.extend(rest_of_block);
+        first
+    }
+}
+
+fn block_sums(packed: &[u8]) -> impl Iterator<Item = u32> {
+    packed.rchunks(SUMMED_BLOCK_BYTES).map(|block| xxhash_rust::xxh3::xxh3_64(block) as u32)
+}
+
+fn assert_unchanged(is_unchanged: bool) {
+    assert!(
+        is_unchanged,
+        "a prepared write has changed in memory, so this node stops. Its disk is not affected. Test this machine's memory"
+    );
+}
+
+/// How much of a prepared try is in the pages. Checkpoints of format 18 have the first two, as an `Option`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Enacted {
+    No,
     /// A leader enacts a decision as soon as it learns it. That is safe, since a decision is a fact, but the
-    /// try stays here until the log has the decision too, in case the next leader has to log it again.
-    pub enacted: Option<Decision>,
+    /// try stays prepared until the log has the decision too, in case the next leader has to log it again.
+    Early(Decision),
+    /// The log has a [`Step`], so the try has committed at this time, whatever another home has lost.
+    InPart(Time),
+}
+
+impl Enacted {
+    pub fn early(self) -> Option<Decision> {
+        if let Enacted::Early(decision) = self { Some(decision) } else { None }
+    }
+
+    pub fn decision(self) -> Option<Decision> {
+        if let Enacted::InPart(time) = self { Some(Decision::Commit(time)) } else { self.early() }
+    }
 }
 
 /// The small things that a home keeps.
@@ -305,17 +358,20 @@ impl State {
         let ops: Ops = ops.into();
         let checksum = checksum.or_else(|| Some(ops.checksum()));
         let yes = Yes { key, proposal, participants, witness, report, returns, ops, checksum };
-        self.prepared.insert(key, Prepared { yes, enacted: None });
+        self.prepared.insert(key, Prepared { yes, enacted: Enacted::No, block_sums: Vec::new() });
     }
 
     /// Does all that a logged decision asks for but the writes. Returns those that are still to be made.
     pub fn conclude(&mut self, key: TryKey, decision: Decision) -> Option<(Ops, Time)> {
-        let Prepared { yes, enacted } = self.prepared.remove(&key)?;
+        let prepared = self.prepared.remove(&key)?;
+        let enacted = prepared.enacted.early();
         if enacted.is_none() {
-            yes.check();
+            prepared.check();
         }
         self.is_contradicted |= enacted.is_some_and(|enacted| enacted != decision);
-        self.books.note_decision(yes, decision).filter(|_| enacted.is_none() || planted(Bug::AddAppliedTwice))
+        self.books
+            .note_decision(prepared.yes, decision)
+            .filter(|_| enacted.is_none() || planted(Bug::AddAppliedTwice))
     }
 
     pub fn enact(&mut self, ops: Ops<&[u8]>, time: Time) {
@@ -349,13 +405,12 @@ impl State {
 
     /// A leader brings its `versions`.
     pub fn enact_step(&mut self, Step { key, time, ops }: Step, versions: Option<&mut Versions>) {
-        let Some(Prepared { yes, enacted }) = self.prepared.get_mut(&key) else { return };
-        yes.check();
-        // To sum the rest anew at each step would take as long as the steps are meant to save.
-        yes.checksum = None;
-        let ops = yes.ops.take_first(ops as usize);
-        self.is_contradicted |= enacted.is_some_and(|enacted| enacted != Decision::Commit(time));
-        if enacted.is_none() {
+        let Some(prepared) = self.prepared.get_mut(&key) else { return };
+        let ops = prepared.take_first(ops as usize);
+        let enacted = &mut prepared.enacted;
+        self.is_contradicted |= enacted.early().is_some_and(|enacted| enacted != Decision::Commit(time));
+        if enacted.early().is_none() {
+            *enacted = Enacted::InPart(time);
             crate::planted::note_commit(key, time);
             match versions {
                 Some(_) => {
@@ -366,12 +421,18 @@ impl State {
         }
     }
 
+    /// The decision of a prepared try, if this replica has acted on it.
+    pub fn decision_of(&self, key: TryKey) -> Option<Decision> {
+        self.prepared.get(&key)?.enacted.decision()
+    }
+
     /// Enacts a decision ahead of the log. Returns false if the try's yes is not applied yet.
     pub fn enact_early(&mut self, key: TryKey, decision: Decision, versions: &mut Versions) -> bool {
         let Some(prepared) = self.prepared.get_mut(&key) else { return false };
-        if let (None, Decision::Commit(time)) = (prepared.enacted.replace(decision), decision) {
+        let before = std::mem::replace(&mut prepared.enacted, Enacted::Early(decision));
+        if let (None, Decision::Commit(time)) = (before.early(), decision) {
             crate::planted::note_commit(key, time);
-            prepared.yes.check();
+            prepared.check();
             enact(
                 &mut self.pages,
                 &self.books.ownership_table,
@@ -394,7 +455,7 @@ impl State {
             Some((chunks, true)) => chunks,
         };
         self.pages.close_stream(stream);
-        self.prepared.values().for_each(|prepared| prepared.yes.check());
+        self.prepared.values().for_each(Prepared::check);
         let mut rest = Vec::new();
         encode(&(self.pages.notes(), &self.books, &self.prepared), &mut rest);
         // An empty part marks the end.
@@ -502,6 +563,15 @@ mod tests {
     use holdfast_wire::space::{PAGES_PER_RUN, page_at};
 
     use super::*;
+
+    #[test]
+    fn a_prepared_try_is_stored_as_in_format_18() {
+        for early in [None, Some(Decision::Abort), Some(Decision::Commit(Time(5)))] {
+            let mut stored = Vec::new();
+            encode(&early, &mut stored);
+            assert_eq!(decode(&stored).unwrap(), (early.map_or(Enacted::No, Enacted::Early), &[][..]));
+        }
+    }
 
     #[test]
     fn a_contradicted_state_is_never_copied() {

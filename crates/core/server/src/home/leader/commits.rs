@@ -358,6 +358,8 @@ impl Leader {
     }
 
     pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State, cx: &Host) {
+        // In a salvage, a home that lacks a vote may say otherwise.
+        let decision = state.decision_of(key).unwrap_or(decision);
         if decision != Decision::Abort {
             self.growth.note_commit(key);
         }

@@ -152,10 +152,11 @@ impl Leader {
         state.books.ruled_out.iter().for_each(|&key| self.orders.rule_out(key));
         for (&key, prepared) in &state.prepared {
             self.witness.inherit(&prepared.yes);
-            if prepared.enacted != Some(Decision::Abort) && !planted(Bug::PreparedCallsLostOnFailover) {
+            if prepared.enacted.early() != Some(Decision::Abort) && !planted(Bug::PreparedCallsLostOnFailover)
+            {
                 self.calls.note_yes(key, &prepared.yes.returns);
             }
-            match prepared.enacted {
+            match prepared.enacted.early() {
                 Some(decision) => self.log.push(Command::Decide(key, decision)),
                 None => {
                     let Appetite { new_pages, .. } = Appetite::of(&prepared.yes.ops, &state.pages);

@@ -70,10 +70,13 @@ pub(super) fn is_decision_final(key: TryKey, tries: &Tries, homes_time: Time, cx
 }
 
 impl Settler {
-    /// Asks the participants that have not answered. Returns the decision if there are none.
+    /// Asks the participants that have not answered. Returns the decision if there are none, or if a step has shown it.
     #[must_use]
     pub fn inquire(&self, key: TryKey, tries: &mut Tries, state: &State, cx: &mut Host) -> Option<Decision> {
         let open = tries.get_mut(key)?;
+        if let Some(decision) = state.decision_of(key) {
+            return Some(decision);
+        }
         // This home's own yes has to be durable before it can count.
         let Some(yes) = state.prepared.get(&key).map(|prepared| &prepared.yes) else {
             open.settle_at = cx.clock.now;
@@ -118,7 +121,10 @@ impl Settler {
         let Inquiry { key, term, asker, proposal } = inquiry;
         if let Some(prepared) = state.prepared.get(&key) {
             return Some(
-                prepared.enacted.map_or(Testimony::Prepared(prepared.yes.proposal), Testimony::Decided),
+                prepared
+                    .enacted
+                    .decision()
+                    .map_or(Testimony::Prepared(prepared.yes.proposal), Testimony::Decided),
             );
         }
         if let Some(time) = state.books.commits.time_of(key) {

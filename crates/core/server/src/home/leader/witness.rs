@@ -137,12 +137,7 @@ impl Witness {
         }
         let key = self.witnessed.get(&(epoch, serial));
         // An abort is told only once the id is closed, or a copy of the program could still commit under it.
-        let has_committed = |key: &&TryKey| {
-            state
-                .prepared
-                .get(key)
-                .is_some_and(|prepared| matches!(prepared.enacted, Some(Decision::Commit(_))))
-        };
+        let has_committed = |key: &&TryKey| matches!(state.decision_of(**key), Some(Decision::Commit(_)));
         let ledgers = &state.books.ledgers;
         let answer = match key.filter(has_committed) {
             Some(&key) => Some((Outcome::Committed, evidence_of(key, state))),
