@@ -15,3 +15,9 @@ On real processes the case `many-frees` holds. In two runs of a program that fre
 `holdfast chaos --faults large-free --homes 1 --large-mib 2048` did not pass at a load of 60 to 80: its 160,000 allocations and their frees did not end within their 180 s. Until then it had no election, and no section over 0.76 s.
 
 **Cost.** Disk format 19, for one more command. A directory of format 18 is still read, and is then marked as 19, so there is no way back. A wide try's last lines stay locked for one flush for each 2,048 ops, after its commit has returned. A read of them waits, and a write that has not read them loses its try. `hf_outcome` waits for the last step.
+
+## Many frees
+Of two sections that each free 80,000 of 160,000 blocks, the first took 0.8 s and the second 7.2 s. Before the steps they took 0.8 and 9.5 s, side by side on a crowded machine.
+The time is in the second's body, which slept 70,415 times where the first slept twice: it finds the entries that the first wrote no longer cached, and fetches them one at a time.
+On that machine `holdfast chaos --faults large-free --homes 1 --large-mib 128` fails with and without the steps, since those allocations and frees do not end within three minutes. No other section took over 0.9 s.
+The round trips are the likely cause there too, but that was not measured.
