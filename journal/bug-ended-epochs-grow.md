@@ -10,4 +10,4 @@ Only memory is looked at. A disk that something else has filled must not shut al
 
 **Test.** `epochs::a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed`, in the simulator's suite. It replaces a test of the witness's table alone, which could not see a refusal.
 
-**Cost.** At that point no program attaches, a backup included, and none rejoins after a fence, until the node has more memory or an attached program frees data. They get `HF_UNAVAILABLE`. Reports and statuses have one more field.
+**Cost.** At that point no program attaches, and none rejoins after a fence, until the node has more memory, is stopped, or an attached program frees data. One small node is enough for that. [A backup is let in](bug-full-node-refuses-backups.md). They get `HF_UNAVAILABLE`. Reports and statuses have one more field.

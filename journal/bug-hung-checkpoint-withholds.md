@@ -6,6 +6,6 @@
 
 **Fix.** So is one whose checkpoint has waited 5 s for its disk. It still takes no entry that a start could not hold, so it stays behind instead. If it leads, it hands over, as for a full log. `status` says that its checkpoint stands still.
 
-**Test.** `starts::a_followers_checkpoint_that_hangs_keeps_no_freed_room_from_another_home` and `starts::nor_does_a_leaders`, in the simulator's `bounds`. The second also starts that node again within its limit.
+**Test.** `starts::a_followers_checkpoint_that_hangs_keeps_no_freed_room_from_another_home` and `starts::nor_does_a_leaders`, in the simulator's `bounds`. Both also start that node again within its limit.
 
 **Cost.** The home that grows has one current replica fewer meanwhile. If two of three hang, it commits nothing until one has its checkpoint, where before only its growth waited. Statuses have one more field.

@@ -14,4 +14,4 @@ We first kept only its own room free, and let the others have the rest. That har
 
 **Test.** `room::a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs`, in the simulator's suite. The open part: `room::a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full` demands five commits in 30 s, and is expected to fail.
 
-**Cost.** Where a log has been full for half a second, younger writers at that node also wait for that section's next try, for [0.5 to 2.5 s](bug-gone-from-the-line.md) if it never comes, and for up to 20 s if it keeps losing elsewhere.
+**Cost.** Where a log has been full for half a second, and for as long as it is nearly so, younger writers at that node also wait for that section's next try, for [0.5 to 2.5 s](bug-gone-from-the-line.md) if it never comes, and for up to 20 s if it keeps losing elsewhere.

@@ -8,4 +8,4 @@
 
 **Test.** `epochs::a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits`, in the simulator's suite, with a small bound. It replaces a test of the table alone, which could not see a refusal.
 
-**Cost.** After ten to twenty fences under such a load within two days, the program's sections get `HF_UNAVAILABLE`, with a message that says why, for up to two days or until it is started again.
+**Cost.** After ten to twenty fences under such a load within two days, the program's sections get `HF_UNAVAILABLE`, with a message that says why, for up to two days or until it is started again. That breaks another promise, and is open as [fenced-too-often](bug-fenced-too-often.md).

@@ -355,7 +355,7 @@ fn impairments(status: &NodeStatus) -> Option<String> {
     }
     if is_full_of_outcomes {
         impairments.push(
-            "the outcomes of past programs have filled its memory, so no program can attach or rejoin: give it more".into(),
+            "the outcomes of past programs have filled its memory, so only a backup can attach, and no program can rejoin: give it more, or stop it if its groups can do without it".into(),
         );
     }
     if unhoused_replicas > 0 {

@@ -33,9 +33,8 @@ pub struct Options {
     /// How long a retry may keep other sections waiting: at first (`HOLDFAST_CLAIM_MS`), and at most, when it has doubled
     /// after each loss (`HOLDFAST_MAX_CLAIM_MS`).
     pub claim_bound: ClaimBound,
-    pub(crate) purpose: Purpose,
     /// Only a backup may attach to a salvage.
-    pub(crate) is_for_backup: bool,
+    pub(crate) purpose: Purpose,
 }
 
 impl Default for Options {
@@ -49,7 +48,6 @@ impl Default for Options {
             log_slow: None,
             claim_bound: ClaimBound::DEFAULT,
             purpose: Purpose::Program,
-            is_for_backup: false,
         }
     }
 }
@@ -82,7 +80,6 @@ impl Options {
                 cap: setting("HOLDFAST_MAX_CLAIM_MS")?.map(Duration::from_millis),
             },
             purpose: Purpose::Program,
-            is_for_backup: false,
         })
     }
 }

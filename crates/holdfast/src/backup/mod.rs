@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_client::{Changes, Copied, Copier};
 use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::view::restores::Purpose;
 
 use self::file::Writer;
 pub use self::file::may_replace;
@@ -91,9 +92,10 @@ pub struct Summary {
     pub is_salvaged: bool,
 }
 
-/// Attaches in order to [`take`] a backup. Unlike a program, that may be done with a salvage's file too.
+/// Attaches in order to [`take`] a backup. Unlike a program, that may be done with a salvage's file too, and while outcomes
+/// fill a node.
 pub fn attach(cluster_file: &Path) -> Result<Space, Error> {
-    Space::attach_with(cluster_file, Options { is_for_backup: true, ..Options::from_env()? })
+    Space::attach_with(cluster_file, Options { purpose: Purpose::Backup, ..Options::from_env()? })
 }
 
 /// Holds every commit that returned before the call. Progress starts again with each pass.

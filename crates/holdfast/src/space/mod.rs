@@ -109,7 +109,7 @@ impl Space {
         crate::chance::reseed();
         crate::exits::watch_main_thread();
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
-        if cluster.salvage && !options.is_for_backup {
+        if cluster.salvage && options.purpose != Purpose::Backup {
             return Err(Error::Denied(
                 "this file is a salvage's, which serves only `holdfast backup`. Restore that backup into a new cluster"
                     .into(),
@@ -377,7 +377,7 @@ impl Attachment {
         port.own_timeout = Some(REFUSAL_CHECK_EVERY);
         while block_on(client::joined(&mut port)).is_err() {
             let is_late = began.elapsed() >= ATTACH_TIMEOUT;
-            if self.is_shut_out() && self.options.purpose != Purpose::Program {
+            if self.is_shut_out() && self.options.purpose.is_restore() {
                 return Err(Error::Fenced);
             } else if self.is_shut_out() {
                 return Err(Error::Unavailable(

@@ -11,7 +11,7 @@ use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo, RUN_BYTES};
 use holdfast_wire::status::Setback;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
-use crate::{HELD_BYTES, HELD_PAGES, PEAK_PAGES, joined};
+use crate::{HELD_BYTES, HELD_PAGES, PEAK_PAGES, joined, weigh};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 const BUDGET_BYTES: usize = 1 << 20;
@@ -131,10 +131,35 @@ fn room_that_a_home_has_freed_goes_to_another_only_once_a_start_would_not_need_i
     await_whole(&mut world);
 }
 
+/// Every page has times for its lines, and an open reader wants all the old bytes.
+#[test]
+fn old_versions_take_no_follower_past_its_limit() {
+    let most_pages = 256 * PAGES_PER_RUN;
+    let (mut world, peer) = cluster(2, most_pages);
+    (0..2).for_each(|home| touch(&mut world, peer, home, 0..124, 8));
+    let _reader = world.perform(peer, async |program| {
+        let mut attempt = program.begin(Mode::ReadOnly);
+        attempt.read(0, &mut [0; 8]).await.unwrap();
+        attempt
+    });
+    for bytes in [PAGE_BYTES, 8] {
+        (0..2).for_each(|home| touch(&mut world, peer, home, 0..124, bytes));
+    }
+    for node in [2, 1] {
+        let bytes = weigh(&mut world, Peer::Node(node)) as u64;
+        assert!(bytes <= memory_for(most_pages), "n{node}: {bytes} of {} bytes", memory_for(most_pages));
+    }
+}
+
 /// Node 2 leads neither home, and its log is written as ever.
 #[test]
 fn a_followers_checkpoint_that_hangs_keeps_no_freed_room_from_another_home() {
-    grow_into_freed_room_while_checkpoints_hang_at(2);
+    let mut world = grow_into_freed_room_while_checkpoints_hang_at(2);
+    // It has had the time to take all that it will, and its checkpoint is still the large one.
+    world.run_for(20 * SECOND);
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    assert_starts_within(&mut world, 2, 256 * PAGES_PER_RUN, World::is_whole);
+    world.demand_agreement(5 * SECOND);
 }
 
 /// Node 1 leads the home that grows. Once it has been started again, it catches up.

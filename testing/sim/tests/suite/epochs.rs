@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use holdfast_client::{Failure, Mode, joined, outcome};
-use holdfast_sim::{SECOND, Setup, World};
+use holdfast_client::{Copied, Copier, Failure, Mode, Port, joined, outcome};
+use holdfast_sim::world::Death;
+use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_wire::ids::TryId;
 use holdfast_wire::message::HomeRequest;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::{Message, Peer};
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
 
@@ -114,9 +116,72 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
     assert!(joins(&mut world, doubter));
 }
 
-/// The bound is that of a few epochs.
+/// Programs crash until one is refused. Node 2 is small, and the others have plenty. Nobody is attached afterwards.
+fn with_one_node_full_of_outcomes() -> World {
+    let setup = Setup {
+        memory_budget_bytes: BUDGET_BYTES as usize,
+        age_step: Some(Duration::from_millis(100)),
+        gives_notice: false,
+        ..Setup::new(3, HOMES as u32, 3)
+    };
+    let (mut world, a, b) = stage_with(setup);
+    world.oracle = None;
+    write_at_every_home(&mut world, a);
+    [a, b].into_iter().for_each(|peer| world.detach(peer));
+    world.setup.memory_limit_bytes = BUDGET_BYTES + (64 << 10) + HOMES * PAGE_BYTES as u64 * 13 / 10;
+    world.kill(Peer::Node(2), Death::Killed);
+    world.start(2);
+    await_whole(&mut world);
+    world.intercept(|envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_))));
+    let is_refused = |_| {
+        let peer = world.attach();
+        let has_joined = joins(&mut world, peer);
+        if has_joined {
+            write_at_every_home(&mut world, peer);
+        }
+        world.detach(peer);
+        world.run_for(SECOND / 4);
+        !has_joined
+    };
+    assert!((0..500).any(is_refused));
+    world.stop_intercepting();
+    world.run_for(20 * SECOND);
+    let is_full = |node| world.node(node).unwrap().status(false).fullness.is_full_of_outcomes;
+    assert_eq!([0, 1, 2].map(is_full), [false, false, true]);
+    world
+}
+
 #[test]
-fn a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits() {
+fn a_node_that_is_full_of_outcomes_keeps_no_backup_out_and_nobody_once_it_is_stopped() {
+    let mut world = with_one_node_full_of_outcomes();
+    let percent = |world: &World| world.node(2).unwrap().status(false).fullness.memory_percent;
+    let before = percent(&world);
+    for _ in 0..20 {
+        let backup = world.attach_for(Purpose::Backup);
+        assert!(joins(&mut world, backup), "a backup is refused");
+        let pages = world.perform(backup, async |program| {
+            let (mut copier, mut attempt) = (Copier::new(1 << 20), program.begin(Mode::ReadOnly));
+            let mut pages = 0;
+            while let Copied::Some(changes) = copier.advance(&mut attempt).await.unwrap() {
+                pages += changes.iter().flat_map(|it| it.pages()).count() as u64;
+            }
+            pages
+        });
+        assert_eq!(pages, HOMES);
+        world.detach(backup);
+    }
+    assert!(percent(&world) <= before);
+
+    let peer = world.attach();
+    assert!(!joins(&mut world, peer));
+    world.kill(Peer::Node(2), Death::Killed);
+    world.run_for(5 * SECOND);
+    assert!(joins(&mut world, peer));
+    write_at_every_home(&mut world, peer);
+}
+
+/// The program commits and is fenced until it does not rejoin, which must be soon. Its bound is that of a few epochs.
+fn with_a_program_full_of_records() -> (World, Peer, Vec<TryId>) {
     let setup = Setup { most_record_bytes: Some(5_000), ..Setup::new(3, HOMES as u32, 3) };
     let (mut world, peer, _) = stage_with(setup);
     let mut ids = Vec::new();
@@ -129,7 +194,44 @@ fn a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits() {
             break;
         }
     }
+    (world, peer, ids)
+}
+
+#[test]
+fn a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits() {
+    let (mut world, peer, ids) = with_a_program_full_of_records();
     assert!(world.perform(peer, async |program| program.shared().is_full_of_records()));
+    // The library says why only with this failure.
+    let rejoined = world.perform(peer, async |mut program| {
+        let (shared, deadline) = (program.shared().clone(), program.now() + program.timeout());
+        shared.rejoined(&mut program, deadline).await
+    });
+    assert_eq!(rejoined, Err(Failure::Unavailable(GroupId::Root)));
     fail_over(&mut world, 0);
     assert!(have_committed(&mut world, peer, &ids));
+}
+
+#[test]
+fn a_program_rejoins_however_often_it_was_fenced() {
+    let setup = Setup { most_record_bytes: Some(5_000), ..Setup::new(3, HOMES as u32, 3) };
+    let (mut world, peer, _) = stage_with(setup);
+    let always_rejoins = (0..10).all(|_| {
+        write_at_every_home(&mut world, peer);
+        fence(&mut world, peer);
+        world.run_until(12 * SECOND, |world| world.epoch_of(peer).is_some()) && joins(&mut world, peer)
+    });
+    holdfast_known::known_issue("fenced-too-often", "stays out", || assert!(always_rejoins, "it stays out"));
+}
+
+/// A program counts at most a second for each leap of its clock.
+#[test]
+fn a_program_that_is_full_of_records_rejoins_after_two_days() {
+    let (mut world, peer, _) = with_a_program_full_of_records();
+    for _ in 0..2 * 24 * 3600 {
+        world.jump_clock(peer, SECOND);
+        world.run_for(MILLI);
+    }
+    world.run_for(60 * SECOND);
+    assert!(joins(&mut world, peer));
+    write_at_every_home(&mut world, peer);
 }

@@ -1,8 +1,10 @@
 //! Memory and disks that fill up: what is refused, what waits, and what goes on.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
-use holdfast_client::{Failure, Mode, Try};
+use holdfast_client::{Failure, Mode, Port, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load, spread};
 use holdfast_storage::Disk;
@@ -474,6 +476,43 @@ fn a_section_that_was_turned_away_and_never_returns_does_not_hold_up_the_others(
     world.nodes().for_each(|node| world.disk(node).set_capacity(1 << 30));
     world.run_for(600 * MILLI);
     // Having met a later time, the process makes sections that are younger.
+    open_and_get(&mut world, b, Mode::Writing, Z);
+    let began = world.now();
+    assert_eq!(world.perform(b, async |program| run(&program, Mode::Writing, spread_out).await), Ok(()));
+    assert!(world.now() - began < 500 * MILLI, "it took {} µs", world.now() - began);
+}
+
+/// Its program dies after four seconds of losses, just as the disks are given room.
+#[test]
+fn nor_does_one_that_had_been_losing_for_seconds() {
+    let (mut world, a) = with_logs_kept_full(100 << 10);
+    let b = world.attach();
+    assert!(world.run_until(5 * SECOND, |world| world.epoch_of(b).is_some()));
+    let lost_since = Rc::new(Cell::new(None));
+    let since = lost_since.clone();
+    world.spawn(a, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        loop {
+            spread_out(&mut attempt).await.unwrap();
+            if matches!(attempt.commit().await, Err(Failure::Conflict(_))) {
+                since.set(since.get().or(Some(program.now())));
+                _ = attempt.retry().await;
+            } else {
+                since.set(None);
+                attempt = program.begin(Mode::Writing);
+            }
+        }
+    });
+    let mut first = (None, 0);
+    assert!(world.run_until(200 * SECOND, |world| {
+        if first.0 != lost_since.get() {
+            first = (lost_since.get(), world.now());
+        }
+        first.0.is_some() && world.now() > first.1 + 4 * SECOND
+    }));
+    world.kill(a, Death::Killed);
+    world.nodes().for_each(|node| world.disk(node).set_capacity(1 << 30));
+    world.run_for(600 * MILLI);
     open_and_get(&mut world, b, Mode::Writing, Z);
     let began = world.now();
     assert_eq!(world.perform(b, async |program| run(&program, Mode::Writing, spread_out).await), Ok(()));

@@ -146,7 +146,7 @@ impl Membership {
     pub fn note_touch(&mut self, clock: &Clock) -> bool {
         let limit = self.fence_after + clock.timers().outage;
         let silence = clock.since(std::mem::replace(&mut self.in_touch_at, clock.now()));
-        let is_long = silence > limit && self.purpose == Purpose::Program;
+        let is_long = silence > limit && !self.purpose.is_restore();
         if is_long {
             self.stale_before = self.stale_before.max(clock.now() - limit);
         }
@@ -162,7 +162,7 @@ impl Membership {
             earlier.iter().find(|it| it.0 == node && it.1 <= reading).map(|it| reading.since(it.1))
         });
         // One node's clock may have jumped.
-        let is_long = gone_by.min().is_some_and(|least| least > most) && self.purpose == Purpose::Program;
+        let is_long = gone_by.min().is_some_and(|least| least > most) && !self.purpose.is_restore();
         if is_long {
             self.stale_before = clock.now();
         }
@@ -296,7 +296,7 @@ impl Membership {
         }
         // Waiting for an epoch is of no use to a program until a restore has ended, nor to a restore once it is refused.
         self.shared.set_shut_out(match self.purpose {
-            Purpose::Program => view.restoring.is_some(),
+            Purpose::Program | Purpose::Backup => view.restoring.is_some(),
             restore => self.epoch.is_none() && !view.admits(restore),
         });
     }
@@ -369,7 +369,7 @@ impl<T> Joiners<T> {
 
     pub fn sweep(&mut self, membership: &Membership, clock: &Clock, completions: &mut Completions<T>) {
         for (ticket, deadline) in std::mem::take(&mut self.0) {
-            if membership.purpose != Purpose::Program && membership.shared.is_shut_out() {
+            if membership.purpose.is_restore() && membership.shared.is_shut_out() {
                 completions.push(ticket, Err(Failure::Fenced));
             } else if clock.has_passed(deadline) {
                 completions.push(ticket, Err(Failure::Unavailable(GroupId::Root)));

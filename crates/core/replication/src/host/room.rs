@@ -35,6 +35,8 @@ const OUTCOMES_ONE_IN: u64 = 8;
 const LEAST_OUTCOMES_BYTES: u64 = 64 << 10;
 /// Once the node is full they may add this fraction more, so that programs can come and free some pages.
 const OUTCOMES_PAST_FULL_ONE_IN: u64 = 16;
+/// A disk that the data has filled leaves its log three times the [slack](DiskRoom::slack_bytes).
+const AMPLE_SLACKS: u64 = 4;
 
 /// What a replica's state takes now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -477,6 +479,14 @@ impl<S> Host<S> {
         self.room.disk.is_some_and(|disk| self.log_room_bytes(&disk) < disk.slack_bytes as i64)
     }
 
+    /// Whether the log has more than any write is waiting for, by more than a full disk ever has. Then nobody need wait for another.
+    fn has_ample_log_room(&self) -> bool {
+        let wanted_bytes = self.room.wanted.map_or(0, |(bytes, _)| bytes);
+        self.room.disk.is_some_and(|disk| {
+            self.log_room_bytes(&disk) > (wanted_bytes + AMPLE_SLACKS * disk.slack_bytes) as i64
+        })
+    }
+
     /// Takes on `entry_bytes` for the log, and room for the group to have `claim.pages`.
     pub fn take_room(
         &mut self,
@@ -507,7 +517,7 @@ impl<S> Host<S> {
         self.room.first_in_line.take_if(|first| first.has_lapsed(&self.timers, now));
         let is_ahead =
             |first: FirstInLine| first.section < section && first.holds_others_back(&self.timers, now);
-        if self.room.first_in_line.is_some_and(is_ahead) {
+        if self.room.first_in_line.is_some_and(is_ahead) && !self.has_ample_log_room() {
             return Err(Shortage::Passing);
         }
         let taken = self.take_room(group, claim, entry_bytes, Taker::Writer);

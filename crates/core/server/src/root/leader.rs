@@ -142,7 +142,8 @@ impl Leader {
         if state.view.forcing.is_in_census {
             return None;
         }
-        if !state.view.admits(purpose) || !self.supervisor.has_room_for_an_epoch(cx) {
+        let has_room = purpose == Purpose::Backup || self.supervisor.has_room_for_an_epoch(cx);
+        if !state.view.admits(purpose) || !has_room {
             return Some(RootReply::Beaten {
                 latest: self.issuer.promised(state),
                 view: state.update_after(view_version),

@@ -35,7 +35,7 @@ pub enum RootRequest {
         above: Time,
     },
     /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
-    /// [admit](View::admits) the sender, or some node has no room for its outcomes.
+    /// [admit](View::admits) the sender, or some node has no room for the outcomes that it would leave.
     /// A sender that is not of the root's history gets only `Hearsay`.
     Join {
         /// For the operator: host, program and process id.
@@ -44,7 +44,7 @@ pub enum RootRequest {
         history: History,
         /// The version of the sender's copy of the view, so that the answer need bring only what it lacks.
         view_version: u64,
-        /// Whether it joins as a program, or to restore a backup.
+        /// Whether it joins as a program, or to take or restore a backup.
         purpose: Purpose,
     },
     /// Ends the sender's epoch. Not answered.

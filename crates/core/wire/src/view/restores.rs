@@ -31,6 +31,15 @@ pub enum Purpose {
         /// The join is refused if another restore has joined since, or this one already has.
         after: Epoch,
     },
+    /// As a program that only reads. It leaves no outcomes, so it needs no room for them.
+    Backup,
+}
+
+impl Purpose {
+    /// Whether it has the cluster to itself.
+    pub fn is_restore(self) -> bool {
+        matches!(self, Purpose::Restore { .. })
+    }
 }
 
 impl View {
@@ -55,7 +64,9 @@ impl View {
     /// Whether an epoch may begin now.
     pub fn admits(&self, purpose: Purpose) -> bool {
         match purpose {
-            Purpose::Program => self.restoring.is_none() && !self.computes.contains_key(&self.restorer),
+            Purpose::Program | Purpose::Backup => {
+                self.restoring.is_none() && !self.computes.contains_key(&self.restorer)
+            }
             Purpose::Restore { .. } if planted(Bug::RestoreRejoins) => true,
             Purpose::Restore { after } => after == self.restorer && self.computes.is_empty(),
         }
@@ -71,7 +82,7 @@ impl View {
         if !self.admits(purpose) {
             return;
         }
-        if purpose != Purpose::Program {
+        if purpose.is_restore() {
             self.restorer = self.next_epoch;
         }
         self.computes.insert(self.next_epoch, compute.clone());
