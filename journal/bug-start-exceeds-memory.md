@@ -6,7 +6,7 @@
 
 **Fix.** A start counts each page before it allocates it, since one entry can bring a gigabyte. Past the limit less half the budget it drops further pages and only counts them. The node then exits with the limit that would do, and its files are as they were.
 
-The questions to the allocator are gone. When it fails, at a start or later, the node replaces its process with one that keeps no page and only counts, and that one gives the message. If even that finds no memory, a fixed message gives the rule. Room for the threads' stacks is asked for before they start.
+The questions to the allocator are gone. When it fails, at a start or later, the node replaces its process with one that keeps no page and only counts, and that one gives the message. If even that finds no memory, a fixed message gives the rule. Room for the threads' stacks is asked for before they start, and again if one fails to. The first threads allocate while the others are started, so without the second look 5 of 198 runs of the test on a busy machine ended with "cannot start a thread" and no figure. With it, none of 378 did.
 
 With 300 MiB of data, a release build named a figure or started under each limit that we tried from 48 to 800 MiB, and gave the rule from 8 to 32 MiB. With 4 MiB the command aborts before it has read its arguments.
 

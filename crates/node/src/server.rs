@@ -135,8 +135,10 @@ impl Server {
         if !memory::has_room_for_threads() {
             return Err(lack(None));
         }
-        let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
-        let helpers = Helpers::start()?;
+        // The first threads allocate while the others are started, and may take that room.
+        let explain = |error: Error| if memory::has_room_for_threads() { error } else { lack(None) };
+        let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone()).map_err(explain)?;
+        let helpers = Helpers::start().map_err(explain)?;
         let start_ms = began.elapsed().as_millis();
         tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, memory_limit_bytes, "listening");
         Ok(Server {
