@@ -66,6 +66,10 @@ pub enum Rule {
     LateMarkRevivesNoException,
     /// Its asker is still in doubt, though the try is below its mark.
     InquiryAboutAnExceptionIsAnswered,
+    /// Its yes commits the try at once, whatever the others would have said.
+    LastVoterIsAskedLast,
+    /// It commits at its own proposal, and the others at the largest.
+    LastVoterProposesTheLatestTime,
 }
 
 /// How much of the protocol one check covers.
@@ -87,6 +91,8 @@ pub struct Scope {
     pub forgetting: bool,
     /// How many marks with exceptions the other homes may give the first.
     pub asked_marks: usize,
+    /// Whether the witness votes last, as in a batch of calls that need different homes. Its yes then brings the decision along.
+    pub votes_last: bool,
     /// A rule to leave out, to see the counterexample that it prevents.
     pub without: Option<Rule>,
 }

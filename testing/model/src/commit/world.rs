@@ -26,6 +26,8 @@ pub enum Message {
 pub struct Try {
     /// The term that its prepares name for each home.
     terms: [usize; MAX_HOMES],
+    /// The largest of the others' proposals, which the prepare of a witness that votes last brings along.
+    after: Time,
     /// Every message about it that was ever sent.
     sent: BTreeSet<Message>,
     /// The truth, which nobody in the system can see: each home's yes, once it is committed in the log.
@@ -57,6 +59,8 @@ pub struct World {
 pub enum Step {
     /// The coordinator sends the next try's prepares, naming terms that it has heard of.
     Send([usize; MAX_HOMES]),
+    /// The coordinator has a yes from all but the witness, which votes last, and sends that its prepare.
+    AskLast(usize),
     /// The coordinator has a yes from everyone.
     Conclude(usize),
     TimeOut(usize),
@@ -102,6 +106,14 @@ impl Try {
         (0..scope.homes).try_fold(0, |time, home| Some(proposal_of(home)?.max(time)))
     }
 
+    /// The proposal in the home's yes, if that has been sent.
+    fn vote_of(&self, voter: usize) -> Option<Time> {
+        self.sent.iter().find_map(|message| match *message {
+            Message::Yes { home, proposal } if home == voter => Some(proposal),
+            _ => None,
+        })
+    }
+
     /// Every decision that anybody has made, sent or applied agrees with what the logs hold.
     fn is_truthful(&self, scope: &Scope) -> bool {
         let truth = Try::commit_time(scope, |home| self.logged[home]);
@@ -130,6 +142,13 @@ impl World {
         if let Entry::Yes(attempt, proposal) = entry {
             self.tries[attempt].logged[home] = Some(proposal);
             self.tries[attempt].sent.insert(Message::Yes { home, proposal });
+            if scope.votes_last && home == WITNESS {
+                let decision = Decision::Commit(proposal);
+                leader.durable.apply(scope, Entry::Decide(attempt, decision));
+                leader.latest = leader.durable;
+                leader.tail.iter().for_each(|&later| leader.latest.apply(scope, later));
+                self.tries[attempt].sent.insert(Message::Decide(decision));
+            }
         }
     }
 
@@ -150,7 +169,10 @@ impl World {
         let leader = &mut self.leaders[home][term];
         match act {
             Act::Receive(attempt, Message::Prepare { .. }) | Act::Refuse(attempt) => {
-                let Try { terms, sent, .. } = &mut self.tries[attempt];
+                let Try { terms, after, sent, .. } = &mut self.tries[attempt];
+                if home == WITNESS {
+                    leader.clock = leader.clock.max(*after);
+                }
                 match leader.prepare(scope, attempt, terms[home], act != Act::Refuse(attempt)) {
                     Reception::Accepted => {
                         self.fence_ignored |= self.fenced && term >= self.terms_after_fence[home];
@@ -310,6 +332,9 @@ impl Model for Scope {
         }
         for attempt in 0..world.tries.len() {
             steps.push(Step::Conclude(attempt));
+            if self.votes_last {
+                steps.push(Step::AskLast(attempt));
+            }
             if self.outcomes {
                 steps.push(Step::Acknowledge(attempt));
             }
@@ -338,18 +363,24 @@ impl Model for Scope {
         let mut world = before.clone();
         match step {
             Step::Send(terms) => {
-                let sent = (0..self.homes).map(|home| Message::Prepare { home }).collect();
+                let holds_back = self.votes_last && self.obeys(Rule::LastVoterIsAskedLast);
+                let asked = (0..self.homes).filter(|&home| home != WITNESS || !holds_back);
+                let sent = asked.map(|home| Message::Prepare { home }).collect();
                 world.tries.push(Try { terms, sent, ..Try::default() });
             }
+            Step::AskLast(attempt) => {
+                let attempt = &mut world.tries[attempt];
+                let vote_of = |home| if home == WITNESS { Some(0) } else { attempt.vote_of(home) };
+                let largest = Try::commit_time(self, vote_of)?;
+                if self.obeys(Rule::LastVoterProposesTheLatestTime) {
+                    attempt.after = largest;
+                }
+                attempt.sent.insert(Message::Prepare { home: WITNESS });
+            }
             Step::Conclude(attempt) => {
-                let sent = &mut world.tries[attempt].sent;
-                let time = Try::commit_time(self, |voter| {
-                    sent.iter().find_map(|message| match *message {
-                        Message::Yes { home, proposal } if home == voter => Some(proposal),
-                        _ => None,
-                    })
-                })?;
-                sent.insert(Message::Decide(Decision::Commit(time)));
+                let attempt = &mut world.tries[attempt];
+                let time = Try::commit_time(self, |home| attempt.vote_of(home))?;
+                attempt.sent.insert(Message::Decide(Decision::Commit(time)));
             }
             Step::TimeOut(attempt) => _ = world.tries[attempt].sent.insert(Message::Decide(Decision::Abort)),
             Step::Acknowledge(attempt) => {

@@ -13,12 +13,14 @@ const PLAIN: Scope = Scope {
     copies: false,
     forgetting: false,
     asked_marks: 0,
+    votes_last: false,
     without: None,
 };
 const FENCING: Scope = Scope { fencing: true, ..PLAIN };
 const OUTCOMES: Scope = Scope { outcomes: true, ..PLAIN };
 const FORGETTING: Scope = Scope { forgetting: true, ..PLAIN };
 const ASKING: Scope = Scope { asked_marks: 2, ..PLAIN };
+const VOTING_LAST: Scope = Scope { votes_last: true, ..PLAIN };
 
 #[test]
 fn commit_and_fencing_hold() {
@@ -45,6 +47,16 @@ fn marks_with_exceptions_hold() {
 #[test]
 fn two_tries_hold() {
     holds(Scope { tries: 2, elections: 0, fencing: true, ..PLAIN }, 2);
+}
+
+#[test]
+fn a_last_vote_holds() {
+    holds(Scope { fencing: true, ..VOTING_LAST }, 2);
+    holds(Scope { outcomes: true, ..VOTING_LAST }, 2);
+    holds(Scope { forgetting: true, ..VOTING_LAST }, 2);
+    holds(Scope { asked_marks: 2, ..VOTING_LAST }, 2);
+    holds(Scope { homes: 3, elections: 0, ..VOTING_LAST }, 2);
+    holds(Scope { tries: 2, elections: 0, ..VOTING_LAST }, 2);
 }
 
 #[test]
@@ -86,6 +98,12 @@ fn every_rule_is_needed() {
         (Rule::ExceptionOutlastsALowerMark, ASKING),
         (Rule::LateMarkRevivesNoException, ASKING),
         (Rule::InquiryAboutAnExceptionIsAnswered, ASKING),
+        (Rule::LastVoterIsAskedLast, VOTING_LAST),
+        (Rule::LastVoterProposesTheLatestTime, VOTING_LAST),
+        (Rule::VoteWaitsForTheLog, VOTING_LAST),
+        (Rule::InquiryUsesUpTheOrder, VOTING_LAST),
+        (Rule::PrepareIsBoundToItsTerm, VOTING_LAST),
+        (Rule::CommitIsKeptUntilAllHaveSettled, Scope { forgetting: true, ..VOTING_LAST }),
     ] {
         fails(Scope { without: Some(rule), ..scope });
     }
