@@ -11,6 +11,7 @@ So only the loss of that home leaves the batch in doubt, and every call in it ne
 
 **Test.** In `calls::lost_homes`: `a_call_at_a_sound_home_is_not_left_in_doubt_with_one_at_a_lost_home`, `nor_is_it_just_after_the_executor_has_fallen_behind`, `nor_is_one_that_shares_a_home_and_a_batch_with_it` and `nor_if_nobody_lives_who_has_seen_all_the_votes`.
 Two more guard what the fix could have broken: `a_section_of_the_executors_process_does_not_overtake_the_last_prepare_of_a_batch` and `calls_that_share_one_home_do_not_take_turns`.
+`calls::last_votes` strikes such a batch with eleven faults at each of five moments. The commit model has the last vote too, and fails if that home is asked early or may propose an earlier time.
 
 **Cost.** A batch whose calls need different homes takes two rounds of votes, and is given 150 ms more before it is settled. The executor's process's own sections at the last home wait for the first round.
 Calls with no home in common take turns, one batch for each home at most, and most of them run twice. Calls that all need the same homes lose nothing. A batch's prepare has one more byte, and nothing that is stored changes.

@@ -66,8 +66,16 @@ pub async fn send_call(
         // Even if the line has moved. An executor then hears that the last sending is cancelled before it gets the next.
         let witness = *first_witness.get_or_insert_with(|| shared.home_of(about_line / PAGE_BYTES as u64));
         let reads = std::mem::take(&mut reads);
-        let call =
-            NewCall { witness, procedure, about: about_line, input: input.clone(), reads, lost_executors };
+        let born = shared.latest();
+        let call = NewCall {
+            witness,
+            procedure,
+            about: about_line,
+            input: input.clone(),
+            reads,
+            born,
+            lost_executors,
+        };
         let mut task = Task::Call(Box::new(call));
         let sent_at = port.now();
         let outcome = loop {

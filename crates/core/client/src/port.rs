@@ -212,6 +212,8 @@ pub(super) struct NewCall {
     pub about: u64,
     pub input: Bytes,
     pub reads: Vec<Lines>,
+    /// The latest time that this process knew when it sent the call.
+    pub born: Time,
     /// How many executors may have died with it under earlier ids.
     pub lost_executors: u8,
 }

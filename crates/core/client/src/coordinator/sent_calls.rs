@@ -12,7 +12,7 @@ use holdfast_wire::message::{
     Call, CallId, CallOutcome, FromCaller, HomeRequest, MAX_ECHO_AGE, POLL_INTERVAL, Poll, Standing, ToCaller,
 };
 use holdfast_wire::serials::Serials;
-use holdfast_wire::time::{Now, Reading};
+use holdfast_wire::time::{Now, Reading, Time};
 use rustc_hash::FxHashMap;
 
 use super::clock::Clock;
@@ -95,6 +95,7 @@ struct Outstanding<T> {
     /// The last poll before it was last sent. The answer to any later one should list it.
     sent_after_round: u64,
     has_timed_out: bool,
+    born: Time,
     /// How many executors may have died with it, apart from one that has it now.
     lost_executors: u8,
     /// The generation of the route that it last took.
@@ -107,7 +108,8 @@ impl<T> Outstanding<T> {
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.lost_executors = self.lost_executors.saturating_add(1);
         }
-        FromCaller::Send { call: self.call.clone(), echo, lost_executors: self.lost_executors }
+        let call = Call { born: Some(self.born), ..self.call.clone() };
+        FromCaller::Send { call, echo, lost_executors: self.lost_executors }
     }
 }
 
@@ -270,12 +272,12 @@ impl<T> Account<T> {
 
     fn send(&mut self, unsent: Unsent<T>, echo: Reading, around: &mut Surroundings<T>) {
         let Unsent { ticket, deadline, call } = unsent;
-        let NewCall { witness, procedure, about, input, reads, lost_executors } = call;
+        let NewCall { witness, procedure, about, input, reads, born, lost_executors } = call;
         let id = TryId { epoch: self.epoch, witness, serial: self.next_serial };
         self.next_serial += 1;
         let tag = try_tag(id, &input, around.voice, around.clock.now(), around.router.outbox.random)
             ^ procedure.0 as Tag;
-        let call = Call { id: CallId { id, tag }, procedure, about, input, reads };
+        let call = Call { id: CallId { id, tag }, procedure, about, input, reads, born: None };
         around.send(witness, FromCaller::Send { call: call.clone(), echo, lost_executors });
         let outstanding = Outstanding {
             ticket: Some(ticket),
@@ -283,6 +285,7 @@ impl<T> Account<T> {
             deadline,
             sent_after_round: self.round,
             has_timed_out: false,
+            born,
             lost_executors,
             generation: around.router.generation(witness),
         };

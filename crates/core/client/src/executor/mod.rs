@@ -262,7 +262,8 @@ impl Executor {
 
     fn accept(&mut self, call: Call) {
         self.is_superseded = false;
-        let age = self.new_caller().age;
+        let mut age = self.new_caller().age;
+        age.born = call.born.map_or(age.born, |born| born.min(age.born));
         self.queue.add(call, age);
     }
 

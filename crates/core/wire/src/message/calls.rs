@@ -47,6 +47,9 @@ pub struct Call {
     pub input: Bytes,
     /// A hint: what it had read in its caller's process before it met the busy line.
     pub reads: Vec<Lines>,
+    /// Set when it is sent again: the latest time that its caller knew at first. With that it keeps its place among the sections
+    /// that wait for its lines. Otherwise it is as old as its arrival at the executor.
+    pub born: Option<Time>,
 }
 
 impl Call {

@@ -460,8 +460,8 @@ pub struct Prepare {
     pub witness: Option<Witness>,
     /// Each voter also reports `Held` to the coordinator, which saves half a round trip.
     pub direct: bool,
-    /// How many [`SETTLE_DELAY_STEP`]s longer than usual its prepares may take to arrive everywhere, because it is large or
-    /// the cluster is slow. Settling it sooner would abort it.
+    /// How many [`SETTLE_DELAY_STEP`]s longer than usual its prepares may take to arrive everywhere, because it is large, the
+    /// cluster is slow, or some home votes last. Settling it sooner would abort it.
     pub settle_delay: u8,
     /// How many of those are because its coordinator's commits have been slow. A home grants no more of them than others ask for.
     pub lag_steps: u8,

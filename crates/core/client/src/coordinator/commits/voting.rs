@@ -39,7 +39,7 @@ use crate::port::{Caller, Commit, Done, Failure};
 const LIGHT_LOAD: usize = 4;
 /// How many [`SETTLE_DELAY_STEP`]s each MiB of a try is given to reach the disks. Its homes count one, from when they have it.
 const STEPS_PER_MIB: u32 = 4;
-/// How many a try is given for a second round of votes, besides as many again as slow commits have earned.
+/// How many a try is given for a second round of votes. What slow commits have earned is enough for several rounds, and is not given again.
 const STEPS_FOR_SECOND_ROUND: u8 = 6;
 
 pub struct Voting<T> {
@@ -170,7 +170,6 @@ impl<T> Voting<T> {
         // Slow commits earn more time where all are slow. One that alone is late would only keep the others waiting for its locks.
         let lag_steps =
             if self.shared.limps() { 0 } else { clock.timeouts.steps_before_settling(self.settle_after) };
-        let steps_for_rounds = STEPS_FOR_SECOND_ROUND.saturating_add(lag_steps).saturating_mul(later_rounds);
         let direct = match self.direct {
             // Through cells, followers seldom know the way to a compute node.
             Direct::WhenLight => router.outbox.uplink.is_none() && self.is_light(),
@@ -191,7 +190,7 @@ impl<T> Voting<T> {
                 age: caller.age,
                 witness: (home == id.witness).then_some(Witness { serial: id.serial, salt, is_named }),
                 direct,
-                settle_delay: (size_mib + lag_steps).saturating_add(steps_for_rounds),
+                settle_delay: (size_mib + lag_steps).saturating_add(STEPS_FOR_SECOND_ROUND * later_rounds),
                 lag_steps,
                 map_version,
                 batch: batch.next(),

@@ -270,6 +270,7 @@ impl Calls {
             // With another tag it is a copy's call, which learns from the ledger that its id is taken.
             if waiting.call.id == call.id {
                 waiting.peer = peer;
+                waiting.call.born = call.born;
                 if waiting.lost_executors >= MAX_LOST_EXECUTORS {
                     self.decline_suspect(key, facts);
                 } else if waiting.is_held && lost_executors < waiting.lost_executors {
