@@ -14,5 +14,5 @@ Where stamps take that long, a commit that waits keeps asking all its homes who 
 and `a_section_at_two_homes_commits_however_their_late_answers_fall`.
 
 **Cost.** It does not keep both promises, and nothing can: a section that reads a line and commits 3 s later does so only if nobody else has written that line for 3 s. So the others on its lines may now wait for over 2 s,
-as in [slow-body-holds-others](bug-slow-body-holds-others.md). Behind a program that limps, that takes a limp of over a minute, and is an eighth of the time at most. Behind a large section on a narrow link, it begins at once.
+as in [slow-body-holds-others](bug-slow-body-holds-others.md). Behind a program that limps, that takes a limp of over a minute, and is an eighth of the time at most for each such program. Behind a large section on a narrow link, it begins at once.
 A cap on the program's claims chooses the other promise.

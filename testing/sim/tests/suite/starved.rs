@@ -1,4 +1,4 @@
-//! A section that keeps retrying commits: beside quicker ones, and on a narrow link. Nothing fails in any of these.
+//! A section that keeps retrying commits: beside quicker ones, and on a narrow link. Hardly anything fails in these.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -8,7 +8,7 @@ use holdfast_sim::world::{Envelope, Job, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeRequest, RootRequest};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::{Message, Peer};
+use holdfast_wire::{GroupId, Message, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -180,9 +180,32 @@ fn a_program_whose_small_sections_wait_behind_its_bulk_yields_to_the_others() {
     world.limp(&[a], Limp::Narrow(300_000));
     keep_running(&mut world, a, 1, 0, async |attempt, _| write_much(attempt));
     keep_running(&mut world, a, 1, 0, async |attempt, _| count_up(attempt).await);
-    let says_that_it_limps =
-        |it: &Envelope| matches!(&it.message, Message::ToRoot(RootRequest::Beat(beat)) if beat.limps);
     assert!(world.run_until_sent(10 * SECOND, says_that_it_limps).is_some());
+}
+
+fn says_that_it_limps(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::ToRoot(RootRequest::Beat(beat)) if beat.limps)
+}
+
+/// The bulk stays in its backlog for 5 s, and so does the read behind it, which has long been answered by the next leader.
+#[test]
+fn but_not_if_they_wait_for_a_node_that_hangs() {
+    let (mut world, a, b) = roomy(6, 6, 0);
+    for peer in [a, b] {
+        keep_running(&mut world, peer, 1, 20 * MILLI, async |attempt, _| {
+            count_up(attempt).await?;
+            attempt.write(Y + 2 * LINE, &[1])
+        });
+    }
+    world.run_for(2 * SECOND);
+    let leader = world.leader(GroupId::Home(1)).unwrap();
+    assert_ne!(world.leader(GroupId::Root), Some(leader));
+    world.pause(Peer::Node(leader));
+    let upload = async |it: &mut Try<Program>| it.write(Y + 4096, &vec![1; 192 << 10]);
+    world.spawn(a, async move |program| run(&program, Mode::Writing, upload).await);
+    world.run_for(10 * MILLI);
+    world.spawn(a, async |program| run(&program, Mode::Writing, async |it| get(it, Y + 1024).await).await);
+    assert!(world.run_until_sent(6 * SECOND, says_that_it_limps).is_none(), "a sound program yields");
 }
 
 /// A section loses so many slow tries, and then commits a large one. Its prepares and barriers are held back.
@@ -279,6 +302,36 @@ fn a_large_section_commits_over_a_wide_link_that_is_late() {
     let (mut world, a, _) = roomy(3, 6, 0);
     world.limp(&[a], Limp::Late(300 * MILLI));
     demand_commit(&mut world, a, 7 * SECOND, async |attempt| attempt.write(0, &vec![1; 8 << 20]));
+}
+
+/// Its window takes over 5 s to grow.
+#[test]
+fn so_it_does_over_one_that_is_very_late() {
+    let (mut world, a, _) = roomy(3, 6, 0);
+    world.limp(&[a], Limp::Late(600 * MILLI));
+    demand_commit(&mut world, a, 10 * SECOND, async |attempt| attempt.write(0, &vec![1; 8 << 20]));
+}
+
+/// None is large enough to be staged. Its small share arrives at once, and is settled unless the windows let the others follow.
+#[test]
+fn sections_of_middling_size_keep_committing_over_a_late_link() {
+    let (mut world, a, _) = beside_a_quick_one();
+    world.limp(&[a], Limp::Late(450 * MILLI));
+    let threads = [1, 2, 3, 4, 5, 6, 7, 8].map(|nth| {
+        world.spawn(a, async move |program| {
+            for _ in 0..10 {
+                run(&program, Mode::Writing, async |attempt| {
+                    attempt.write(6 * nth * RUN_BYTES, &vec![1; 120 << 10])?;
+                    attempt.write((6 * nth + 2) * RUN_BYTES, &[1])
+                })
+                .await?;
+                program.sleep(SECOND).await;
+            }
+            Ok::<_, Failure>(())
+        })
+    });
+    assert!(world.run_until(50 * SECOND, |_| threads.iter().all(|it| it.is_done())), "some keep losing");
+    assert!(threads.into_iter().all(|it| world.finish(it).is_ok()));
 }
 
 /// No further piece may leave until one is acknowledged.

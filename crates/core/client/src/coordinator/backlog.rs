@@ -30,6 +30,10 @@ const MAX_PIECE_BYTES: usize = 256 << 10;
 const PIECES_PER_WINDOW: usize = 4;
 /// With this much waiting for one node, or three times as much for all, further messages to a node that has a backlog are dropped.
 const MAX_WAITING_BYTES: usize = MAX_MESSAGE_BYTES;
+/// A window takes up to ten round trips to grow. So over a late link it is kept for at least so many, or it would never get there.
+const ROUND_TRIPS_BETWEEN_MEASURES: u32 = 64;
+/// And it must outlast the pause before a retry. From a cold one, a try's shares arrive so far apart that it is settled again.
+const IDLE_ROUND_TRIPS: u32 = 16;
 
 pub struct Backlog {
     timers: Timers,
@@ -115,7 +119,11 @@ impl Backlog {
         if self.flows.is_empty() && self.recent_bulk.0 < LARGE_BYTES {
             return;
         }
-        if self.flows.is_empty() || now >= self.measured_since + self.timers.give_up {
+        let round_trip =
+            self.flows.values().filter_map(|flow| flow.least_round_trip).min().unwrap_or_default();
+        let measure_at =
+            self.measured_since + self.timers.give_up.max(round_trip * ROUND_TRIPS_BETWEEN_MEASURES);
+        if self.flows.is_empty() || now >= measure_at {
             self.measured_since = now;
             self.flows.values_mut().for_each(Flow::close_window);
         }
@@ -132,11 +140,8 @@ impl Backlog {
                 messages.push((Peer::Node(node), message));
             }
         }
-        if self
-            .flows
-            .values()
-            .all(|flow| flow.unacknowledged.is_empty() && now >= flow.sent_at + self.timers.stall)
-        {
+        let idle_for = self.timers.stall.max(round_trip * IDLE_ROUND_TRIPS);
+        if self.flows.values().all(|flow| flow.unacknowledged.is_empty() && now >= flow.sent_at + idle_for) {
             self.flows.clear();
         }
     }
@@ -186,15 +191,19 @@ impl Backlog {
         busy.map(|flow| flow.queueing).max().unwrap_or_default()
     }
 
-    /// Since when some small section has been waiting behind bulk, perhaps with claims that others wait for.
-    pub fn holds_up_since(&self) -> Option<Now> {
+    /// How long some small section has waited behind bulk, perhaps with claims that others wait for.
+    ///
+    /// Only the wait until the last receipt counts, and none at a node that has fallen silent. That is no fault of this program's link.
+    pub fn held_up(&self, now: Now) -> Option<Duration> {
         let since = |waiting: &Waiting| match waiting {
             Waiting::Whole(Message::ToHome(_, HomeRequest::Read(..) | HomeRequest::Prepare(_)), since) => {
                 Some(*since)
             }
             _ => None,
         };
-        self.flows.values().filter_map(|flow| flow.waiting.iter().find_map(since)).min()
+        let moving = self.flows.values().filter(|flow| now < flow.heard_at + self.timers.stall);
+        let waits = moving.filter_map(|flow| flow.heard_at.checked_sub(flow.waiting.iter().find_map(since)?));
+        waits.max()
     }
 
     /// The connection has closed, so what waits is lost with what was on its way.

@@ -782,7 +782,7 @@ impl<T> Coordinator<T> {
 
     fn beat(&mut self) {
         let under_way = self.stamper.asking_since().map(|at| self.clock.since(at));
-        let held_up = self.router.outbox.backlog.holds_up_since().map(|at| self.clock.since(at));
+        let held_up = self.router.outbox.backlog.held_up(self.clock.now());
         let delay = self.lateness.sample(under_way, held_up, self.clock.now());
         let limped = self.shared.limps();
         self.shared.set_claim_interval(self.lateness.claim_interval());
