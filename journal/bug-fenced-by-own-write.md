@@ -18,7 +18,7 @@ Stamps no longer show that a program's small sections wait behind its bulk. So t
 `a_large_section_commits_though_a_whole_window_of_it_is_lost` and `a_program_whose_small_sections_wait_behind_its_bulk_yields_to_the_others`. The tests in `pieces.rs` are of the receiver.
 
 **Cost.** Two new messages, in wire version 38. Bulk is copied twice more. A window starts at 16 KiB, after half a second without bulk and every 5 s, so 128 KiB take three more round trips and 16 MiB ten.
-[Late links](bug-late-link-cold-windows.md) keep their windows for longer, and pay the most. On one crowded machine, `rewrite --whole-pages` cost its program 8% more CPU for a section, by the medians of six runs each way. Its rate varied far more between runs than with the pacing.
+[Late links](bug-late-link-cold-windows.md) keep their windows for longer, and pay the most. On one crowded machine, `rewrite --whole-pages` cost its program 13% more CPU for a section, by the medians of six runs each way. Its rate varied far more between runs than with the pacing.
 A node keeps up to 64 MiB of unfinished messages for each program, for 5 s. What waits for a node that sends no receipt for 5 s is dropped.
 
 **What is not paced.** Prepares and calls under 4 KiB, the first 128 KiB of larger ones in each second, and what nodes send. The answers to a program's beats can still wait behind large reads. That delays its commits, and does not stop its beats.

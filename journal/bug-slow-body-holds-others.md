@@ -6,4 +6,5 @@
 
 **Why it is open.** The two promises conflict: the section can commit only if nobody else writes its lines meanwhile. Say that it reads the line, and commits 3 s later. A section that begins just after that read, and writes the line, either commits before it, and so fails it, or waits for 3 s. With such a section in every try, one of the two promises breaks, whatever the design. A program can choose the other promise, by a cap on its claims.
 
-**Test.** `open::a_slow_section_holds_up_the_others_for_less_than_the_bound`. It is expected to fail.
+**Test.** `open::a_slow_section_holds_up_the_others_for_less_than_the_bound`, `so_does_one_that_is_slow_to_send` and `and_one_whose_program_limps`. They are expected to fail.
+In the last two no body is slow, so they are within P6's assumptions.

@@ -5,10 +5,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use holdfast_client::{Mode, Try};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_known::known_issue;
-use holdfast_sim::world::{Death, Limp, Program};
-use holdfast_sim::{MILLI, Micros, SECOND, World, load};
+use holdfast_sim::world::{Death, Job, Limp, Program};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::Peer;
 use holdfast_wire::space::LINE_BYTES;
 use rand::Rng;
@@ -71,6 +71,49 @@ fn a_slow_section_holds_up_the_others_for_less_than_the_bound() {
     others.start(&mut world, a, 2, 10 * MILLI, &[X]);
     Slowest::default().start(&mut world, b, 1, 3 * SECOND, &[X]);
     known_issue("slow-body-holds-others", TOO_SLOW, || others.demand_bound(&mut world, 30 * SECOND));
+}
+
+/// Beside two threads that count [`X`] up, a section on a narrow link reads it, and writes 768 KiB from there on.
+fn upload_beside_others(bytes_per_s: u64) -> (World, Slowest, Job<Result<(), Failure>>) {
+    let mut setup = Setup { ceiling_step: 1 << 20, ..Setup::new(3, 6, 3) };
+    setup.storage.log_limit_bytes = Some(64 << 20);
+    let (mut world, a, b) = stage_with(setup);
+    let others = Slowest::default();
+    others.start(&mut world, a, 2, 50 * MILLI, &[X]);
+    world.limp(&[b], Limp::Narrow(bytes_per_s));
+    let body = async |attempt: &mut Try<Program>| {
+        get(attempt, X).await?;
+        attempt.write(X, &vec![1; 768 << 10])
+    };
+    let upload = world.spawn(b, async move |program| run(&program, Mode::Writing, body).await);
+    (world, others, upload)
+}
+
+#[test]
+fn so_does_one_that_is_slow_to_send() {
+    let (mut world, others, _) = upload_beside_others(500_000);
+    known_issue("slow-body-holds-others", TOO_SLOW, || others.demand_bound(&mut world, 60 * SECOND));
+}
+
+/// Its retry claims the lines that it writes by reading them. That takes the link 2.6 s, of a timeout of 10 s.
+#[test]
+fn a_large_section_that_has_lost_commits_over_a_narrow_link() {
+    let (mut world, _, upload) = upload_beside_others(300_000);
+    assert!(world.run_until(180 * SECOND, |_| upload.is_done()));
+    let result = world.finish(upload);
+    known_issue("narrow-link-repeats-reads", "Unavailable", || assert_eq!(result, Ok(())));
+}
+
+/// It needs some five round trips, and gets them as a last resort.
+#[test]
+fn and_one_whose_program_limps() {
+    let (mut world, a, b) = stage_with(Setup::new(3, 2, 3));
+    let others = Slowest::default();
+    others.start(&mut world, a, 2, 100 * MILLI, &[X]);
+    world.limp(&[b], Limp::Late(700 * MILLI));
+    Slowest::default().start(&mut world, b, 1, 0, &[X, Z, 2 * Z, 3 * Z, Y]);
+    others.demand_bound(&mut world, 60 * SECOND);
+    known_issue("slow-body-holds-others", TOO_SLOW, || others.demand_bound(&mut world, 180 * SECOND));
 }
 
 #[test]
