@@ -73,17 +73,17 @@ fn a_slow_section_holds_up_the_others_for_less_than_the_bound() {
     known_issue("slow-body-holds-others", TOO_SLOW, || others.demand_bound(&mut world, 30 * SECOND));
 }
 
-/// Beside two threads that count [`X`] up, a section on a narrow link reads it, and writes 768 KiB from there on.
-fn upload_beside_others(bytes_per_s: u64) -> (World, Slowest, Job<Result<(), Failure>>) {
+/// Beside two threads that count [`X`] up, a section on a narrow link reads it, and writes 768 KiB from `at` on.
+fn upload_beside_others(at: u64) -> (World, Slowest, Job<Result<(), Failure>>) {
     let mut setup = Setup { ceiling_step: 1 << 20, ..Setup::new(3, 6, 3) };
     setup.storage.log_limit_bytes = Some(64 << 20);
     let (mut world, a, b) = stage_with(setup);
     let others = Slowest::default();
     others.start(&mut world, a, 2, 50 * MILLI, &[X]);
-    world.limp(&[b], Limp::Narrow(bytes_per_s));
-    let body = async |attempt: &mut Try<Program>| {
+    world.limp(&[b], Limp::Narrow(300_000));
+    let body = async move |attempt: &mut Try<Program>| {
         get(attempt, X).await?;
-        attempt.write(X, &vec![1; 768 << 10])
+        attempt.write(at, &vec![1; 768 << 10])
     };
     let upload = world.spawn(b, async move |program| run(&program, Mode::Writing, body).await);
     (world, others, upload)
@@ -91,14 +91,14 @@ fn upload_beside_others(bytes_per_s: u64) -> (World, Slowest, Job<Result<(), Fai
 
 #[test]
 fn so_does_one_that_is_slow_to_send() {
-    let (mut world, others, _) = upload_beside_others(500_000);
+    let (mut world, others, _) = upload_beside_others(Y);
     known_issue("slow-body-holds-others", TOO_SLOW, || others.demand_bound(&mut world, 60 * SECOND));
 }
 
 /// Its retry claims the lines that it writes by reading them. That takes the link 2.6 s, of a timeout of 10 s.
 #[test]
 fn a_large_section_that_has_lost_commits_over_a_narrow_link() {
-    let (mut world, _, upload) = upload_beside_others(300_000);
+    let (mut world, _, upload) = upload_beside_others(X);
     assert!(world.run_until(180 * SECOND, |_| upload.is_done()));
     let result = world.finish(upload);
     known_issue("narrow-link-repeats-reads", "Unavailable", || assert_eq!(result, Ok(())));
