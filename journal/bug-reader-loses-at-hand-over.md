@@ -11,6 +11,8 @@ A replica's versions begin at the latest change that it had when it first heard 
 A replica that has started or been copied lately lacks the older versions. So a hand-back, a move or a rolling restart picks a successor that has been well for longer than any reader has been open, or waits for one.
 A leader in trouble does not wait, and a failover cannot: [that much is still open](bug-versions-lost-at-restart.md).
 
+Three faults in that wait were [found and fixed later](bug-wait-for-readers.md).
+
 **Test.** All of `versions::` in the simulator, first `a_reader_outlasts_a_change_of_leader`.
 
 **Cost.** A follower now copies the bytes that it overwrites, and keeps a time for each line: 512 bytes for a page that was written in part, which the quota always allowed for. Its old versions share the same half of the budget, and get what the node's leaders leave.

@@ -55,7 +55,7 @@ pub trait StateMachine: Sized {
     fn next_wake(&self) -> Option<Now>;
 
     /// For a leader: since when some reader may have been open. A replica that started or was copied after that cannot serve it.
-    fn read_since(&self) -> Option<Now>;
+    fn read_since(&self, cx: &Host<Self::Shared>) -> Option<Now>;
 
     /// For a leader: whether the learner may join these voters, as far as the machine is concerned.
     fn may_promote(&self, learner: NodeId, voters: &[NodeId]) -> bool;

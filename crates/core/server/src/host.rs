@@ -1,5 +1,8 @@
 //! What a node's homes and root share, beyond what any replica needs.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use holdfast_overlay::Departures;
 use holdfast_replication::host::{Clock, Settings};
 use holdfast_wire::View;
@@ -22,6 +25,7 @@ pub(crate) struct Shared {
     pub is_salvage: bool,
     pub lease: HeldLease,
     pub version_budgets: VersionBudgets,
+    pub stamp_ages: StampAges,
     pub graveyard: Graveyard,
     /// When log entries leave, while this machine keeps to the timetable.
     pub entry_departures: Option<Departures>,
@@ -46,6 +50,7 @@ pub(crate) fn new_host(config: Config) -> Host {
         config,
         is_salvage: false,
         lease: HeldLease::default(),
+        stamp_ages: StampAges::default(),
         graveyard: Graveyard::default(),
         entry_departures: None,
         version_budgets: VersionBudgets { leader_bytes: budget_bytes / 4, follower_bytes: 0 },
@@ -72,6 +77,30 @@ impl VersionBudgets {
             leader_bytes: all_bytes / leaders.max(1),
             follower_bytes: even_bytes.min(left_bytes / (homes.len() - leaders).max(1)),
         }
+    }
+}
+
+/// The root's latest stamps, and when this node heard of each. A new leader tells from it how old the readers are that it inherits.
+#[derive(Default)]
+pub(crate) struct StampAges(VecDeque<(Time, Now)>);
+
+impl StampAges {
+    /// That many steps are longer than anybody waits for a reader.
+    const MAX_REMEMBERED: usize = 1024;
+
+    /// Keeps one for each `step` of time at most.
+    pub fn note(&mut self, latest: Time, now: Now, step: Duration) {
+        if self.0.back().is_none_or(|&(last, at)| last < latest && at + step <= now) {
+            self.0.push_back((latest, now));
+        }
+        if self.0.len() > Self::MAX_REMEMBERED {
+            self.0.pop_front();
+        }
+    }
+
+    /// When a later stamp was first heard of, as far as that is remembered.
+    pub fn passed_at(&self, stamp: Time) -> Option<Now> {
+        self.0.get(self.0.partition_point(|&(latest, _)| latest <= stamp)).map(|&(_, at)| at)
     }
 }
 

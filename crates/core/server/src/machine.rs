@@ -122,8 +122,8 @@ impl StateMachine for Machine {
         }
     }
 
-    fn read_since(&self) -> Option<Now> {
-        if let Machine::Home(home) = self { home.read_since() } else { None }
+    fn read_since(&self, cx: &Host) -> Option<Now> {
+        if let Machine::Home(home) = self { home.read_since(cx) } else { None }
     }
 
     fn next_wake(&self) -> Option<Now> {

@@ -1,10 +1,11 @@
 //! Tries that are open while a home changes its leader. Every replica keeps the old versions and the lines' times for them.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Program};
+use holdfast_sim::world::{Death, Limp, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_wire::space::LINE_BYTES;
-use holdfast_wire::{GroupId, Peer};
+use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::{GroupId, NodeId, Peer};
 
 use crate::stage::*;
 
@@ -109,6 +110,8 @@ fn a_reader_outlasts_the_replacement_of_all_its_homes_nodes() {
 #[test]
 fn a_reader_outlasts_a_rolling_restart() {
     let (mut world, a, b) = stage_with(Setup::new(3, 2, 3));
+    // In a cluster that is hardly older than the reader, even the first node would wait.
+    world.run_for(5 * SECOND);
     let mut reader = open_a_reader_of_the_past(&mut world, a, b);
     world.run_for(SECOND);
     let view = world.view().unwrap().clone();
@@ -117,6 +120,7 @@ fn a_reader_outlasts_a_rolling_restart() {
         world.run_for(2 * SECOND);
         reader = assert_sees_the_past(&mut world, a, reader, page);
     }
+    assert_eq!(world.view().unwrap().duty(0), Duty::Serving);
     assert_eq!(commit(&mut world, a, reader), Ok(()));
     let is_over = |world: &World| world.view().is_some_and(|view| !(0..3).any(|it| view.duty(it).restarts()));
     assert!(world.run_until(20 * SECOND, is_over), "{}", world.describe());
@@ -139,4 +143,80 @@ fn a_new_leader_hides_from_a_reader_what_it_enacted_in_steps_as_a_follower() {
     for page in 1..16 {
         reader = assert_sees_the_past(&mut world, a, reader, page);
     }
+}
+
+fn order_restart_of(world: &mut World, node: NodeId) {
+    let view = world.view().unwrap().clone();
+    world.order(&view, vec![Step::Assign(node, Duty::DueToRestart)]);
+}
+
+/// Node 1 is the last that has the reader's versions. It must know that the reader is older than its own lead, and than node 2.
+#[test]
+fn a_leader_waits_for_a_reader_that_began_under_its_predecessor() {
+    let (mut world, a, b) = stage_with(Setup::new(3, 1, 3));
+    world.run_for(5 * SECOND);
+    let mut reader = open_a_reader_of_the_past(&mut world, a, b);
+    world.run_for(SECOND);
+    for (page, node, ends_as) in [(1, 2, Duty::Serving), (2, 0, Duty::Serving), (3, 1, Duty::Resting)] {
+        order_restart_of(&mut world, node);
+        world.run_for(6 * SECOND);
+        reader = assert_sees_the_past(&mut world, a, reader, page);
+        assert_eq!(world.view().unwrap().duty(node), ends_as);
+    }
+}
+
+/// Nodes 1 and 2 have restarted since the reader began. It is node 0's turn, and it keeps home 0 for the reader's sake.
+fn keep_node_0_waiting(world: &mut World, reads: Peer) {
+    for pause in [0, 10 * SECOND] {
+        world.spawn(reads, async move |program| {
+            program.sleep(pause).await;
+            loop {
+                let mut reader = program.begin(Mode::ReadOnly);
+                _ = get(&mut reader, Y).await;
+                program.sleep(25 * SECOND).await;
+                _ = reader.commit().await;
+            }
+        });
+    }
+    world.run_for(SECOND);
+    write(world, reads, X, 1);
+    world.run_for(SECOND);
+    for node in [1, 2] {
+        world.kill(Peer::Node(node), Death::Killed);
+        world.start(node);
+        world.run_for(2 * SECOND);
+    }
+    order_restart_of(world, 0);
+    world.run_for(3 * SECOND);
+    assert_eq!((world.view().unwrap().duty(0), world.leader(GroupId::Home(0))), (Duty::Resting, Some(0)));
+}
+
+#[test]
+fn a_leader_that_waits_for_readers_hands_over_at_once_when_it_begins_to_limp() {
+    let (mut world, a, _) = stage();
+    keep_node_0_waiting(&mut world, a);
+    world.limp(&[Peer::Node(0)], Limp::Lossy(20));
+    assert!(world.run_until(3 * SECOND, |world| world.leader(GroupId::Home(0)).is_some_and(|it| it != 0)));
+}
+
+#[test]
+fn a_leader_that_waits_for_readers_hands_over_at_once_when_its_disk_hangs() {
+    let (mut world, a, b) = stage();
+    keep_node_0_waiting(&mut world, a);
+    world.drive(0).stalled_until = world.now() + 60 * SECOND;
+    write(&mut world, b, X, 1);
+    assert!(world.run_until(3 * SECOND, |world| world.leader(GroupId::Home(0)).is_some_and(|it| it != 0)));
+}
+
+/// Readers overlap without end, and each follower's disk hiccups too often for it ever to have been well for longer than those.
+#[test]
+fn readers_hold_up_a_restart_for_a_minute_at_most() {
+    let (mut world, a, b) = stage();
+    keep_node_0_waiting(&mut world, a);
+    for node in [1, 2].repeat(7) {
+        world.drive(node).stalled_until = world.now() + 700 * MILLI;
+        write(&mut world, b, X, 1);
+        world.run_for(5 * SECOND);
+    }
+    assert_eq!(world.view().unwrap().duty(0), Duty::Serving);
 }

@@ -8,6 +8,8 @@ use holdfast_wire::ids::Position;
 pub enum Impairment {
     /// The operator is about to stop it.
     Resting,
+    /// The same, and it has one of the troubles below, so it waits for no reader.
+    RestingInTrouble,
     /// Its disk is short of room, or writes have waited too long for a checkpoint to free some.
     FullDisk,
     /// It does not hear from the root.

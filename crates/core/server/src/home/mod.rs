@@ -126,8 +126,8 @@ impl Home {
             })
     }
 
-    pub fn read_since(&self) -> Option<Now> {
-        if let Role::Leader(leader) = &self.role { leader.read_since() } else { None }
+    pub fn read_since(&self, cx: &Host) -> Option<Now> {
+        if let Role::Leader(leader) = &self.role { leader.read_since(cx) } else { None }
     }
 
     /// What its old versions take, if it leads.

@@ -561,8 +561,155 @@ mod tests {
     use holdfast_wire::message::Shipment;
     use holdfast_wire::ops::OpsBuilder;
     use holdfast_wire::space::{PAGES_PER_RUN, page_at};
+    use rand::rngs::SmallRng;
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    const PAGES: usize = 4;
+    /// Each page's first two lines.
+    type Content = [[u8; 128]; PAGES];
+
+    /// Some ops of one kind, which are also done to `content`.
+    fn draw_ops(is_add: bool, content: &mut Content, rng: &mut SmallRng) -> Ops {
+        let mut ops = OpsBuilder::default();
+        let zeroes = !is_add && rng.random_bool(0.2);
+        for (page, bytes) in (0..).zip(content) {
+            let start = rng.random_range(0..12) * 8;
+            let target = &mut bytes[usize::from(start)..];
+            if rng.random_bool(0.5) {
+                continue;
+            } else if is_add {
+                let delta = rng.random();
+                add_to(target, delta);
+                ops.push(Op::Add { page, start, delta });
+            } else if zeroes {
+                bytes.fill(0);
+                ops.push(Op::Zero { first: page, count: 1 });
+            } else {
+                target[..32].fill(rng.random());
+                ops.push(Op::Write { page, start, read: false, bytes: &target[..32] });
+            }
+        }
+        ops.finish()
+    }
+
+    /// Commits the try as a follower does, in steps or at once, or as a leader that steps down before the log has the decision.
+    fn commit_somehow(state: &mut State, ops: Ops, time: Time, rng: &mut SmallRng) {
+        let key = TryKey { epoch: 1, order: time.0, tag: 0 };
+        let (participants, returns) = (Participants::from_iter([]), Vec::new());
+        let is_wide = ops.are_more_than(1);
+        let yes = Yes {
+            key,
+            proposal: time,
+            participants,
+            witness: None,
+            report: None,
+            returns,
+            ops,
+            checksum: None,
+        };
+        state.apply(Command::Prepare(yes));
+        if rng.random_bool(0.2)
+            && let Some(mut versions) = state.versions.take()
+        {
+            state.enact_early(key, Decision::Commit(time), &mut versions);
+            state.versions = Some(versions);
+        }
+        if is_wide && rng.random_bool(0.3) {
+            state.apply(<Command>::Step(Step { key, time, ops: 1 }));
+        }
+        state.apply(<Command>::Decide(key, Decision::Commit(time)));
+    }
+
+    /// Loads a state's own copy over it.
+    fn reload(state: &mut State) {
+        state.pages.open_stream(1, None);
+        let mut chunks = Vec::new();
+        loop {
+            match state.stream(1, 1 << 16) {
+                Streamed::More(more) => chunks.extend(more),
+                Streamed::Last(last) => break chunks.extend(last),
+                Streamed::Overrun => panic!("nothing is written meanwhile"),
+            }
+        }
+        chunks.iter().for_each(|chunk| state.load(chunk).unwrap());
+    }
+
+    /// It hears of horizons that are ahead of its log, its budget jumps about, and adds come out of order. It may refuse, but never lie.
+    #[test]
+    fn whatever_a_follower_has_been_through_it_tells_a_reader_the_truth_or_nothing() {
+        let (mut answered, mut refused) = (0, 0);
+        for seed in 0..400 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let mut state = State::new(0, 1);
+            // By time.
+            let mut past: Vec<Content> = vec![[[0; 128]; PAGES]];
+            let mut readers = Vec::from_iter((0..240).filter(|_| rng.random_bool(0.15)).map(Time));
+            let mut horizon = Time::ZERO;
+            for _ in 0..80 {
+                let are_adds = rng.random_bool(0.4);
+                let mut tries = Vec::new();
+                for _ in 0..3 {
+                    let mut content = *past.last().unwrap();
+                    tries.push((draw_ops(are_adds, &mut content, rng), Time(past.len() as u64)));
+                    past.push(content);
+                }
+                if are_adds {
+                    tries.shuffle(rng);
+                }
+                let now = past.len() as u64 - 1;
+                for (ops, time) in tries {
+                    commit_somehow(&mut state, ops, time, rng);
+                    let page = rng.random_range(0..PAGES as u64);
+                    match rng.random_range(0..100) {
+                        0 => reload(&mut state),
+                        1 => {
+                            let (bytes, at) = (
+                                state.pages.read(Extent::whole(page)).to_vec(),
+                                state.pages.get(page).written_at,
+                            );
+                            state.replace_page(page, &bytes, at);
+                        }
+                        2..10 => state.pages.sweep(Time(rng.random_range(0..=now))),
+                        10..25 => state.tidy(&mut rng.random_range(0..4)),
+                        25..50 => {
+                            horizon = horizon.max(Time((now + rng.random_range(0..30)).saturating_sub(20)));
+                            readers.retain(|&stamp| stamp >= horizon || rng.random_bool(0.97));
+                            let older = readers.iter().copied().filter(|&stamp| stamp < horizon).collect();
+                            let budget_bytes =
+                                if rng.random_bool(0.9) { usize::MAX } else { rng.random_range(0..1 << 13) };
+                            state.set_readers(&Readers { horizon, older }, budget_bytes);
+                        }
+                        _ => {}
+                    }
+                }
+                let Some(versions) = &state.versions else { continue };
+                for stamp in (0..=now).map(Time) {
+                    let extent = Extent {
+                        page: rng.random_range(0..PAGES as u64),
+                        start: rng.random_range(0..2) * 64,
+                        len: 64,
+                    };
+                    let at = |time: u64| &past[time as usize][extent.page as usize][extent.bytes()];
+                    let mut got = Vec::new();
+                    if state.pages.get(extent.page).changed_at(extent.lines(), stamp) <= stamp {
+                        assert!(
+                            (stamp.0..=now).all(|time| at(time) == state.pages.read(extent)),
+                            "seed {seed}, {stamp:?} at {now}"
+                        );
+                    } else if versions.read_past(extent, stamp, &state.pages, &mut got) {
+                        assert_eq!(got, at(stamp.0), "seed {seed}, {stamp:?} at {now}");
+                        answered += 1;
+                    } else {
+                        refused += 1;
+                    }
+                }
+            }
+        }
+        assert!(answered > 100_000 && refused > 100_000, "{answered} answered, {refused} refused");
+    }
 
     #[test]
     fn a_prepared_try_is_stored_as_in_format_18() {

@@ -83,15 +83,16 @@ impl HealthMonitor {
             flush_wait > stall && self.unflushed_bytes > cx.shared.config.max_unflushed_bytes / 4;
         // On links that work, the pulses are only queued behind a bulk of data.
         let root_timeout = cx.estimates.timeout(cx.me()).max(stall) * if is_linked { 8 } else { 2 };
-        let impairments = [
-            (is_resting, Impairment::Resting),
+        let troubles = [
             (!has_room, Impairment::FullDisk),
             (root_silence >= root_timeout, Impairment::NoRoot),
             (record.limp(cx.clock.now).is_some(), Impairment::Limps),
             (is_backed_up || flush_wait > stall * 4, Impairment::StuckDisk),
         ];
-        cx.health.impairment =
-            impairments.into_iter().find_map(|(has, impairment)| has.then_some(impairment));
+        cx.health.impairment = match troubles.into_iter().find_map(|(has, trouble)| has.then_some(trouble)) {
+            Some(_) if is_resting => Some(Impairment::RestingInTrouble),
+            trouble => trouble.or(is_resting.then_some(Impairment::Resting)),
+        };
     }
 }
 

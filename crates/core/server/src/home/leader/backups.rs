@@ -1,7 +1,7 @@
 //! Telling a backup which pages, and then which of their lines, have changed in a period.
 //!
-//! Saying too much is harmless, so a leader says "all" wherever it knows too little: a new one has only each page's
-//! last write time, and of a slot that has moved in it knows nothing from before the move.
+//! Saying too much is harmless, so a leader says "all" wherever it knows too little: one that has restarted has only each
+//! page's last write time, and of a slot that has moved in it knows nothing from before the move.
 
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::{HomeReply, Period, Read, Refusal, RequestId, When};

@@ -302,7 +302,7 @@ impl Leader {
         // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
         self.clock.raise(pulse.latest.time());
         self.moves.purge_given(&pulse.readers, &mut self.log, state, cx);
-        self.retention.handle_pulse(pulse, state, cx);
+        self.retention.set_readers(&pulse.readers, state, cx);
         if !self.leadership.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.log
                 .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
@@ -522,8 +522,8 @@ impl Leader {
     }
 
     /// Since when some read-only try may have been open.
-    pub fn read_since(&self) -> Option<Now> {
-        self.retention.read_since()
+    pub fn read_since(&self, cx: &Host) -> Option<Now> {
+        self.retention.read_since(cx)
     }
 
     pub fn report(&mut self, led: &mut Led, state: &State, cx: &Host) {

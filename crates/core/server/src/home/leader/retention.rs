@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use holdfast_wire::ids::Epoch;
-use holdfast_wire::message::Pulse;
+use holdfast_wire::message::Readers;
 use holdfast_wire::time::{Now, Time};
 
 use crate::home::state::{Command, State};
@@ -18,13 +18,9 @@ use crate::host::Host;
 
 /// A week of steps. A try that is slower still counts as that slow.
 const MAX_STEPS_REMEMBERED: usize = 1024;
-/// More than come in a reader's life.
-const MAX_PULSES_REMEMBERED: usize = 1024;
 
 pub(super) struct Retention {
     pub versions: Versions,
-    /// The root's latest stamp at each pulse, and when that came, for those after the oldest stamp that a reader may have.
-    pulses: VecDeque<(Time, Now)>,
     /// When the last [`Command::Age`] was logged.
     aged_at: Now,
     /// The logical times of this leader's last steps, ascending.
@@ -40,28 +36,19 @@ impl Retention {
         let begin = || Versions::new(stamp, cx.shared.version_budgets.leader_bytes, &state.pages);
         Retention {
             versions: kept.unwrap_or_else(begin),
-            pulses: VecDeque::new(),
             aged_at: cx.clock.now,
             steps: VecDeque::new(),
             steps_without_sweep: 0,
         }
     }
 
-    pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Host) {
-        self.versions.set_readers(&pulse.readers, cx.shared.version_budgets.leader_bytes, &state.pages);
-        let latest = pulse.latest.time();
-        if self.pulses.back().is_none_or(|&(last, _)| last < latest)
-            && self.pulses.len() < MAX_PULSES_REMEMBERED
-        {
-            self.pulses.push_back((latest, cx.clock.now));
-        }
-        let oldest = self.versions.oldest_reader().unwrap_or(self.versions.horizon());
-        self.pulses.drain(..self.pulses.partition_point(|&(latest, _)| latest <= oldest));
+    pub fn set_readers(&mut self, readers: &Readers, state: &State, cx: &Host) {
+        self.versions.set_readers(readers, cx.shared.version_budgets.leader_bytes, &state.pages);
     }
 
-    /// Since when some read-only try may have been open, or since this leader's first pulse.
-    pub fn read_since(&self) -> Option<Now> {
-        self.pulses.front().map(|&(_, came_at)| came_at)
+    /// Since when some read-only try that this leader can serve may have been open.
+    pub fn read_since(&self, cx: &Host) -> Option<Now> {
+        cx.shared.stamp_ages.passed_at(self.versions.oldest_reader().unwrap_or(self.versions.horizon()))
     }
 
     /// A try wants to know whether what it read at `read_at` still holds.
