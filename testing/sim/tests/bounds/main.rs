@@ -277,6 +277,42 @@ fn a_replica_that_catches_up_holds_its_data_once() {
     );
 }
 
+/// Each page has its lines' times, and the old versions would fill the budget several times over.
+#[test]
+fn replicas_that_keep_old_versions_stay_within_the_sizing_rule() {
+    const PAGES: u64 = 2_000;
+    const BUDGET_BYTES: usize = 1 << 20;
+    let mut world = World::new(Setup { memory_budget_bytes: BUDGET_BYTES, ..Setup::new(3, 6, 3) }, 1);
+    world.oracle = None;
+    assert!(world.run_until(20 * SECOND, World::is_whole));
+    let peer = joined(&mut world);
+    for round in 1..=6 {
+        world.spawn(peer, async |program| {
+            let mut attempt = program.begin(Mode::ReadOnly);
+            attempt.read(0, &mut [0; 8]).await.unwrap();
+            program.sleep(Micros::MAX / 2).await;
+        });
+        for first in (0..PAGES).step_by(50) {
+            let body = async move |program: Program| {
+                let mut attempt: Try<Program> = program.begin(Mode::Writing);
+                (first..first + 50)
+                    .try_for_each(|page| attempt.write(page * PAGE_BYTES as u64, &[round; 256]))?;
+                attempt.commit().await
+            };
+            assert_eq!(world.perform(peer, body), Ok(()));
+        }
+    }
+    world.run_for(200 * MILLI);
+    let data_bytes = PAGES * PAGE_BYTES as u64;
+    for node in world.nodes() {
+        let bytes = weigh(&mut world, Peer::Node(node)) as u64;
+        assert!(
+            (data_bytes..data_bytes * 13 / 10 + BUDGET_BYTES as u64).contains(&bytes),
+            "{bytes} bytes for {data_bytes} of data"
+        );
+    }
+}
+
 const SMALL_BUDGET_BYTES: isize = 1 << 20;
 
 /// What a leader gains from 20 MiB of calls that no executor has taken yet.

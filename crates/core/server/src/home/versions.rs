@@ -358,6 +358,10 @@ impl Versions {
             self.purge_images();
         }
         self.trim(pages);
+        // A leader's share is larger, and it may have been one.
+        if self.undos.capacity() * size_of::<Undo>() > budget_bytes {
+            self.undos.shrink_to_fit();
+        }
     }
 
     fn trim(&mut self, pages: &Pages) {
@@ -418,6 +422,7 @@ impl Versions {
             });
             !images.is_empty()
         });
+        self.images.shrink_to_fit();
         self.image_count = self.images.values().map(Vec::len).sum();
         self.image_count_at_purge = self.image_count;
     }
@@ -541,6 +546,29 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// A node may lead each of its homes in turn, each time with all of the budget.
+    #[test]
+    fn a_leader_that_steps_down_gives_back_the_memory_of_its_records() {
+        const FOLLOWER_BYTES: usize = 16 << 10;
+        let mut pages = Pages::new(1);
+        let mut versions = Versions::new(Time::ZERO, 16 << 20, &pages);
+        for time in 1..=20_000 {
+            versions.write(
+                &mut pages,
+                Extent { page: time % 2_000, start: 0, len: 8 },
+                &[1; 8],
+                None,
+                Time(time),
+            );
+        }
+        versions.set_readers(&Readers { horizon: Time(20_000), older: vec![Time::ZERO] }, 16 << 20, &pages);
+        assert_eq!(versions.images.len(), 2_000);
+        versions.set_readers(&Readers { horizon: Time(20_000), older: Vec::new() }, FOLLOWER_BYTES, &pages);
+        let bytes = versions.undos.capacity() * size_of::<Undo>()
+            + versions.images.capacity() * size_of::<Vec<Image>>();
+        assert!(bytes <= FOLLOWER_BYTES, "it keeps {bytes} bytes");
     }
 
     #[test]
