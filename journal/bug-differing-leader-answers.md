@@ -11,7 +11,7 @@
 
 **Fix.**
 1. Each voter logs the beginning and the end of a dispute (`Record::Dispute`), and states it again after each base.
-2. A dispute names its pages, and its digests leave out nothing of them. The leader first logs the commits that it has enacted early, which was the reason to leave bytes out.
+2. A dispute names its pages, and its digests leave out nothing of them. The leader first logs the commits that it has enacted early, which was the reason to leave bytes out, and [those of a former leader](bug-dispute-never-ends.md).
 3. The last digest of each pass covers the outcomes, their tags and salts, and the commits' times.
 4. The coordinator sends a checksum with each share. The home refuses a prepare that does not match, and the try runs again. Prepared writes keep a checksum in memory, and so do old versions. A node that finds a mismatch there stops, as for a page.
 

@@ -12,6 +12,9 @@ We first kept only its own room free, and let the others have the rest. That har
 
 **Why the rest is open.** A section gets its place only once the room is gone. So the next one waits for the next round, while the small ones share all the rest of that round's room.
 
+The section can also end in doubt. A leader votes by the room in its own log, while both followers' may be full. In a traced run, the leader of all six homes had the prepares on its disk within a millisecond. The followers took the first home's after 4.4 s
+and 5 s, each just as it had sealed a checkpoint, and had not come to the witness's when the 10 s were over. The try keeps its locks for that long.
+
 **Test.** `room::a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs`, in the simulator's suite. The open part: `room::a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full` demands five commits in 30 s, and is expected to fail.
 
 **Cost.** Where a log has been full for half a second, and for as long as it is nearly so, younger writers at that node also wait for that section's next try, for [0.5 to 2.5 s](bug-gone-from-the-line.md) if it never comes, and for up to 20 s if it keeps losing elsewhere.

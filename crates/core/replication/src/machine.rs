@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use holdfast_wire::View;
 use holdfast_wire::disk::Entry;
-use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
-use holdfast_wire::message::{Digest, Malformed, encode};
+use holdfast_wire::ids::{GroupId, NodeId, Position, Term, TryKey};
+use holdfast_wire::message::{Decision, Digest, Malformed, encode};
 use holdfast_wire::room::Quota;
 use holdfast_wire::space::{PageNo, Place};
 use holdfast_wire::status::ReplicaStatus;
@@ -83,6 +83,12 @@ pub trait StateMachine: Sized {
 
     /// Of some pages from this place on, and of the state that is not in pages. See [`Sample`](holdfast_wire::message::Sample).
     fn digest(&self, from: Place, disputed_until: Option<Place>) -> Digest;
+
+    /// The decisions that it has acted on as a leader, and that the log lacks.
+    fn early_decisions(&self) -> Vec<(TryKey, Decision)>;
+
+    /// It leads a group that is in dispute, and is to log these [`StateMachine::early_decisions`] of a follower.
+    fn adopt_decisions(&mut self, decisions: &[(TryKey, Decision)]);
 
     /// Replaces these pages by those of a machine that has applied exactly the same entries.
     fn take_pages(&mut self, other: &mut Self, pages: &[PageNo]);

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use holdfast_replication::{Leadership, Policy, StateMachine, StreamId, Streamed};
 use holdfast_wire::View;
 use holdfast_wire::chunk::{vital_bytes, vital_chunk};
-use holdfast_wire::ids::{GroupId, NodeId, Term};
-use holdfast_wire::message::{Digest, Malformed};
+use holdfast_wire::ids::{GroupId, NodeId, Term, TryKey};
+use holdfast_wire::message::{Decision, Digest, Malformed};
 use holdfast_wire::space::{PageNo, Place};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::{Now, Time};
@@ -164,6 +164,19 @@ impl StateMachine for Machine {
         match self {
             Machine::Root(root) => Digest { sum: xxh3_64(&root.save()), next: 0 },
             Machine::Home(home) => home.state.inspect(|state| state.digest(from, disputed_until)),
+        }
+    }
+
+    fn early_decisions(&self) -> Vec<(TryKey, Decision)> {
+        match self {
+            Machine::Root(_) => Vec::new(),
+            Machine::Home(home) => home.early_decisions(),
+        }
+    }
+
+    fn adopt_decisions(&mut self, decisions: &[(TryKey, Decision)]) {
+        if let Machine::Home(home) = self {
+            home.adopted.extend(decisions.iter().copied());
         }
     }
 

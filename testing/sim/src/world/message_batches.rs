@@ -13,12 +13,19 @@ fn message_in(body: &[u8]) -> Option<Message> {
 }
 
 /// The messages in a message batch that are for this node itself, with their senders.
-pub(super) fn arriving(message_batch: &MessageBatch, node: NodeId) -> impl Iterator<Item = (Peer, Message)> {
+pub(super) fn arriving(
+    message_batch: &MessageBatch,
+    sender: Peer,
+    node: NodeId,
+) -> impl Iterator<Item = (Peer, Message)> {
+    // A compute node does not label its envelopes with its name. Its gateway does.
+    let origin =
+        move |label: &Label| if matches!(sender, Peer::Compute(_)) { sender } else { label.from.peer() };
     let is_for_it = move |label: &Label| label.to.is_some_and(|to| to.peer() == Peer::Node(node));
     message_batch
         .envelopes()
         .filter(move |(label, _)| is_for_it(label))
-        .filter_map(|(label, body)| Some((label.from.peer(), message_in(body)?)))
+        .filter_map(move |(label, body)| Some((origin(&label), message_in(body)?)))
 }
 
 impl World {

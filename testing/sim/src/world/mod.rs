@@ -390,10 +390,11 @@ impl World {
                 Input::History(history) => later_history = Some(history),
                 Input::Packet(from, packet) => unpack(&packet, |message| {
                     match &message {
-                        Message::MessageBatch(message_batch) => message_batches::arriving(message_batch, id)
-                            .for_each(|(from, message)| {
+                        Message::MessageBatch(message_batch) => {
+                            message_batches::arriving(message_batch, from, id).for_each(|(from, message)| {
                                 self.wiretap.see_arrive(from, Peer::Node(id), &message, node.view())
-                            }),
+                            })
+                        }
                         _ => self.wiretap.see_arrive(from, Peer::Node(id), &message, node.view()),
                     }
                     node.handle_message(now, self.names.at(id, from), message);

@@ -113,13 +113,13 @@ impl Wiretap {
         }
     }
 
-    /// A node whose view is `view` is about to handle the message.
     /// The message that this one completes, if it is a piece.
     pub fn assemble(&mut self, from: Peer, to: Peer, message: &Message) -> Option<Message> {
         let Message::Piece(piece) = message else { return None };
         self.sent_pieces.entry(to).or_default().add(from, piece.clone(), Now::ZERO)
     }
 
+    /// A node whose view is `view` is about to handle the message.
     pub fn see_arrive(&mut self, from: Peer, to: Peer, message: &Message, view: &View) {
         if let Message::Piece(piece) = message
             && let Some(whole) =

@@ -1015,3 +1015,52 @@ fn nor_does_one_if_every_clock_stood_still() {
         assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
     });
 }
+
+/// The program's beats are lost, and it commits late. It may leave then. The root's leader is replaced once or twice before the fence.
+#[test]
+fn no_failover_of_the_root_shortens_the_notice() {
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+    enum Step {
+        Commit,
+        Leave,
+        FailOver,
+    }
+    let has_fenced = |world: &World| world.view().is_some_and(|view| view.is_fenced(EPOCH));
+    let mut prepares = 0;
+    for commits_ms in [0, 450, 700, 1_200, 2_000] {
+        for fails_ms in (0..2_800).step_by(460) {
+            for (leaves, fails_twice) in [(false, false), (false, true), (true, false), (true, true)] {
+                let mut steps = vec![(commits_ms, Step::Commit), (fails_ms, Step::FailOver)];
+                steps.extend(leaves.then_some((commits_ms + 40, Step::Leave)));
+                steps.extend(fails_twice.then_some((fails_ms + 900, Step::FailOver)));
+                steps.sort_unstable();
+                let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+                part_home_2_from_the_root(&mut world);
+                let is_beat = move |it: &Envelope| {
+                    it.from == a && matches!(it.message, Message::ToRoot(RootRequest::Beat(_)))
+                };
+                world.intercept(is_beat);
+                let began = world.now();
+                let until = |world: &World, at: Micros| (began + at).saturating_sub(world.now());
+                for &(ms, step) in &steps {
+                    if world.run_until(until(&world, ms * MILLI), has_fenced) {
+                        break;
+                    }
+                    match step {
+                        Step::Commit => commit_in_vain(&mut world, a, is_beat),
+                        Step::Leave => world.detach(a),
+                        Step::FailOver => {
+                            let leader = kill_root_leader(&mut world);
+                            world.start(leader);
+                        }
+                    }
+                }
+                // Each new leader grants a second of grace, after its election.
+                let bound = P3_BOUND + if fails_twice { 1_500 * MILLI } else { 0 };
+                assert!(world.run_until(until(&world, bound), has_fenced), "no fence after {steps:?}");
+                prepares += assert_all_too_late_at_the_fence(&mut world);
+            }
+        }
+    }
+    assert!(prepares >= 40, "only {prepares} prepares were sent");
+}

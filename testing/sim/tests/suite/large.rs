@@ -130,3 +130,20 @@ fn a_slot_that_moves_meanwhile_does_not_bring_its_bytes_along() {
     assert!(world.run_until(60 * SECOND, |world| world.view().unwrap().slots[62] == 1));
     assert_eq!(sum(&mut world, a), 0);
 }
+
+/// Their pieces have the same names, and come to the leader straight from the programs, whose gateway it is.
+#[test]
+fn large_prepares_of_several_programs_are_kept_apart_at_their_gateway() {
+    let mut setup = Setup::new(3, 1, 3);
+    setup.layout.cells = 1;
+    let mut world = World::new(setup, 1);
+    await_whole(&mut world);
+    let programs = [(); 9].map(|()| world.attach());
+    world.run_for(SECOND);
+    let jobs = Vec::from_iter((0..).zip(programs).map(|(nth, peer)| {
+        world.spawn(peer, async move |program| {
+            run(&program, Mode::Writing, async |it| it.write(nth << 20, &vec![1; 128 << 10])).await
+        })
+    }));
+    jobs.into_iter().for_each(|job| assert_eq!(world.finish(job), Ok(())));
+}

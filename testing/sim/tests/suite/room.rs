@@ -431,7 +431,7 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
         Ok(())
     });
     let result = world.run_until(30 * SECOND, |_| large.is_done()).then(|| world.finish(large));
-    // A vote that waits for a full log until the timeout leaves the try in doubt. That is the same bug.
+    // A vote that waits for the followers' full logs until the timeout leaves the try in doubt. That is the same bug.
     assert!(matches!(result, None | Some(Ok(()) | Err(Failure::Unknown))), "{result:?}");
     let is_done = result == Some(Ok(()));
     holdfast_known::known_issue("large-try-loses-on-full-disk", "has not committed", || {

@@ -94,6 +94,11 @@ impl Comparison {
         self.is_borrowed
     }
 
+    /// Whether this is the sample under way. Only a replica that has applied the leader's log up to it answers.
+    pub fn awaits(&self, sample: Sample) -> bool {
+        self.round.as_ref().is_some_and(|(asked, _)| *asked == sample)
+    }
+
     pub fn tally(&self) -> Comparisons {
         Comparisons { passes: self.passes, is_disputed: self.dispute.is_some() }
     }
@@ -223,7 +228,7 @@ impl Comparison {
             // Once it compares, it knows better than a follower that may have missed the dispute's end.
             CompareMessage::Disputed(_) if self.round.is_some() => {}
             CompareMessage::Disputed(dispute) => self.dispute = Some(dispute),
-            CompareMessage::Answer { sample, digest, is_borrowed } => {
+            CompareMessage::Answer { sample, digest, is_borrowed, .. } => {
                 self.note_answer(from, sample, Answer { digest, is_borrowed })
             }
             CompareMessage::Outvoted(sample) if self.answered.is_some_and(|(it, _)| it == sample) => {
@@ -286,7 +291,10 @@ impl Comparison {
             if leader == core.me {
                 self.note_answer(leader, sample, Answer { digest, is_borrowed });
             } else {
-                self.outbox.insert(leader, CompareMessage::Answer { sample, digest, is_borrowed });
+                let early_decisions =
+                    sample.disputed_until.map_or_else(Vec::new, |_| machine.early_decisions());
+                self.outbox
+                    .insert(leader, CompareMessage::Answer { sample, digest, is_borrowed, early_decisions });
             }
         }
     }

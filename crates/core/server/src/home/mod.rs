@@ -31,8 +31,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use holdfast_replication::{CommandBatch, Leadership};
 use holdfast_wire::identity::generation;
-use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer, Term};
-use holdfast_wire::message::{Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse};
+use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer, Term, TryKey};
+use holdfast_wire::message::{Decision, Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::Now;
 
@@ -49,6 +49,8 @@ pub(crate) struct Home {
     id: HomeId,
     pub state: SharedState,
     role: Role,
+    /// In a dispute, the followers' early decisions that are still to be logged.
+    pub adopted: BTreeMap<TryKey, Decision>,
 }
 
 enum Role {
@@ -63,7 +65,7 @@ impl Home {
         let mut state = State::new(id, cx.shared.config.layout.homes);
         state.pages.graveyard = cx.shared.graveyard.clone();
         state.pages.fit_streams_to(cx.shared.config.memory_budget_bytes);
-        Home { id, state: SharedState::new(state), role: Role::Follower }
+        Home { id, state: SharedState::new(state), role: Role::Follower, adopted: BTreeMap::new() }
     }
 
     /// See [`pages`].
@@ -99,6 +101,7 @@ impl Home {
     }
 
     pub fn lead(&mut self, term: Term, cx: &mut Host) {
+        self.adopted.clear();
         self.role = Role::Elected(term, Box::new(StampAsk::new(self.state.get().books.ceiling.time(), cx)));
     }
 
@@ -192,10 +195,18 @@ impl Home {
         }
     }
 
-    /// It leads a home that is in dispute. Commits that only it has enacted would make it differ from the others for good.
+    pub fn early_decisions(&self) -> Vec<(TryKey, Decision)> {
+        let mut enacted = self.state.inspect(|state| {
+            Vec::from_iter(state.prepared.iter().filter_map(|(&key, it)| Some((key, it.enacted.early()?))))
+        });
+        enacted.sort_unstable_by_key(|&(key, _)| key);
+        enacted
+    }
+
+    /// It leads a home that is in dispute. Commits that only one replica has enacted would make it differ from the others for good.
     fn log_early_decisions(&mut self, leadership: &Leadership) -> Vec<Bytes> {
-        let prepared = self.state.get().prepared.iter();
-        let enacted = BTreeMap::from_iter(prepared.filter_map(|(&key, it)| Some((key, it.enacted.early()?))));
+        let mut enacted = std::mem::take(&mut self.adopted);
+        enacted.extend(self.early_decisions());
         let mut batch = CommandBatch::default();
         enacted.into_iter().for_each(|(key, decision)| _ = batch.push(&<Command>::Decide(key, decision)));
         batch.take(leadership)

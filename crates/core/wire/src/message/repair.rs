@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Decision;
 use crate::disk::{Dispute, Entry, Members, Outline};
-use crate::ids::{Position, Term};
+use crate::ids::{Position, Term, TryKey};
 use crate::space::{PageNo, Place};
 
 /// What these say is true of the group's history whoever hears it, so they may be late, repeated, or meant for an earlier incarnation.
@@ -88,7 +89,7 @@ pub enum StatePart {
 }
 
 /// How a group's replicas compare their contents, so that one whose memory has gone wrong is found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CompareMessage {
     /// From the leader: make a digest once you have applied exactly that entry.
     Ask {
@@ -105,6 +106,8 @@ pub enum CompareMessage {
         digest: Digest,
         /// The state came from another replica, and may share its mistakes.
         is_borrowed: bool,
+        /// In a dispute, those that it has acted on as a leader, and that the log lacks. It differs from the others until they are logged.
+        early_decisions: Vec<(TryKey, Decision)>,
     },
     /// From the leader: a majority of the voters agree on another digest than yours.
     Outvoted(Sample),

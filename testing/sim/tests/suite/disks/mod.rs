@@ -10,7 +10,7 @@ use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
 use holdfast_wire::identity::generation;
-use holdfast_wire::message::{CompareMessage, RepairMessage, ReplicaBody};
+use holdfast_wire::message::{CompareMessage, HomeRequest, RepairMessage, ReplicaBody};
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::view::forcing::Survivor;
@@ -1916,4 +1916,47 @@ fn an_earlier_log_does_not_pass_for_the_last_while_the_disk_refuses_that() {
         }
         scene.assert_all_served();
     }
+}
+
+/// A stand-in leader has made a commit's writes, and falls asleep before the others have the decision. They fall out before they can settle
+/// the try. It does not lead again, so it cannot log the decision.
+#[test]
+fn a_dispute_ends_though_the_third_replica_is_a_commit_ahead_of_the_log() {
+    let mut scene = Scene::with(Setup::new(6, 2, 3));
+    scene.world.pause(Peer::Node(0));
+    scene.world.run_for(SECOND);
+    scene.world.resume(Peer::Node(0));
+    scene.world.run_for(300 * MILLI);
+    scene.commit_to_all();
+    let ahead = scene.world.leader(HOME).filter(|&leader| leader != 0).unwrap();
+    let wrong = 3 - ahead;
+    scene.commit_wrongly_at(&[wrong]);
+    scene.world.dismiss_oracle();
+    let commit = scene.commits.len() - 1;
+    scene.world.run_for(20 * MILLI);
+
+    let is_decision = |it: &Envelope| matches!(it.message, Message::ToHome(0, HomeRequest::Decide(..)));
+    scene.world.intercept(move |it| is_decision(it) || is_settling(it));
+    scene.world.perform(scene.peer, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [place(commit, 0) + 64, Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
+        assert_eq!(attempt.commit().await, Ok(()));
+    });
+    scene.world.run_for(60 * MILLI);
+    let decision = scene.world.intercepted().iter().find(|it| is_decision(it)).unwrap().clone();
+    assert_eq!(decision.to, Peer::Node(ahead));
+    scene.world.intercept(move |it| is_decision(it) || is_settling(it) || it.from == Peer::Node(ahead));
+    scene.world.deliver(&decision);
+    scene.world.run_for(5 * MILLI);
+    scene.world.pause(Peer::Node(ahead));
+    scene.world.run_for(10 * SECOND);
+    for replica in [0, wrong].map(|node| scene.replica(node)) {
+        assert!(replica.comparisons.is_disputed && replica.prepared == 1);
+    }
+
+    scene.world.stop_intercepting();
+    scene.world.resume(Peer::Node(ahead));
+    scene.world.run_for(30 * SECOND);
+    assert_eq!(scene.outvoted(), Vec::from_iter((0..6).map(|node| u64::from(node == wrong))));
+    assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
 }
