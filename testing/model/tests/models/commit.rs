@@ -68,6 +68,8 @@ fn larger_scopes_hold() {
     holds(Scope { elections: 2, ..FORGETTING }, 8);
     holds(Scope { elections: 2, ..FENCING }, 8);
     holds(Scope { asked_marks: 2, ..FORGETTING }, 8);
+    holds(Scope { homes: 3, ..VOTING_LAST }, 8);
+    holds(Scope { elections: 2, forgetting: true, ..VOTING_LAST }, 8);
 }
 
 #[test]
