@@ -18,6 +18,19 @@ The loss was not split among the fixes. Four of them lie on every section's path
 - a [checksum](bug-rotten-memory.md) over each KiB that is read or written in memory;
 - a second pass over each record on the wire, for [its nonce](bug-copy-reuses-nonces.md).
 
+### With the second batch of fixes
+`b30b8ef7` and `0356e7de` ran in turn in the same way, as the sitting `cost-of-fixes-2`. The machine was less steady, so the ratios are rough. Again the second readings' changes came later, and were not timed.
+
+| workload | sections a second before | after | ratio | median section | p99 |
+|---|---|---|---|---|---|
+| `rewrite` | 55,500 (49,900 to 67,400) | 43,200 (38,900 to 46,600) | 0.78 | 9.9 to 12.5 ms | 28 to 40 ms |
+| `rewrite`, offered 1,000 a second | | | | 2.0 to 3.0 ms | 3.9 to 6.7 ms |
+| `rewrite --whole-pages` | 6,200 (6,200 to 6,900) | 4,300 (3,900 to 5,300) | 0.69 | 100 to 131 ms | 153 to 428 ms |
+| `trees` | 12,600 (12,200 to 17,100) | 9,500 (8,800 to 10,700) | 0.75 | 17.7 to 25.1 ms | 47 to 55 ms |
+| `queues --calls` | 33,000 (31,800 to 37,500) | 19,400 (16,300 to 19,400) | 0.59 | 20.0 to 27.9 ms | 45 to 106 ms |
+
+So `rewrite` and `trees` lost nothing more that these runs can show. Calls did, from 0.80 to 0.59. The likely cause is that a batch's calls must now [share a home, which votes last](bug-batched-doubt.md). `--whole-pages` had not been timed before; its prepares now leave [in pieces](bug-fenced-by-own-write.md).
+
 ## New waits
 - With one member of three dead, a second one's restart waits for the first, or for `holdfast give-up`. This gives up promise D30 on purpose: keeping it [lost writes](bug-two-old-disks.md).
 - When most of a group restarts beside [an empty disk](bug-old-and-empty.md), or one that has lost the record of its log's end, the group waits for `give-up`.
@@ -25,6 +38,11 @@ The loss was not split among the fixes. Four of them lie on every section's path
 - A lost group takes a whole [salvage](bug-discarded-serve.md) and a restore into a new cluster.
 - A home whose replicas are [in dispute](bug-disputed-reads.md) serves nobody, and one flipped bit in a page stops its node.
 - A home's writers are held back after they have [outrun a copy](bug-endless-copy.md).
+- A node that has [slept for over 3 s](bug-sleeper-vouches.md) does not vouch beside an empty disk, so their group waits for `give-up`.
+- Every fence has [2.25 s of notice](bug-late-fenced-write.md). A program that leaves stays in `status` for that long, and a `fence_ms` below 3,000 is refused.
+- Large sections are [much slower over late links](bug-late-link-cold-windows.md), and one that has starved for a minute [may hold up the others](bug-limping-program-starves.md).
+- A planned change of leader [waits for long readers](bug-reader-loses-at-hand-over.md), for up to a minute.
+- No program attaches while [past outcomes](bug-ended-epochs-grow.md) fill a node, and one that is [fenced very often](bug-fenced-too-often.md) stays out.
 
 ## Formats
-The wire is version 37, the disk format 18, the cluster file 3, backups 3, and the collections' layout 2. Data from before is carried over by a backup with the former version, and a restore into a new cluster.
+The wire is version 38, the disk format 19 (a directory of 18 is read, and there is no way back), the cluster file 3, backups 3, and the collections' layout 2. Data from `b30b8ef7` is carried over by a backup with the former version, and a restore into a new cluster.
