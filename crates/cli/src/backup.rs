@@ -60,6 +60,9 @@ pub struct RestoreArgs {
     /// Only check the file, and say how large a space it needs
     #[arg(long)]
     check: bool,
+    // Off by default. It admits a salvaged backup; there is no gain to measure. It is off because such a backup may hold
+    // half a section. Give it when there is no better backup, and check the data afterwards. See
+    // journal/bug-forced-half-section.md.
     /// Take a backup that was salvaged with `holdfast force`, knowing that committed sections may be lost, in whole or in part
     #[arg(long)]
     accept_loss: bool,

@@ -36,9 +36,16 @@ pub struct Args {
     /// Copies of each home. 3 survive one failure, 5 survive two
     #[arg(long, default_value_t = 3)]
     replicas: u32,
+    // Off by default, since only the operator knows what fails together. With it, the loss of a rack takes one replica of
+    // each group: 1,000 simulated machines lost one domain of 32, and the slowest section took 0.66 s. No run without
+    // domains was compared. Give it wherever machines share power or a switch. See journal/cells.md.
     /// Each node's failure domain (a rack, a zone), in the order of --nodes. Replicas spread over them
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     domains: Vec<String>,
+    // Off below 48 nodes. Cells fill packets: with 200 compute nodes on 12 homes, one cell served 24,996 sections a second
+    // with a p99 of 74 ms, against 20,446 and 2,097 ms. They are off in small clusters because each hop adds delay: on 16
+    // simulated machines the median rose from 10 to 17 ms. Turn them on for hundreds of compute nodes, with `--cells 1` on a
+    // dozen machines. See journal/cells.md.
     /// Group the machines into this many cells, which carry each other's messages in full packets; 0 links every pair
     /// of processes directly [default: 0 below 48 nodes, else about the square root of the number of machines,
     /// or above 128 the cube root]

@@ -61,6 +61,8 @@ pub struct Args {
     /// Return once it is healthy, and leave it running until `holdfast down`
     #[arg(long)]
     detach: bool,
+    // Off by default, since a local cluster should heal as one under systemd does. It keeps a killed node down, so turn it
+    // on to watch a cluster run without one. There is no gain to measure, and no journal entry.
     /// Leave a node that dies down, instead of starting it again after 2 s
     #[arg(long)]
     no_restart: bool,

@@ -21,15 +21,27 @@ pub struct Options {
     pub lanes: usize,
     /// Another lane is started once each has this many open sections. `HOLDFAST_SECTIONS_PER_LANE`.
     pub sections_per_lane: usize,
+    // No fixed limit by default. One can shorten the tail of a steady load: with 4,096 threads, 128 gave 33,100 sections a
+    // second and a slowest of 279 ms, against 35,200 and 374 ms for a limit that adapts. It is off because no number suits
+    // every load: on very hot data 256 gave 6,500 a second, against over 10,000. Set it only after measuring your own load.
+    // See journal/contention.md.
     /// For each lane: writing sections beyond this many wait their turn. With None, the limit follows how often tries
     /// conflict. `HOLDFAST_TRIES_IN_FLIGHT`.
     pub tries_in_flight: Option<usize>,
     /// The bound on the cache of pages and lines. `HOLDFAST_CACHE_MIB`.
     pub cache_mib: usize,
+    // `always` is off by default. Reports from followers took the median commit call from 4.6-5.0 ms to 3.8-4.3 ms between
+    // machines, at 300 sections a second, and the default already asks for them under such a light load. They cost three
+    // more messages for each home, and under heavy load no gain was measured. Turn it on where round trips are long and
+    // packets are cheap. `never` saves those messages; that gain was not measured either. See journal/follower-reports.md.
     /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
     pub direct: Direct,
+    // Off by default. It tells where a slow section waited: its first run showed the cause of calls of 12 s. It is off
+    // because every section must then record its waits; that cost was not measured. Turn it on to trace slow sections or
+    // calls. See journal/executor.md.
     /// A section or a call that takes this long is described on standard error, wait by wait. `HOLDFAST_LOG_SLOW_MS`.
     pub log_slow: Option<Duration>,
+    // The cap is off by default: see `ClaimBound::cap` for why, and journal/bug-slow-body-holds-others.md.
     /// How long a retry may keep other sections waiting: at first (`HOLDFAST_CLAIM_MS`), and at most, when it has doubled
     /// after each loss (`HOLDFAST_MAX_CLAIM_MS`).
     pub claim_bound: ClaimBound,

@@ -54,9 +54,14 @@ pub struct Args {
     /// Names the data. A check needs every record that was ever made under the name
     #[arg(long, default_value = DEFAULT_NAME)]
     name: String,
+    // Off by default, since it adds a flush to each commit; that cost was not measured. It keeps the record whole through a
+    // power loss, without which the check could blame the cluster. Turn it on where the recorder's own machine is reset. No
+    // journal entry weighs it.
     /// Flush the record before each commit. Needed if DIR may lose power
     #[arg(long)]
     sync: bool,
+    // Off by default, since different machines' monotonic clocks cannot be compared. It keeps a step of the time of day out
+    // of the record, so turn it on when all recorders share a machine. There is no gain to measure, and no journal entry.
     /// Take times from this machine's monotonic clock, not the time of day. For recorders on one machine only
     #[arg(long)]
     machine_clock: bool,
