@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, 16 threads took numbers from a counter by calls. A section that wrote 256 KiB and added to that counter lost for 10 s.
 
+**Found by.** The review of `b30b8ef7`, as the case `add-beside-calls`.
+
 **Cause.** A section claimed the lines that it only adds to after 24 losses. A small one has those in a second, but a large one backs off for longer.
 
 **Fix.** It also claims them once it has lost on adds twice, and has been losing for 600 ms.

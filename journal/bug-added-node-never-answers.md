@@ -2,6 +2,8 @@
 
 **How it showed.** In `--upheavals` seed 80301241, node 12 is added to a cluster with cells, and a tenth of a second later all nodes restart. The root had no leader to the end of the run. No write was lost.
 
+**Found by.** A sweep of the simulator.
+
 **Cause.** Since [former-three](bug-former-three.md) the root's recovery needs more than half of the nodes that are not its members, here node 12 alone. Other members had noted that node and the candidate had not. Their accounts told it how many nodes there were, but not where, so its probes went nowhere.
 Without cells the new node's own reports open a connection to the candidate, which hid this.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After a power loss no data volume mounted. The nodes started with their usual line, `status` said `HEALTHY`, and saved data read 0.
 
+**Found by.** The review of `b30b8ef7`, as the case `all-empty`. The project's earlier records had a form of it (L11).
+
 **Cause.** All that said that the cluster had been founded was in the nodes' directories. With every one empty, the start looked exactly like the first.
 
 **Fix.** Each node keeps a marker outside its directory, beside the cluster file, from the moment that it learns of the founding and before it sends anything more. A node that has a

@@ -2,6 +2,8 @@
 
 **How it showed.** In two seeds of `--histories`.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H2.
+
 **Cause.** It bound itself to the former history, just before the forced one took over.
 
 **Fix.** A cluster is no longer forced on: see [discarded-serve](bug-discarded-serve.md). A salvage has a new secret, so no earlier process or program meets it. If its own processes are made to meet this, it costs only that salvage, which is begun again.

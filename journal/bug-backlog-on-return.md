@@ -2,6 +2,8 @@
 
 **How it showed.** On 64 slow machines, one came back after a cut of 10 s, and [reads at all homes waited](timetable.md#the-code-itself-on-fleet).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T2.
+
 **Cause.** Each leader put its whole backlog on the link at once, ahead of heartbeats and envelopes.
 
 **Fix.** A follower that is far behind has four appends in flight at most. That had only been simulated. It has now run on real processes, nine nodes in three cells under load, with a node dead for 25 and 30 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a home was forced on, `restore --check` called the backup whole, and `restore` failed with "there is no room for the block".
 
+**Found by.** The review of `b30b8ef7`, as the case `backup-after-force`.
+
 **Cause.** The forced home still had blocks that were freed, and another home had those that took their place. The backup listed both.
 
 **Fix.** Blocks that overlap become one, both when a backup is taken and when it is read. A backup of format 2 that has such blocks counts as salvaged.

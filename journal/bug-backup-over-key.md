@@ -2,6 +2,8 @@
 
 **How it showed.** `holdfast backup --out cluster.toml` succeeded, and the only key to the data was gone.
 
+**Found by.** The review of `b30b8ef7`, as the case `backup-over-key`.
+
 **Cause.** The command replaced any plain file.
 
 **Fix.** It replaces only a file that starts as a backup does, or an empty one, and looks before it attaches.

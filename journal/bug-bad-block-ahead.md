@@ -2,6 +2,8 @@
 
 **How it showed.** All nodes were killed. Two disks each refused one block in the unused part of the last segment. The group stayed `LOST`, with every write intact. This is also the row unreadable-end-on-majority.
 
+**Found by.** The review of `b30b8ef7`, as the case `bad-block-ahead`. The project's earlier records had a form of it (H4).
+
 **Cause.** A refused block behind an unmarked end might have hidden a frame, so the end counted as unknown.
 
 **Fix.** [The end record](bug-last-frame.md) shows that nothing behind it was reported. The start zeroes such blocks, and the scrubber no longer searches ahead of the log.

@@ -2,6 +2,8 @@
 
 **How it showed.** Some calls counted in a line of home 0, and others in a line of home 1. Home 1 lost its majority. The calls at home 0 stopped, and its line could not be read.
 
+**Found by.** The review of `b30b8ef7`, as the case `batched-doubt`.
+
 **Cause.** One executor ran both kinds, and put them in one batch. That was in doubt at home 1, and so kept its locks at home 0.
 
 **Fix.** At first a batch took only calls that needed the very same homes. With hundreds of such sets a call would have waited for seconds with no fault, so an executor that was behind mixed them again, and the bug was back.

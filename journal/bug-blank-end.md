@@ -2,6 +2,8 @@
 
 **How it showed.** Two of three nodes took 100 commits, and stopped. The ends of both logs then read as zeros. The cluster came back `HEALTHY` with 50 of them. The row overwritten-end-passes-for-old is the same, with refused blocks behind the zeros.
 
+**Found by.** The review of `b30b8ef7`, as the case `blank-end`. The project's earlier records had a form of it (L18).
+
 **Cause.** Zeros are what a segment has before it is written, and nothing outside the log said how far it had been written since the last start.
 
 **Fix.** [The end record](bug-last-frame.md) says so. It has the catalogue too, so the replica knows which entries it lacks, and takes them from any peer that has them.

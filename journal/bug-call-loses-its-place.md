@@ -4,6 +4,8 @@
 In each, a process's first call had waited for about 0.7 s among plain sections when its executor's sessions ended. Then it needed up to 0.7 s more.
 All four have cells whose nodes can afford few packets, so a round trip takes 5 to 40 ms. There a change of the executor's gateway is enough to end its sessions.
 
+**Found by.** A sweep of the simulator.
+
 **Cause.** A call got its age when it reached an executor. So each time that it was handed out again it was younger than all the sections that had come meanwhile, and waited for them. A plain section keeps its age through any fault.
 
 **Fix.** A caller that sends a call again says what time it knew at first (`Call::born`), and the executor gives the call that age. A call that is sent only once is treated as before.

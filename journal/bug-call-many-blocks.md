@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, a call at a busy line that allocated 80 KiB took 6 s, each time.
 
+**Found by.** The review of `b30b8ef7`, as the case `call-many-blocks`.
+
 **Cause.** An executor keeps less room in stock than the call needed. It postponed the call, 1,024 times, before it declined it.
 
 **Fix.** A call that has begun, and has then waited half a second for room, is declined, and runs in its caller.

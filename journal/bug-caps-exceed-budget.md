@@ -4,6 +4,8 @@
 
 **How it showed.** By reading. Each home let 256 MiB of calls wait, and a node 192 MiB of outgoing messages, whatever its limit. With a budget of 1 MiB, a leader held 20 MiB of calls.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H10.
+
 **Cause.** Each queue has a cap of its own, and nothing adds them up.
 
 **Fix, as far as it goes.** Both caps now follow the budget: all homes' calls take one budget, and at least 4 MiB each, and messages take three quarters of it, and at least 24 MiB. A node that the system refuses memory [exits with a message](bug-start-exceeds-memory.md), and starts again.

@@ -2,6 +2,8 @@
 
 **How it showed.** It was a known miss that no run had shown, until the case `hedged-copies` did.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A1.
+
 **Cause.** Copies counted their requests alike.
 
 **Fix.** Random bits in each request's id: see [hedged-copies](bug-hedged-copies.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** In the case `copy-reuses-nonces` a program is snapshotted, and both it and a copy go on sending. From their records a stranger on the path worked out AES-GCM's authentication key, and altered a write.
 
+**Found by.** The review of `b30b8ef7`, as the case `copy-reuses-nonces`.
+
 **Cause.** TLS takes a record's number for its nonce, and a snapshot copies the number with the key. Reading the record layer for siblings found a second hole that needs no cryptanalysis: frames take no notice of records, so a stranger could pass on record *n* of one copy and record *n* + 1 of the other, and the node would take a message made of both.
 
 **Fix.** A record carries its nonce, which is a keyed hash of the record's text and of the last tag ([wire-format.md](../docs/reference/wire-format.md#1-tls)). Random nonces would have rested on the kernel's generator, which a snapshot may copy too. Each record also authenticates the tag before it. The listener's first record stays TLS's own and holds only the wire version, so that releases still refuse each other by name. The handshake is safe to copy: all that a copy seals in it follows from the transcript, since Ed25519's signatures are deterministic, and a listener's fresh share gives each new connection other keys.

@@ -2,6 +2,8 @@
 
 **How it showed.** A procedure crashes each process that runs it. It should kill two executors at most. If its witness failed over meanwhile, it could kill two more.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H17.
+
 **Cause.** The witness's leader counted a call's lost executors in its memory. And it did not count one that it had just superseded, which is common while the executors open their sessions with a new leader.
 
 **Fix.** The caller carries the count, and sends it with the call. After an executor's death the leader holds the call back, until the caller has heard of that and sent it again. A caller whose route has changed adds one,

@@ -2,6 +2,8 @@
 
 **How it showed.** In a simulated mix of calls and sections on a few lines, with no fault, everything stood still for some 250 ms, about once in two seconds. Every answer was right. Calls that waited behind it counted as stuck, as in [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md).
 
+**Found by.** Not recorded. It showed in the simulator.
+
 **Cause.** A turn that has come holds up older first tries too. That makes no circle as long as a section that waits behind an older one is queued, and gives up its turns. But the home looked at that only when it tried the read, and it tries only the reads at the front. So a read was not queued if the older section came after it, or if the line was locked when it came.
 
 **Fix.** At each tick the home looks again at the reads that wait and are not queued.

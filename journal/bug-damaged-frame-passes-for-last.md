@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. If each later frame had lost its signature and the headers of its first cells, a damaged frame passed for torn. If it began a term, a rival log could win.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L19.
+
 **Cause.** Only the later frames showed that a frame had been flushed.
 
 **Fix.** [The end record](bug-last-frame.md) shows it, whatever has befallen them.

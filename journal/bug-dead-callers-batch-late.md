@@ -2,6 +2,8 @@
 
 **How it showed.** It was found by reading, and has now been staged. A caller dies. One home of its batch sleeps, hears nothing from the root, and gets the prepare 5 s later. It accepted it.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A10.
+
 **Cause.** A home holds an old prepare until its coordinator shows that it lives. A batch's coordinator is the executor, which did live.
 
 **Fix.** A home refuses a batch whose echo is not young (`Leader::validate`). And a batch is sent only under a stamp that [spares](bug-late-fenced-write.md) all its callers, so no home accepts it after a caller's fence.

@@ -7,6 +7,8 @@
 3. Replicas that differed in an outcome were never found.
 4. A bit that flipped in a prepare, on its way or while it waited for its decision, or in an old version, was saved or served.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A4.
+
 **Cause.** A dispute was kept in memory. Digests left out outcomes, and the bytes of prepared tries. Only pages and entries had checksums.
 
 **Fix.**

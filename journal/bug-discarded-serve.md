@@ -2,6 +2,8 @@
 
 **How it showed.** Two of three disks were missing, and the cluster was forced on from the third. That node went down, the two disks turned up, and they acknowledged a write. When the third returned, the write was gone. This is also the row former-root-returns.
 
+**Found by.** The review of `b30b8ef7`, as the case `discarded-serve`. The project's earlier records had a form of it (L25).
+
 **Cause.** `force` forked the real cluster's logs, and both sides could take writes. Neither side can know of the other while they are apart, so one side's writes had to go. Each of a dozen readings of `force` found another way to the same end.
 
 **Fix.** The real cluster is never forced on.

@@ -2,6 +2,8 @@
 
 **How it showed.** `holdfast up` ran in a container whose folder was shared with the host. `holdfast down` on the host killed another process, and then hung.
 
+**Found by.** The review of `b30b8ef7`, as the case `down-wrong-pid`.
+
 **Cause.** It signalled the number in `up.pid`, which means something only in the container.
 
 **Fix.** `down` sends no signal. It empties the file, which `up` looks at twenty times a second, and waits for the lock for a minute at most.

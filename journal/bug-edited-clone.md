@@ -2,6 +2,8 @@
 
 **How it showed.** The directories and the cluster file were copied to other machines for a test, and the file's addresses edited. The copies dialled the real cluster, whose nodes exited as replaced. Once a program read half of a section.
 
+**Found by.** The review of `b30b8ef7`, as the case `edited-clone`.
+
 **Cause.** The file's id sealed only how many nodes there are, and the first placement. The root's view remembers the addresses and has the last word, so the copies went to the real nodes, with the real secret.
 
 **Fix.** The id seals each first node's address and domain, and a checksum in the file seals the added nodes. Whoever loads an edited file refuses it. Copies under the unedited file are refused too, [for their address](bug-started-elsewhere.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** Each witness keeps 3 bytes for good for each program that it has served, and 100 for each that crashed. That counts as data, so new pages were refused in time. But nothing refused a program, so the nodes would have run out of memory in the end.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H9.
+
 **Cause.** A program that is cut off looks like a dead one, and is promised its answer however late it comes back. So a bounded witness must forget an answer or turn programs away.
 
 **Fix.** It turns them away. A node whose outcomes take an eighth of its memory for data, and which is a sixteenth past its limit, says so in its reports. The root then gives no epoch while it hears that node, and `status` says why. The sixteenth lets programs come and free pages after the node is full. No answer is dropped, and asking for one needs no epoch.

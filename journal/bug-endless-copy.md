@@ -2,6 +2,8 @@
 
 **How it showed.** A program set one word in each of four million records, once a second. A node that came back with an empty disk began copy after copy, and caught up only when the program had ended. Checkpoints starved in the same way.
 
+**Found by.** The review of `b30b8ef7`, as the case `endless-copy`.
+
 **Cause.** A stream gives up when it has gathered too many patches, and one such section makes more than that. It was begun again under the same load. A copy that did end could be wasted too, if the entries behind it were trimmed before the follower had loaded it. Nothing reported either.
 
 **Fix.** Each such failure makes the home's leader hold its writers back for the next attempt, to an eighth of the last rate, until the checkpoint is written or the follower has caught up. A follower reports its own checkpoints' failures with each message. `status` names the step, the count and the cause, also for a file that does not fit on the disk. The bound on patches now follows the memory budget.

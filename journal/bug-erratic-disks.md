@@ -2,6 +2,8 @@
 
 **How it shows.** When every disk stalls for half of the time, sections that share a line take 2 to 3 s. So they do if all disks stall once for 0.8 s while every flush takes 0.2 s (`hiccup-on-slow-disk`).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T11.
+
 **Cause.** They commit in turn, and each may meet another stall.
 
 **Why it is open.** No design can keep the bound here. A write must be flushed before another section sees it, and a section must see the last write of its line before it makes its own. So n sections on one line need n flushes, one after another.

@@ -2,6 +2,8 @@
 
 **How it shows.** Node 2 is away while nodes 0 and 1 confirm a write. Both come back with disks from before that write, and node 2 with its own. The group goes on, and the write is gone. The list of known faults has this as `two-old-disks`, which is also the name of [a case that is fixed](bug-two-old-disks.md).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L6.
+
 **Cause.** No disk has the write, or any sign of it.
 
 **Why no fix can exist.** Take a second run, in which all lose power at the moment when the two copies were made. The three nodes start with the same bytes, and hear the same from each other. Nothing was lost in that run, and a cluster must come back from a power loss by itself.

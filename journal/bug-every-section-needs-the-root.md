@@ -2,6 +2,8 @@
 
 **How it shows.** Sections are refused although every home that they touch has its majority.
 
+**Found by.** The project's earlier records: the guarantees of `b30b8ef7` named it as a limit.
+
 **Cause.** Every section takes a stamp from the root, which is what orders it in real time.
 
 **Why it is open.** It is the design. No fix has been tried in this round.

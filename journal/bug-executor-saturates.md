@@ -2,6 +2,8 @@
 
 **How it showed.** On 64 machines, calls took up to 11 s once the executor was at its limit. In the simulator, 3,000 calls of 1 ms each came at once, and the last took 3.05 s.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T3.
+
 **Cause.** One thread runs all the busy calls, and nothing limited the wait for it.
 
 **Fix.** A call that has waited a second for its turn is declined, and runs in its caller, if at most 32 calls are about its address. Spread over 500 lines, those calls now end within 1.05 s.

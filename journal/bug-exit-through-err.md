@@ -2,6 +2,8 @@
 
 **How it showed.** A second thread left by `err` or `error`, and a function's static object was destroyed under a procedure, whose result was saved.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A13.
+
 **Cause.** See [exit-under-call](bug-exit-under-call.md).
 
 **Fix.** The same.

@@ -2,6 +2,8 @@
 
 **How it showed.** A section that took over 3 s to send, such as 16 MiB at 20 Mbit/s, got its own program fenced, in every try. It never committed, and nothing of it appeared.
 
+**Found by.** The review of `b30b8ef7`, as the case `fenced-by-own-write`. The project's earlier records had a form of it (H14).
+
 **Cause.** The coordinator handed all its prepares to the transport at once. Its beats queued behind them: in the outbox, the socket's buffer and the network.
 
 **Fix.** Bulk stays in the coordinator (`backlog.rs`), and leaves in pieces that the node acknowledges. A window keeps the queue on the way at about 100 ms. Messages to one node keep their order, except that

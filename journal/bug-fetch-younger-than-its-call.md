@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, a line that calls and plain sections share stood idle for 0.2, 0.4, 0.8 s and more, and calls took over 2 s. Every answer was right.
 
+**Found by.** The check of the promises, on real processes, had a miss of the 2 s whose likely cause this is. The cause was staged in the simulator.
+
 **Cause.** A call keeps the lines that it has gathered from younger sections. That is safe only if its next fetch is as old as the call, and so waits behind none of them. In two cases it was younger:
 
 - After a batch has lost, the executor asks for the line that the refusal named, with a new age. A call that then missed the line urged the fetch only if a younger *call* had asked for it, and none had.

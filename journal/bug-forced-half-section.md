@@ -2,6 +2,8 @@
 
 **How it showed.** A section wrote to two homes. One was forced on from a replica that had missed it, and programs were shown the other half. This is also the row half-sections-after-force.
 
+**Found by.** The review of `b30b8ef7`, as the case `forced-half-section`. The project's earlier records had a form of it (A7).
+
 **Cause.** The half is on no disk that is left, and the forced cluster served programs as if nothing were missing.
 
 **Fix.** The cluster waits for its disks. A salvaged backup may still hold half a section, which nothing can mend, so it is marked, and goes only into a new cluster and only with `--accept-loss`. See [discarded-serve](bug-discarded-serve.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** In one seed of `--forces`, which left a home with no leader.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H3.
+
 **Cause.** A forced root's versions leap. The survivor had been registered by a former history's disks, at a low version. It was then forced on from a later history's view, which listed its earlier process at a high one, and it took that for its successor.
 
 **Fix.** A cluster is no longer forced on: see [discarded-serve](bug-discarded-serve.md). A salvage has a new secret, so no earlier process or program meets it. If its own processes are made to meet this, it costs only that salvage, which is begun again.

@@ -5,6 +5,8 @@
 **How it shows.** A program names a time that the root has not issued, but that is near enough to be believed. The home's next commits are later than the stamps, so read-only sections miss them until the home's next report, some 0.1 s.
 A program that lies about a decision can likewise make half of its section commit.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A5.
+
 **Cause.** A home follows the times, and carries out the decisions, that programs bring it.
 
 **What was tried.** A coordinator was made to hold back each vote, read, outcome and call's result whose time lay beyond the last that it had from the root, and to ask for a stamp above that time first.

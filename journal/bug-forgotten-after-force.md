@@ -2,6 +2,8 @@
 
 **How it showed.** `hf_outcome` and calls lost their answers, at all homes.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row O6.
+
 **Cause.** No witness could tell a no from a yes that had been lost.
 
 **Fix.** A cluster is no longer forced on: see [discarded-serve](bug-discarded-serve.md). So its witnesses lose nothing, and a salvage's tell no outcome at all.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the model of the census, whose test demanded the loss: a write at an intact home that was away was lost.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L27.
+
 **Cause.** A home that was sure of its slots served after two seconds, without waiting for the others. Replicas that a forgotten order had discarded were sure too.
 
 **Fix.** No home serves until every home has answered. The early resumption is removed from the code and the model. A cluster is no longer forced on: see [discarded-serve](bug-discarded-serve.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** Four of 2,200 seeds of `--calls --regime one-at-a-time` had sections of 2.0 to 2.3 s, after a disk had been full for a while. A node went on refusing writers although it had room again.
 
+**Found by.** A sweep of the simulator.
+
 **Cause.** It came with the fix for [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md). Younger writers waited for the section that was first in line for the log, until it had stayed away for 2.5 s.
 In each of those runs that section never came again. A call does that when it goes to its executor, and so does a batch whose oldest call has ended.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, a leader that had just measured a long round trip handed over to a node that died. Nothing committed at that home for 3 s.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T16, and staged in the simulator.
+
 **Cause.** A leader logs nothing while it hands over, and gave that three round trips of up to a second each.
 
 **Fix.** A hand-over gets one second at most, which is the longest that a silent leader is waited for.

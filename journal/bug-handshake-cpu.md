@@ -2,6 +2,8 @@
 
 **How it showed.** On a busy machine of one core, `holdfast status` for 1,000 nodes, twice a second, [starved the root's leader](bugs-real-machines.md). The command itself ran on that core too.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row S4.
+
 **Cause.** A node answers anybody's first TLS message with a key exchange and a signature, on the thread that serves everything else. It takes at most 32 such steps between two rounds of its other work, but any number in a second.
 
 **What was measured.** Three nodes were each held to one core, beside eight threads of `bench rewrite`. Strangers repeated a recorded first message, and had 3,700 answers a second from each node. In two runs of 10 s the rate fell from

@@ -2,6 +2,8 @@
 
 **How it showed.** In the case `id-after-snapshot` a program resumes from a snapshot, takes its next try's id, and gets `HF_FENCED`. Another program asked about that id, and heard that it had committed.
 
+**Found by.** The review of `b30b8ef7`, as the case `id-after-snapshot`. The project's earlier records had a form of it (A2).
+
 **Cause.** An id was an epoch, a witness and a serial, drawn without asking anybody. The original had used the same for a try of its own, and the witness kept one bit for it.
 
 **Fix.** An id also has a random salt, and the witness keeps the salt of each commit that a program may have an id for ([clients.md](../docs/internals/clients.md#copies-of-a-program)). Making `hf_id` wait for the root was weighed and dropped: it has no way to fail during an outage, and the root need not have noticed a copy yet. What is left is an id that was taken before the snapshot, which no rule can split: see [copies-share-ids](bug-copies-share-ids.md).

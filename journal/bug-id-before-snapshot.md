@@ -2,6 +2,8 @@
 
 **How it shows.** A program is copied between `hf_id` and that try's commit. At most one copy commits. A third program that got the id from a copy that lost is told that the try has committed.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A2.
+
 **Cause.** Every copy holds the same 32 bytes.
 
 **Why no fix can exist.** Let the original commit, and let a copy hand the id to a third program and die before any message of its own has reached the cluster. To the cluster and to that program, this is the run in which there was no copy

@@ -2,6 +2,8 @@
 
 **How it shows.** A try of 16 MiB over 262,144 pages of one home still gave its leader one round of 0.4 to 1.1 s, and cost elections. That was at a load of 120 to 165 on 32 cores. At loads of 46 and 22 the round took 0.36 and 0.45 s, and each try still cost an election. So did a contended section that had read 200,000 pages, with 0.26 s. Each section committed, in two to six tries. Another thread's slowest section took about 0.5 s beside the writer.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T1.
+
 **Cause.** The try's share is one message and one log entry, of 19 MB here. In one round the leader decodes, validates, encodes and seals it, and copies it for each follower. In a profile, validating and locking took about 60 ms. The rest was copying, mostly the kernel's clearing of fresh memory. For the section that had only read them, it was checking and releasing its 200,000 claims.
 
 **What was tried.** [Enacting in steps, and a list for the locks](bug-wide-try-stalls-node.md), removed the stalls of seconds. A cure for this one would validate in steps, log the yes in parts, and vote after the last. That needs a prepared try that is not whole yet, which a successor drops and no inquiry takes for a yes. It changes how a vote is made, and was not built.

@@ -2,6 +2,8 @@
 
 **How it showed.** A section of 16 MiB took 0.7 s to send, and shared one word with a program that counted it up twenty times a second. It lost every try.
 
+**Found by.** The review of `b30b8ef7`, as the case `large-starved`.
+
 **Cause.** Its claim lapsed on the way. Renewals stop once the prepares are sent, and would only have queued behind them.
 
 **Fix.** A try of 128 KiB or more sends a last renewal ahead of its prepares, which holds until the claims' bound. Silence then no longer ends those claims, so a fence of their epoch does.

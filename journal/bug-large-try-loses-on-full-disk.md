@@ -4,6 +4,8 @@
 
 **How it showed.** On disks that the data has filled, and that write checkpoints slowly, a section over many homes lost again and again while smaller ones committed. In three simulated runs of four it did not commit once in 150 s.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H12.
+
 **Cause.** A write that waited for the log had no place in line. The section needs room at all its homes at once, and retries ever more slowly, so the small ones had taken each bit of room before it was back.
 
 **Fix, as far as it goes.** Each node remembers the oldest such section that its log has turned away, and after half a second makes younger writers wait until it has committed. In the same four runs it then committed about once for each round of checkpoints, which took 12 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two nodes committed a section while the third was down, and were killed. One bit of it then flipped on both disks, or on one beside an empty disk. The cluster came back `HEALTHY`, and read the value from before. These are also the rows bad-in-every-last-frame and bad-last-frame-beside-empty.
 
+**Found by.** The review of `b30b8ef7`, as the case `last-frame`. The project's earlier records had a form of it (L16 and L17).
+
 **Cause.** A flush was reported although nothing outside its frame recorded it. A damaged last frame looks like a torn one, so a start took it for torn, and the disk counted as whole. Marks, signatures, manifests, a floor and the rescue of a last frame all guessed at the difference.
 
 **Fix.** After each frame's flush the log's end and its catalogue are [recorded](../docs/internals/repair.md#the-logs-end) in a file of their own, with a second flush, and only then is the frame reported. What is missing before the recorded end is damage, and the catalogue names it. Nothing behind it was reported. All the guessing is deleted, and with it the torn replica.

@@ -4,6 +4,8 @@
 These races were then staged too, and each let a prepare in: a dead caller's batch, a beat that the root's leader died without logging, a beat that a relay answered while the fence was being logged,
 and a program whose clock stood still for under a second.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A8.
+
 **Cause.** A home that cannot hear the root goes by the prepare's age, and allows 2 s. Nothing saw to it that a fence came later than that. A first fix let a program send prepares for a second after an answered beat.
 But that second was measured by the program's clock, the answer was one node's word, and the sum of 1 s and 2 s left no slack. Fences of leavers and copies did not wait at all.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Of three machines, one sent everything 120 ms late, and the leader's machine died. Nothing committed for 2.3 to 3.7 s.
 
+**Found by.** The review of `b30b8ef7`, in the simulator.
+
 **Cause.** Two things. With one peer late and the other silent, each survivor took all to be slow, and added four round trips to its timeout. Then both stood within one trip, granted each other's pre-vote, and split the vote.
 
 **Fix.** The timeout grows by one round trip, since steady delay makes no silence longer. A replica that grants a pre-vote gives way: it puts off its own standing, or withdraws if it is asking too and comes later in the root's order.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. The chaos lab's `latent-damage` never flipped a second copy of a page, which the promise covers. And it always let a first copy go, though that may be the only one of use.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row W2.
+
 **Cause.** It counted copies, and did not ask whether a page can be brought up to date.
 
 **Fix.** It knows each replica's base, and which entries some disk can still lend. A page stays only if no other disk has it in a checkpoint from which the log leads on. An entry stays only if it is the last copy, and no checkpoint makes up for it.

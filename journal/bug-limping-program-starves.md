@@ -2,6 +2,8 @@
 
 **How it showed.** A program whose round trips took over 100 ms, be it only behind its own large section, lost on a busy line for minutes, or for good.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H16.
+
 **Cause.** Such a program yields. It got longer claims only once for the sake of its link, and none beyond 500 ms. And where a round trip took over 400 ms every home seemed silent, so a try gave its claims up. Two homes could even take turns at seeming silent, and then no prepare was ever sent.
 
 **Fix.** A large section no longer makes its own program limp: see [fenced-by-own-write](bug-fenced-by-own-write.md). Its claims grow like those of a slow body.

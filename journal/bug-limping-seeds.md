@@ -3,6 +3,8 @@
 **How it shows.** In seed 584 of `--limps --regime one-at-a-time`, the only one of 3,500 that failed, a section took 3.06 s. A machine's node and program waited 70 to 140 ms for a core after each round. The node gave up its homes after 1.2 s.
 The program went on claiming busy lines for 3.3 s, before it found that it limps.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T13. Seed 584 is from a later sweep of the simulator.
+
 **Cause.** A program yields once its stamps take over 100 ms, and one near that limit finds out late or never. Until then each of its tries may hold a line for its full bound, and its threads' turns add up.
 
 **Why it is open.** Two other causes of such seeds are fixed: [an excuse without a heritage](bug-excuse-without-heritage.md), and [a relay behind its backlog](bug-relay-behind-its-backlog.md). No fix has been tried for this one.

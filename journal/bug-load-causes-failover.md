@@ -2,6 +2,8 @@
 
 **How it shows.** On 16 busy machines, two leaders were [replaced after 230 ms of silence](peer-estimator.md#failover), with no fault. They got their homes back at once. [One large try](bug-large-entry-stalls-node.md) can do the same.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row O10.
+
 **Cause.** Followers stand after 200 ms of silence, if everybody has been on time until then.
 
 **Why it is open.** To its followers, a leader whose thread gets no core looks exactly like one whose machine has stopped. They must replace that one within the 2 s, and load can keep a thread waiting for any time. So no timeout keeps both promises.

@@ -2,6 +2,8 @@
 
 **How it showed.** A block saved a struct with a plain `new`, or a long `std::string`. The next process crashed on it.
 
+**Found by.** The review of `b30b8ef7`, as the case `local-pointer`. The project's earlier records had a form of it (A20).
+
 **Cause.** Nothing looked at what a block stored.
 
 **Fix.** The pass tells the runtime which of the words that it stores are pointers, also in a struct that is copied whole. The runtime notes those that lead into the process. It also notes words of no known type that lead into a block which the try has allocated. When the body ends, it throws `Invalid` if one is still in the space, and everything is undone. So a list may hang from a local variable meanwhile. An untyped word into a block that the try has also freed passes, since padding often holds one. `plain::set_root` refuses any address outside the space. What cannot be told is in [local-pointers-in-space](bug-local-pointers-in-space.md).

@@ -2,6 +2,8 @@
 
 **How it shows.** With `--replicas 1`, a node comes back with a disk from when a section was prepared there. The section's other homes have forgotten its decision since, so its lines stay locked.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H24.
+
 **Cause.** A home forgets a commit once every participant has logged it. This one had, and has [gone back](bug-lone-root-old-disk.md).
 
 **Why it stays.** The decision is nowhere any more, and to guess it could leave half a section. So this is a wait that the guarantees allow: the only copy has gone back. The home's other lines are served. The way out is a backup from before.

@@ -2,6 +2,8 @@
 
 **How it shows.** With `--replicas 1`, a node comes back with an old copy of its directory. Its homes serve the past. On one or two nodes the root has a single voter too, and gives out epochs and stamps a second time, unless the other node can show that it is old.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L8.
+
 **Cause.** The only copy has gone back.
 
 **Why no fix can exist.** Take a second run, in which the cluster loses power when the copy is made. The node starts with the same bytes, and no other node took part in its commits. It must then go on.

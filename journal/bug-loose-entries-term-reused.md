@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. A damaged last frame could hold the only record of a term. If the term was used again, the frame's other entries passed for the new leader's.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L24.
+
 **Cause.** A start dropped the frame with the term in it, counted as whole, and kept its entries as loose ones.
 
 **Fix.** A term that was reported is in [the end record](bug-last-frame.md), and is remembered whatever befalls its frame. A frame that was not reported is erased, entries and all. Entries are now loose only behind an unknown end, where the replica does not count as whole.

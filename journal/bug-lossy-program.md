@@ -2,6 +2,8 @@
 
 **How it shows.** A program that loses a fifth of its packets takes over 2 s for sections on a busy line. Without BBR it has taken 7 s.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T17.
+
 **Cause.** Each loss stops its connection until the kernel repeats the packet, and no hand-over moves a program. Its sections then wait in line for each other. In the simulator, whose repeats take 50 ms and more, one thread alone
 takes up to 0.79 s. Four on the same lines take 2.30 s, and 2.71 s beside four of a sound program's, which take 1.85 s.
 

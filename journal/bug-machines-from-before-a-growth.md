@@ -3,6 +3,8 @@
 **How it shows.** Nodes were added, and confirmed writes. Then every machine that the first cluster file lists is as it was before that: its directory, its cluster file and its marker. The added nodes are out of reach. The first nodes serve the past to programs that have the first file.
 This is what is left of [added-three](bug-added-three.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md) and [second-root-removed-node](bug-second-root-removed-node.md).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as rows L7, L9, L10 and L12.
+
 **Cause.** Nothing on those machines tells of the added nodes.
 
 **Why no fix can exist.** Take a second run, in which the cluster loses power when the images are made, and never grows. The machines have the same bytes, and hear only each other. They must then go on.

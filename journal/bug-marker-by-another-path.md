@@ -2,6 +2,8 @@
 
 **How it showed.** Nodes were started through a symbolic link to the cluster file, and later with the file's own path and empty directories. They founded a second cluster, and `status` said `HEALTHY`. So did nodes whose line had gained `--marker-dir` since their last start.
 
+**Found by.** A second reader of the fixes to founding, on real processes.
+
 **Cause.** A node looked for its [marker](bug-all-empty.md) in one folder only: the one that its line named.
 
 **Fix.** It keeps one beside the link and one beside the link's target, where it can write there. With `--marker-dir` it still heeds a marker that it finds beside the file.

@@ -2,6 +2,8 @@
 
 **How it showed.** `holdfast chaos` had sections of up to 2.44 s under `narrow-leader`, with a seed that narrows a node which has just inherited a home. Staged in the simulator, that took 4.9 s, against 0.4 s for a leader that is no heir.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T10.
+
 **Cause.** An heir is excused for being late, so that an overload does not topple one machine after another. The excuse was renewed for as long as it was late, and had no limit.
 
 **Fix.** Its followers heed the excuse only until three trips in a row have taken over 200 ms. Whoever inherits from such a node says so in its probes, and is excused without limit. So an overload moves homes twice at most.

@@ -2,6 +2,8 @@
 
 **How it shows.** In the simulator, a section writes 768 KiB over a link of 300 KB/s, and loses on one of those lines. Its retry ends in `HF_UNAVAILABLE` after 10 s, with no fault anywhere.
 
+**Found by.** Not recorded. It showed in the simulator.
+
 **Cause.** The retry claims the lines that it writes by reading them, which takes the link 2.6 s. Each node's answers take 0.9 s, and the program asks again before the first has come. The nodes answer each time in full,
 the copies queue in front of all else, and the homes seem silent. It is the same without [pieces](bug-fenced-by-own-write.md), which pace only what programs send.
 

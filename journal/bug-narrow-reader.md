@@ -2,6 +2,8 @@
 
 **How it showed.** A program on a link of 12 Mbit/s read 4 MiB at a time, with no fault. From the second read on, they ran out of time.
 
+**Found by.** The review of `b30b8ef7`, as the case `narrow-reader`.
+
 **Cause.** It repeated its unanswered questions every 400 ms, while the answers were still on their way. The copies filled the link.
 
 **Fix.** A question is not repeated while answers of a page or more keep arriving, to its own round or to an earlier one. Those are finite, so a question that was really lost is still repeated.

@@ -2,6 +2,8 @@
 
 **How it showed.** A voter came back after its home had outgrown it. It took no entries, and its home took no new pages, though another node had the room.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H11.
+
 **Cause.** A leader reported only learners without room as stalled, so the root never replaced a voter for it.
 
 **Fix.** A voter without room is stalled too. After the usual wait for a repair, the root rebuilds it on a node that has room. If there is none it still waits, and `status` says which home it cannot catch up with, and whether it lacks memory, room on its disk, or a checkpoint. Nodes that share a disk and cannot see each other still need `--log-limit`.

@@ -2,6 +2,8 @@
 
 **How it shows.** Node 2 is cut off, and nodes 0 and 1 confirm a write. Node 1's machine is put back to a snapshot from before, with its memory. Node 0 dies, and the cut heals. Nodes 1 and 2 elect a leader, and the write is gone.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L13.
+
 **Cause.** It is the same process, still admitted, and has forgotten what it acknowledged. Only a peer that saw it go on can tell it so.
 
 **Why no fix can exist.** Take a second run, in which node 1 is paused and cut off at the moment of the snapshot, and resumed when node 0 dies. Nodes 1 and 2 have the same memories and disks, their clocks have leapt alike, and their links to node 0 break alike.

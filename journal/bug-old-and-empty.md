@@ -2,6 +2,8 @@
 
 **How it showed.** Nodes 0 and 2 acknowledged a write. After a power loss node 0 had an old disk, and node 2's volume did not mount. The group went on without the write, and overwrote node 2's real disk when it was found.
 
+**Found by.** The review of `b30b8ef7`, as the case `old-and-empty`.
+
 **Cause.** Two whole disks of three were taken for enough, though one of them may be old. An empty voter says nothing of what its disk held.
 
 **Fix.** A voter that is empty, or whose damaged disk names an entry that no log has, makes the group wait, unless every quorum has a replica that kept running. `holdfast give-up --accept-loss` ends the wait, and `status` prints that line. The model then showed that a replica which has voted may have been left behind by the others, with a twin among those that it hears now. So it vouches only among the processes that it first voted among. A founder's vote for an empty log makes its disk whole, or a power loss just after a founding would need the operator.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator an order to keep lines of the last page number made the home's leader panic.
 
+**Found by.** The review of `b30b8ef7`, in the simulator.
+
 **Cause.** Orders to fetch and to explore were checked. Those to keep, share and release were not.
 
 **Fix.** They are dropped if their lines are invalid.

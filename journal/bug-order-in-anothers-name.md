@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator a prepare names an epoch that has not begun, with a high order. The program that later got the epoch could not commit at that home.
 
+**Found by.** The review of `b30b8ef7`, in the simulator.
+
 **Cause.** A leader votes only on orders above the last that it has seen of an epoch. It cannot refuse an epoch that its view lacks, since the view may be behind, and a live epoch can be named wrongly too.
 
 **Fix.** A leader that will not vote says which order it has seen, and the coordinator counts on from there. If that leaves too few numbers, it gives its epoch up and joins again.

@@ -2,6 +2,8 @@
 
 **How it showed.** Once, [in an earlier version](checks.md#with-calls-and-the-cache-of-lines): one section of 896,517 in `holdfast chaos --seed 2301 --seconds 300`, at a load average of up to 92.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T9.
+
 **Cause.** Not known. The machine may have lacked the cores for its load, which P6 assumes, but nothing shows that.
 
 **What was tried.** `holdfast chaos --seed 2301 --seconds 240 --faults outgoing-loss`, which is not the same sequence of faults, on a machine that was busy again. It had 22 faults of 10% or 20% and 419,485 tries, and the slowest section took 1.48 s.

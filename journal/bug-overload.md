@@ -2,6 +2,8 @@
 
 **How it shows.** With 5,760 threads and 72 nodes on 5 cores, the mean section took 0.6 s, and the slowest under a fault 3.7 s. See [overload.md](overload.md).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T18.
+
 **Cause.** Only a section's timeout sheds load, and that is 10 s by default.
 
 **Why it is open.** No design can commit them in time. In the test, 1,000 threads write a kilobyte each, and their leaders can send 200 KB a second to two followers. That takes 5 s in any order.

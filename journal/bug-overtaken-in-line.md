@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, 200 programs on 12 homes had 2.6% of their sections over 2 s, and up to 5.2 s. Three accesses in five go to 20 of their 400 objects.
 
+**Found by.** The review of `b30b8ef7`, with 200 programs on real processes.
+
 **Cause.** The same load in the simulator, with 1 ms each way and flushes of 3 ms, had sections of 2.3 s. One that needed three busy lines lost 22 times. It had its turn at the first, was queued at the second, and meanwhile a younger section wrote the first.
 A try that was queued started no claims, and each of its tries was queued somewhere. So it never claimed, and its age protected nothing until nobody older was left. Each lost try had also used up turns, during which those lines wrote nothing.
 

@@ -5,6 +5,8 @@
 **How it shows.** A section takes from the pool behind the program's `operator new`, through a pointer from outside or another file's inner function. The runtime and pure functions take from it too. A restart winds the pool back, and it hands their blocks out again.
 Even with no restart, the runtime's log could grow between the twin's load of the pool's count and its store, which then gave the log's block away.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A18.
+
 **Cause.** The pass knows an allocator's variables by name, in the allocator's own file. Through a pointer, a store to them looks like any other.
 
 **Fix, as far as it goes.** As for [a pure function's writes](bug-pure-function-misuse.md): if the real allocator has changed a word after the try did, the restart stops the program. The log of stores and that watch take their memory

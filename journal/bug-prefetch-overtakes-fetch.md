@@ -2,6 +2,8 @@
 
 **How it showed.** In a simulated storm with two builds' executors, a call had not ended 30 s after all had healed. One executor gave two lines back and fetched them again, thousands of times.
 
+**Found by.** A storm of the simulator.
+
 **Cause.** The other executor's call waited for most of that page, which it gets all at once or not at all. The first executor answered each recall, and in the same message asked for the two lines again, in case a call would need them.
 The home sent lines ahead unless they were held or claimed, and a fetch that waits does neither. The first executor's own call rightly waited behind the older fetch.
 

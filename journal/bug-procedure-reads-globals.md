@@ -5,6 +5,8 @@
 **How it shows.** Two processes of one build differ in a global variable, or in what `arg` or a Rust closure's captures lead to. A procedure that reads it gives its caller's answer while the line is quiet, and the executor's once it is busy.
 The variable may also be a pointer to a library that was loaded after the definition.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A15.
+
 **Cause.** A call runs in another process, and only its input travels.
 
 **Fix, as far as it goes.** With plain pointers every load goes through the runtime. An executor now declines before it reads any memory but the body's frames, captures and allocations, and the parts of modules that never change.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. A program keeps a bit for each try of an epoch's last five minutes, for two days after a fence. At 250,000 tries a second that is 24 MB for each fence, and as much again for lost tries. Nothing capped the sum.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H27.
+
 **Cause.** `hf_outcome` must answer for a day about a fenced node's last tries. About its own ids a program trusts only its own records, since a copy of it may have committed under them. A cap that dropped the earliest epochs broke that promise, and was taken out again.
 
 **Fix.** A lane whose records take more than 512 MiB asks for no further epoch until the oldest have expired. It still answers about all its tries.

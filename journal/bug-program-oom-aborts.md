@@ -4,6 +4,8 @@
 
 **How it showed.** A process with a limit on its memory committed a large try, or read a large range. It ended with "memory allocation failed". Nothing wrong was saved: to the cluster it had died.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H13.
+
 **Cause.** Rust's collections abort when they cannot grow. What a try reads, and the copies on the way to the network, are allocated on the library's I/O threads, which cannot fail one try.
 
 **Fix, as far as it goes.** The try asks the system first, whenever a step may take a mebibyte or more: before a fetch, as its writes grow, and before it packs and sends a commit. A read that finds no room lets go of what the try has fetched, and goes on. Otherwise the try fails as `HF_INVALID`, with nothing sent. `Array::to_vec` asks for its copy.

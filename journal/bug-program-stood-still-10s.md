@@ -2,6 +2,8 @@
 
 **How it showed.** One program stood still for 10 s in a run on 16 machines. Its logs are lost, so **that run is still not explained**. What was left of the likeliest cause was a link that brings a byte every 0.8 s.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H18.
+
 **Cause.** Any byte counted as a sign of life, at both ends.
 
 **Fix.** A read counts only if it leaves no message unfinished, or once 4 KiB have gathered. Otherwise the dialler finds the link mute, and dials around it.

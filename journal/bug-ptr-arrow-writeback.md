@@ -2,6 +2,8 @@
 
 **How it showed.** `long &total = p->total; total += 1;` and `for (long &load : p->loads)` worked on a copy that had died with its expression. The guide forbade it, and nothing checked.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A19.
+
 **Cause.** As in [ptr-copies](bug-ptr-copies.md).
 
 **Fix.** The same: the copy lasts as long as the try, and all copies are written back before the commit. C's functions, called on `section.handle()`, go past the copies: they do not see a write through a kept reference, and it does not see theirs until the next `->`.

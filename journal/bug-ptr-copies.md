@@ -2,6 +2,8 @@
 
 **How it showed.** `a->pay(a, 10)` saved 90 where 100 was right, and `accumulate(p->v.begin(), p->v.end(), 0)` never ended.
 
+**Found by.** The review of `b30b8ef7`, as the case `ptr-copies`. The project's earlier records had a form of it (A19).
+
 **Cause.** `->` made a copy of the object in a temporary, and wrote it back at the end of the expression. Two of them did not see each other, nor did `*p` or `Section::load` see either.
 
 **Fix.** A section keeps one copy of each object until its try ends (`detail::Copies`). A `Ptr` to a part of a copied object uses that copy. Every read, write, add and free of the C++ interface first writes back what has changed in its range, and a write then refreshes the copy. A copy cannot grow, since the program may hold references into it. So a `Ptr` to a larger or overlapping object gets a new one, and the old one stays readable and up to date. It throws `Invalid` if the old one is in use in the same expression, or is written to afterwards.

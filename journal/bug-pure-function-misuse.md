@@ -4,6 +4,8 @@
 
 **How it shows.** A `HOLDFAST_PURE` function, a signal handler or a `thread_local`'s initialiser uses memory that the section writes or allocates. After a restart its write is wiped out, or it has kept a value of the failed try, or a pointer to freed memory.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A17.
+
 **Cause.** Such code runs without the runtime, which is its purpose.
 
 **Fix, as far as it goes.** The runtime keeps what the try last stored in each word, but for those that it has only filled or copied in bulk. It compares before each further store there, and before it undoes the try. If something else has changed a byte of older memory, but for `errno`, the undoing stops the program with a message.

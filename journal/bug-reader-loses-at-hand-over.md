@@ -3,6 +3,8 @@
 **How it showed.** A read-only try got `HF_CONFLICT` for a page that was written since it began, if the page's home had changed its leader meanwhile, even by plan. In runs with faults, over half of the long readers lost.
 Two simulated runs had a reader fail with no fault in sight (`reader-fails-with-no-fault`).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row O2.
+
 **Cause.** Old versions lived only in the leader's memory. A hand-back waited for a reader only once that had been the oldest for a second, and a move or a rolling restart never did.
 
 **Fix.** Every replica keeps the versions, by the same code, and takes them along when it begins or ceases to lead. Followers already got the root's list of readers with each pulse. Conflicting writes are in the order of their times in the log, as they are at a leader.

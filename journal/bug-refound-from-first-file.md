@@ -2,6 +2,8 @@
 
 **How it showed.** Every node of the first cluster file started with an empty directory, and could reach no node that had been added. They founded a second cluster with the right secret, in which programs with that file read 0 and committed.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L11.
+
 **Cause.** As in [all-empty](bug-all-empty.md).
 
 **Fix.** The marker, as there. A file that lists added or removed nodes founds nothing even without one.

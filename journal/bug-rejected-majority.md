@@ -2,6 +2,8 @@
 
 **How it shows.** A firewall rejects node 2's connections for over three seconds. Node 0 dies before node 2 has been admitted again and has caught up. Nodes 1 and 2 run and have never restarted, but wait for node 0 or for the operator. `status` names the command, and nothing is lost. This is what is left of `dismissed-majority`: a pause, or a cut that drops packets, does not cause it.
 
+**Found by.** A second reader of the fix for old-and-empty, in the simulator.
+
 **Cause.** A leader [ends the admission](bug-old-and-empty.md) of a process whose machine refuses connections, and a firewall's refusal looks like a dead process's.
 
 **Why it cannot be fixed.** Take three runs.

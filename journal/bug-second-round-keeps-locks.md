@@ -2,6 +2,8 @@
 
 **How it showed.** It was found by reading [the fix for batched-doubt](bug-batched-doubt.md), and staged. Flushes take 0.2 s, and an executor stops between the two rounds of a batch. The home that had voted first began to settle only after 2.17 s.
 
+**Found by.** A reader of the fix for batched-doubt, who staged it in the simulator.
+
 **Cause.** Slow commits earn a try up to a second more before it is settled, and a home grants no more of that than other programs ask for. A try with a second round asked for that time twice, and the home rationed only the first part.
 
 **Fix.** A second round gets its 150 ms and no more. What slow commits earn is already six times their length.

@@ -2,6 +2,8 @@
 
 **How it showed.** At `4a5d605a`, seeds 80107155 and 80107527 of `--wide`, and 80701378 and 80707385 of `--wide --calls`, stayed stuck after all had healed. In the two that we traced, a caller with a timeout of about 15 ms ran its section again and again.
 
+**Found by.** A sweep of the simulator.
+
 **Cause.** It came with the fix for [stale-null](bug-stale-null.md), by which a first read waits for a stamp. A read that runs out of time after its call has spent half of the timeout counts as a conflict, since slow sections may have taken that time. Now the stamp alone could take it, in every try.
 
 **Fix.** Only a try that has been queued behind older sections is excused in that way. Any other ends with `HF_UNAVAILABLE`.

@@ -2,6 +2,8 @@
 
 **How it showed.** The root was forced on from a node that died at once, and the others went on. When it returned, a write that was made after the last `force` was lost, though its disk was whole. This is also the row unheard-forced-root-takes-over.
 
+**Found by.** The review of `b30b8ef7`, as the case `silent-forced-root`. The project's earlier records had a form of it (L28).
+
 **Cause.** Nodes follow any later branch of their history, and this one had forgotten an order to force a home on.
 
 **Fix.** A cluster is no longer forced on: see [discarded-serve](bug-discarded-serve.md).

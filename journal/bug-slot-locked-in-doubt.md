@@ -2,6 +2,8 @@
 
 **How it showed.** A slot is moving, and a section that is in doubt has locked one of its lines. For as long as that lasted, sections on the slot's other lines lost half of the time.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H19.
+
 **Cause.** The home froze the slot for a quarter of a second to hand it over, thawed it for as long, and tried again, although the same lock was still there.
 
 **Fix.** If a lock outlasts a freeze, the slot is not frozen again until that lock is gone. The move waits, as it must, and so do later moves from that home.

@@ -2,6 +2,8 @@
 
 **How it shows.** Its sections fail, however often they are retried. Nothing of them appears. In the simulator a section commits with round trips of 0.99 s, and not with 1.05 s. The limit had been given as 2 s.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H15.
+
 **Cause.** A home accepts a prepare only within 2 s of the reading of its clock that the prepare echoes. In that time the reading must reach the program, a stamp must vouch for it, and the prepare must come back: two round trips.
 A stamp, too, is good for 1 s only.
 

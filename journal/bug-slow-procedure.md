@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, one run in thirty of some procedure took 300 ms. Quick calls of another procedure, on another line, took up to 4 s.
 
+**Found by.** The review of `b30b8ef7`, as the case `slow-procedure`.
+
 **Cause.** The executor declined a procedure only after four slow runs in a row, and any quick run ended the row.
 
 **Fix.** Only time ends the row: four times as long as the last slow run took.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in the simulator: two replicas that had applied an entry with a flipped bit outvoted the third, which gave the right bytes up.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L23.
+
 **Cause.** Each node that passed an entry on made the link's and the disk's checksums anew, over whatever its memory held.
 
 **Fix.** A leader appends a checksum to an entry's commands, and it stays with them. A follower drops a message with a spoilt entry, and is sent it again. A node stops if an entry of its own log is spoilt when it is to be applied or sent again. At a start, such an entry [counts as damage](bug-spoilt-entry-on-disk.md). Changes of members have no such checksum.

@@ -3,6 +3,8 @@
 **How it showed.** With no fault, one process saved a pointer and then told another. That one's next block found the old null, followed it, and crashed.
 The second process only had to have other threads at work.
 
+**Found by.** The review of `b30b8ef7`, as the case `stale-null`. The project's earlier records had a form of it (A11).
+
 **Cause.** A writing try needed its stamp only to commit. Until then it took any state that had once been true. A busy process believed a notice for some milliseconds,
 also in tries that began after it had come. A deposed leader answered a first read too, since that asked for no time in particular.
 

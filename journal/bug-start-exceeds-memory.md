@@ -2,6 +2,8 @@
 
 **How it showed.** A node that was started with less memory than its data needs aborted, or was killed, with no word of why. After a first fix it still aborted under a hard limit of 64 MiB. Just short of enough it said "cannot start a thread", with no figure. The row also names a follower's [replay](bug-replay-peak.md), a [repair](bug-repair-memory.md), and the [caps](bug-caps-exceed-budget.md).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H10.
+
 **Cause.** A start counted nothing. The first fix counted pages, and asked the allocator now and then for 48 MiB. But any allocation can be the one that fails, and Rust then aborts.
 
 **Fix.** A start counts each page before it allocates it, since one entry can bring a gigabyte. Past the limit less half the budget it drops further pages and only counts them. The node then exits with the limit that would do, and its files are as they were.

@@ -2,6 +2,8 @@
 
 **How it showed.** Three nodes of 768 MiB held 360 MiB in 48 homes. After a clean stop, each ran out of memory while it replayed its log, and did so at every start.
 
+**Found by.** The review of `b30b8ef7`, as the case `start-many-homes`.
+
 **Cause.** A running node divides a quarter of its budget among its replicas' logs. A starting one gave *each* replica a sixteenth, which for 48 homes is three budgets.
 
 **Fix.** A start divides the same quarter, as soon as it has seen the bases.

@@ -2,6 +2,8 @@
 
 **How it showed.** A second reading of the fix for [endless-copy](bug-endless-copy.md). One program subtracted one from each of many counters, again and again, while a node came back with an empty disk. The copy failed each time. After five failures no other section of that home committed any more, and the subtracting went on at full speed.
 
+**Found by.** A second reader of the fix for endless-copy, in the simulator.
+
 **Cause.** A section that only subtracts or writes zeros counts as a free, which needs no room. It was exempt from the holding back too, though its patches are as large as any. Each failure that it caused cut the others' rate to an eighth.
 
 **Fix.** Every section pays for the bytes that it changes. Reads and the zeroing of whole pages cost nothing, as before.

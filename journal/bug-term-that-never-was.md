@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator one bit flips in the term that a program remembers of a home. The try's other participant kept its lines locked, through restarts too.
 
+**Found by.** The review of `b30b8ef7`, in the simulator.
+
 **Cause.** A leader that is asked about a prepare for a later term must take itself for deposed, and say nothing. If that term never comes, nobody ever answers.
 
 **Fix.** Such a leader logs that the try is ruled out, and says "aborted" once the entry has committed. A deposed leader's entry cannot commit. Merely showing that it still leads would not do, since the term may yet come and the prepare with it. So every later leader takes the entry over, and gives no vote.

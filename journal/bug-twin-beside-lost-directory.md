@@ -2,6 +2,8 @@
 
 **How it showed.** As [twin-in-a-pair](bug-twin-in-a-pair.md) and [twin-beside-old-disks](bug-twin-beside-old-disks.md), where only the other node's directory was emptied or put back, and its machine was the same. Also where the member that was behind had heard of the successor from the view, and then restarted.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as rows L2 and L3.
+
 **Cause.** Only the root's log recorded that the successor had started.
 
 **Fix.** Each member of the root keeps in its marker the version of the view that last registered a member. If any member has kept running, the root is `LOST` unless its best log leads that far. It goes on when the successor is back in reach.

@@ -3,6 +3,8 @@
 **How it shows.** Node 0 hangs, and is replaced under its name. Node 2 votes in the election that admits the successor, and dies before it hears any more. The other two acknowledge a write. Later the old node 0 wakes, node 1 comes back with a disk and a marker from before, and the successor is out of reach. The three serve the state from before the write.
 In a second form node 2 has crashed, is given up so that the other two go on, and returns with its own disk after all. Then an empty machine will do in place of the old one, if the twin was merely cut off or its clock stood still.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L3.
+
 **Cause.** Nobody who answers has heard of the successor. The root has no view from above that could tell it.
 
 **What is fixed.** Every form in which [a marker has heard of the successor](bug-twin-beside-lost-directory.md), and those with an empty disk in which the twin [knows that it has slept](bug-sleeper-vouches.md).

@@ -2,6 +2,8 @@
 
 **How it shows.** Of two nodes, node 0 hangs and is replaced under its name. The two acknowledge a write. Node 1's machine goes back to before that, marker and all, and the old node 0 wakes beside it while the successor is out of reach. They serve the state from before the write. This is what is left of `twin-beside-one-empty-disk`.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L2.
+
 **Cause.** Nobody who answers has heard of the successor.
 
 **What is fixed.** Every form in which node 1 [keeps its marker](bug-twin-beside-lost-directory.md), and those with an empty disk in which the twin [knows that it has slept](bug-sleeper-vouches.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: a forced root had forgotten both processes of a node, and the first to report stayed.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L14.
+
 **Cause.** The order of a node's processes is kept only by the root.
 
 **Fix.** A cluster is no longer forced on: see [discarded-serve](bug-discarded-serve.md). A salvage has a new secret, so no earlier process or program meets it. If its own processes are made to meet this, it costs only that salvage, which is begun again.

@@ -2,6 +2,8 @@
 
 **How it showed.** A random walk of the model emptied two of three disks during a change of members, and found two leaders in one term. The walks with unlimited empty disks were then made to keep their members fixed.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L15.
+
 **Cause.** The walks are back, and found it again. A leader applies a change that leaves fewer voters. The other two have not applied it, and elect one of themselves. Both are emptied. The first recovers with them, and may use the same term.
 The forgotten leader cannot have confirmed a write, since it takes none before it has applied the change, and then it needs the disk that is left. All that it can commit is its own first entry, which is empty.
 

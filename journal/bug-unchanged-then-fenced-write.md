@@ -3,6 +3,8 @@
 **How it showed.** After a fence, somebody found a word unchanged, and then the fenced program's write appeared. It took a reader that knew no time past the fence: a writing try that read before its stamp,
 a second attachment of the process, a call in an executor, or a try that was open at the fence.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A9.
+
 **Cause.** A read shuts a late prepare out by raising the home's clock past its lease. These reads raised it only to a time from before the fence.
 
 **Fix.** Every try and every call now [waits for its stamp](bug-stale-null.md) before it reads. So all that begin after the fence close the home, through whichever attachment.

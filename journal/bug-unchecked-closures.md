@@ -4,6 +4,8 @@
 
 **How it shows.** By reading. A lambda's captures travel as bytes, and only the caller searches them for pointers. Whoever holds the cluster file can send others, and so make a `Space::call` lambda that follows a captured pointer read or write the executor's own memory.
 
+**Found by.** The review of `b30b8ef7`, by reading.
+
 **Cause.** The cluster has one key, and all who hold it trust each other.
 
 **What was done.** The guide to calls, the guarantees and the header now say so. With plain pointers the executor [declines any access to its own memory](bug-executor-undo.md), but for those of pure functions.

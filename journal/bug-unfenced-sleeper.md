@@ -2,6 +2,8 @@
 
 **How it showed.** A program was paused for 10 s with a section open, while one leader of the root after another was paused for a moment. It woke up, and the section committed.
 
+**Found by.** The review of `b30b8ef7`, as the case `unfenced-sleeper`.
+
 **Cause.** Only the root ended an epoch. It logs a silence in steps of half a second, and each new leader grants a second of grace. No leader lasted that long, so no fence came.
 
 **Fix.** The compute node keeps time too (`Membership::note_touch`). When the root is heard after 4 s of silence, each try that was open for 4 s of it fails with `HF_FENCED` before it sends a prepare.

@@ -2,6 +2,8 @@
 
 **How it showed.** A hung node was given up. The others lost power again, and it woke. All members ran, `status` named nobody, and the root had no leader.
 
+**Found by.** The review of `b30b8ef7`, as the case `untold-process`.
+
 **Cause.** The root's log had replaced that process, so its account did not count. Only a leader or a node's view could have told it to exit, and there was neither.
 
 **Fix.** A replica of the root answers such an account with the view of its log. The process exits, and `status` names the node.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. If the frame that led to the segment had lost its signature too, the disk passed for an older one.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row L20.
+
 **Cause.** Only that frame showed that the log went on.
 
 **Fix.** [The end record](bug-last-frame.md) names the segment. The replicas with records in it are set aside, and the log goes on in a new file of that name.

@@ -5,6 +5,8 @@ The same holds if the replica ran out of room for versions as a follower. No ans
 
 A writing try that stays open for over ten minutes can also lose once on an empty page, when the home forgets which pages were freed.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as rows O2 and O11.
+
 **Cause.** Old versions and the lines' times are only in memory.
 
 **Why it is open.** [Keeping them at every replica](bug-reader-loses-at-hand-over.md) cured the other changes of leader. To outlast a restart they would have to be in every checkpoint and copy. That changes the format, and was not tried.

@@ -2,6 +2,8 @@
 
 **How it showed.** It exited with 0 while its own verdict was `RESTORING`, so a script started programs that could not attach.
 
+**Found by.** The review of `b30b8ef7`, which saw it but wrote no case.
+
 **Cause.** It waited only for `healthy`, which speaks of leaders and replicas.
 
 **Fix.** It also waits for the restore to end. `healthy` in `--json` means what it did, and `holdfast up` still starts a half-restored cluster.

@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, such a section had not committed after 140 s.
 
+**Found by.** The review of `b30b8ef7`, which saw it but wrote no case.
+
 **Cause.** Its retry claims every page that it reads. At each tick its home walked all claims, to find the turns that had run out, and then looked at each page's line for a read that could go on. Each renewal walked them twice more. So the more it had read, the slower the home answered, and its claims lapsed before it was through.
 
 **Fix.** The home keeps the set of pages that have a turn or a waiter, and a tick visits only those. A holder remembers when it got its first claim. The commit itself was [too wide for one step](bug-wide-try-stalls-node.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** 64 bytes in each of 262,144 pages stalled each replica for 0.2 to 3.4 s, and cost up to three elections. So could 80,000 frees. See [large-homes.md](large-homes.md#the-system-or-the-load).
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T1.
+
 **Cause.** A replica enacted a try in one round, which took a gigabyte of fresh memory here. A leader also put each of its locks into a hash table in one round, and so did each successor, which was then deposed in its turn.
 
 **Fix.** A wide try is [enacted in steps](../docs/internals/cluster.md#wide-tries), and each step is a log entry. The design that we had sketched kept a cursor at each replica, and needed rules for streams, moves and successors. With the steps in the log, the state at each index is the same everywhere, and holds only a narrower prepared try. So none of those rules is needed.

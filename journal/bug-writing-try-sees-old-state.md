@@ -3,6 +3,8 @@
 **How it showed.** The header and the guide to calls admitted it: a writing try, or a run of a procedure that was later dropped, could see a state from before it began.
 For tries, see [stale-null](bug-stale-null.md). In the simulator, a call that overtook another home's word of a write ran on the old line.
 
+**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A11.
+
 **Cause.** An executor ran a call as soon as it came, at whatever time its homes had last vouched for. Only the batch had a stamp.
 
 **Fix.** The executor asks for a stamp after a call has come, and takes the call up only once its time has reached that (`executor/starts.rs`). One ask serves all the calls that came since the last.
