@@ -100,6 +100,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## The last round, one file for each bug
 Each says how the bug showed, its cause, the fix, the test and the cost. [cost-of-fixes](cost-of-fixes.md) sums the costs up, and [second-readings](second-readings.md) has the attempts to break the fixes.
+[known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
 [16-MiB-refused](bug-16-MiB-refused.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md), [batched-doubt](bug-batched-doubt.md),

@@ -1,4 +1,4 @@
-# limping-program-starves: a program with a bad link might never get a busy line
+# limping-program-starves: a program with a bad link might never get a busy line (open that it is slow)
 
 **How it showed.** A program whose round trips took over 100 ms, be it only behind its own large section, lost on a busy line for minutes, or for good.
 
@@ -14,6 +14,7 @@ Where stamps take that long, a commit that waits keeps asking all its homes who 
 
 **Test.** In the simulator's `starved.rs`: `a_large_section_on_a_narrow_link_gets_past_a_quick_one`, `a_late_program_that_needs_many_round_trips_gets_a_busy_line_in_the_end`, `so_does_one_whose_round_trips_take_over_half_a_second`
 and `a_section_at_two_homes_commits_however_their_late_answers_fall`.
+Such a section still misses the 2 s: `a_late_program_gets_a_busy_line_within_the_bound` is expected to fail.
 
 **Cost.** It does not keep both promises, and nothing can: a section that reads a line and commits 3 s later does so only if nobody else has written that line for 3 s. So the others on its lines may now wait for over 2 s,
 as in [slow-body-holds-others](bug-slow-body-holds-others.md). Behind a program that limps, that takes a limp of over a minute, and is an eighth of the time at most for each such program. Behind a large section on a narrow link, it begins at once.

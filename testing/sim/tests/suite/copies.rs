@@ -158,6 +158,24 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
     }
 }
 
+/// The original has had its answer, so the witness keeps it for no longer than any other.
+#[test]
+fn a_copy_in_doubt_gets_its_answer_however_long_it_was_away() {
+    let (mut world, original, snapshot, results) = about_to_commit_in(stage_with_quick_days().0);
+    let id = TryId { epoch: world.epoch_of(original).unwrap(), witness: 0, serial: 0 };
+    world.run_for(2 * SECOND);
+    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    assert!(world.run_until(QUICK_DAY, |_| results.borrow().contains_key(&number(copy))));
+    assert_eq!([0, number(copy)].map(|copy| results.borrow()[&copy]), [Ok(()), Err(Failure::Unknown)]);
+    let links = world.isolate(&[copy]);
+    world.run_for(QUICK_DAY * 5 / 4);
+    world.mend(&links);
+    let outcome = world.perform(copy, async move |program| load::outcome(&program, id).await);
+    holdfast_known::known_issue("copy-gets-forgotten", "Forgotten", || {
+        assert_eq!(outcome, Some(Outcome::Aborted));
+    });
+}
+
 /// Two of its threads ask, one just before the witness forgets and one just after, and the answers cross.
 #[test]
 fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {

@@ -157,6 +157,25 @@ fn so_does_one_whose_round_trips_take_over_half_a_second() {
     demand_commit_when_late(700 * MILLI, 3);
 }
 
+/// It keeps the bound while the line is quiet.
+#[test]
+fn a_late_program_gets_a_busy_line_within_the_bound() {
+    let (mut world, a, b) = roomy(3, 2, 0);
+    world.limp(&[a], Limp::Late(120 * MILLI));
+    world.run_for(5 * SECOND);
+    let body = async |attempt: &mut Try<Program>| {
+        count_up(attempt).await?;
+        attempt.write(Y, &[1])
+    };
+    demand_commit(&mut world, a, P6_BOUND, body);
+    for other in [b, world.attach()] {
+        keep_running(&mut world, other, 1, 200 * MILLI, async |attempt, _| count_up(attempt).await);
+    }
+    holdfast_known::known_issue("limping-program-starves", "has not committed", || {
+        (0..10).for_each(|_| demand_commit(&mut world, a, P6_BOUND, body));
+    });
+}
+
 /// A home counts as alive for less than a round trip after its last word. The two must not take turns at that for ever.
 #[test]
 fn a_section_at_two_homes_commits_however_their_late_answers_fall() {

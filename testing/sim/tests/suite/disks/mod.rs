@@ -194,6 +194,25 @@ fn checkpoints_of_different_ages_with_different_bad_pages_mend_each_other() {
     scene.assert_all_served();
 }
 
+/// Page 0 is intact only in node 0's checkpoint, which ends in the middle of the last page.
+#[test]
+fn a_page_that_is_intact_only_in_a_checkpoint_that_was_cut_short_is_served() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    (0..3).for_each(|node| scene.checkpoint(node));
+    scene.commit_to_all();
+    lose_all_power(&mut scene.world);
+    (1..3).for_each(|node| scene.flip(node, "checkpoint", first));
+    let (name, at) = scene.find(0, "checkpoint", first + PAGES as usize - 1).remove(0);
+    scene.world.disk(0).tamper(&name, |bytes| bytes.truncate(at));
+    assert!(!scene.find(0, "checkpoint", first).is_empty());
+    scene.restart_all();
+    scene.world.run_for(10 * SECOND);
+    let served = scene.has_page(0);
+    scene.world.dismiss_oracle();
+    holdfast_known::known_issue("cut-checkpoint-unused", "Unavailable", || assert_eq!(served, Ok(true)));
+}
+
 /// A page that a stream lacks is a page of zeros, so a stream must never go on from where another left off.
 #[test]
 fn a_fetch_that_is_repeated_after_its_source_was_mended_gets_every_page() {
