@@ -222,7 +222,7 @@ The last four have had no second reader.
 | `depose_unbeknown_to`, twice | Lets stamps through | Right: its users would only wait for the root |
 | Three tests in `fences.rs` and two in `calls/aftermath.rs` on what a try or call saw of a fence | The looking try opens before the root falls silent | Right. Same assertions |
 | `calls::aftermath::nor_if_its_executor_was_still_catching_up_with_an_earlier_call` | Renamed and restaged; `seen == None` became `seen != Some(5)`, which the author's list omits | Acceptable: the earlier call reads another word, and 5 is the one wrong answer |
-| `detach` to `detach`, in tests and the nemesis | A leaver in mid-commit is no longer fenced at once | Right: it keeps the harder case |
+| `detach` to `detach_at_once`, in tests and the nemesis | A leaver in mid-commit is no longer fenced at once | Right: it keeps the harder case |
 | Planted `OwnCommitUnseen` | Gone with its mechanism; two new ones | Right |
 | The two tests of late-fenced-write and unchanged-then-fenced-write that are expected to fail (the reader's change) | Their staging is fixed, so they now suspend the home | The old staging is a passing test, at 13 moments, with and without cells. **No third person has checked this** |
 | `a_dead_copys_write_is_not_applied_long_after_the_original_has_left`, `…though_its_fence_cannot_be_logged`, the coordinator's bench (the reader's change) | Helpers drawn out; the bench fills the new field | Same steps and assertions |
