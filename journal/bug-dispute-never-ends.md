@@ -3,7 +3,7 @@
 **How it showed.** In the simulator. A leader made a commit's writes and was paused before the log had the decision. The other two fell into [dispute](bug-differing-leader-answers.md) before they could settle the try.
 When the first came back as a follower, all three digests differed, and the home served nobody for good.
 
-**Found by.** Not recorded. It came to light after the fix for differing-leader-answers, in the simulator.
+**Found by.** A second reader of the fix for differing-leader-answers, in the simulator.
 
 **Cause.** In a dispute a digest leaves out nothing, and no try is settled. Only the present leader logged the decisions that it had acted on. That was enough where the former leader was the preferred one, and soon led again.
 

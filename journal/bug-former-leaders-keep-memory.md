@@ -3,7 +3,7 @@
 **How it showed.** By reading, and then in a unit test: a replica whose share had fallen to 16 KiB still held 1.9 MB of empty tables.
 A node that leads each of its homes in turn could so keep about half its budget for each of them. No real node was seen to run out of memory.
 
-**Found by.** Not recorded. It came to light after the fix for reader-loses-at-hand-over, by reading.
+**Found by.** A second reader of the fix for reader-loses-at-hand-over, by reading.
 
 **Cause.** Since [versions outlast a leader's term](bug-reader-loses-at-hand-over.md), nothing drops their tables, and those only grew.
 

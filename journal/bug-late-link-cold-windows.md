@@ -2,7 +2,7 @@
 
 **How it showed.** In the simulator, with round trips of 300 to 700 ms on a wide link. Sections of 120 KiB at three homes lost for 40 s and more, with no rival on their lines. At 600 ms, one of 8 MiB ended in `HF_UNKNOWN`.
 
-**Found by.** Not recorded. It came to light after the fix for fenced-by-own-write, in the simulator.
+**Found by.** A second reader of the fix for fenced-by-own-write, in the simulator.
 
 **Cause.** It came with the fix for [fenced-by-own-write](bug-fenced-by-own-write.md). The windows were begun afresh after half a second without bulk and every 5 s, which on such a link is sooner than they can grow.
 A try below 128 KiB is not staged. Its small share arrived at once and the others three round trips later, so it was settled. Its retry met cold windows again.

@@ -2,7 +2,7 @@
 
 **How it showed.** Both directories of a pair are put back on purpose, and the cluster serves. Later one node restarts, and the root is `LOST` although both are there with good disks.
 
-**Found by.** Not recorded. It came to light after the fix for twin-beside-lost-directory.
+**Found by.** A second reader of the fix for twin-beside-lost-directory.
 
 **Cause.** A start adds what the marker knows to the note, and with it the last start of the future that was given up. If the note was written just then, the directory kept that number. Only the marker's went back, and the next start took the higher of the two as the sign of a twin.
 

@@ -3,7 +3,7 @@
 **How it showed.** In the simulator. A wide try on two homes was half enacted at home 0 when all lost power, and home 1 was salvaged from a replica that lacked its yes. Home 0, which had lost nothing, kept the first
 quarter of its part and dropped the rest. Outside a salvage, a new leader kept the remaining lines locked for as long as it could not reach the other home.
 
-**Found by.** Not recorded. It came to light after the fix for wide-try-stalls-node, in the simulator.
+**Found by.** A second reader of the fix for wide-try-stalls-node, in the simulator.
 
 **Cause.** A step cut ops off the prepared try, and left no record that the try had committed. So a new leader settled it anew, and a lost vote aborted it.
 

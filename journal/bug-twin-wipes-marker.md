@@ -2,7 +2,7 @@
 
 **How it showed.** As [twin-beside-lost-directory](bug-twin-beside-lost-directory.md), but the node with the lost directory is there as soon as the twin wakes. A read gave the value from before the successor's write.
 
-**Found by.** Not recorded. It came to light after the fix for twin-beside-lost-directory, in the simulator.
+**Found by.** A second reader of the fix for twin-beside-lost-directory, in the simulator.
 
 **Cause.** For half a second the twin still takes itself for the root's leader, and hands out its view. The other node had none, took that one, and set its marker's last start by it. The tests had let the twin step down first.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** In a unit test. A bit that flipped in a wide try's remaining ops, after its first step, was written to the page. A leader would have answered with it.
 
-**Found by.** Not recorded. It came to light after the fix for wide-try-stalls-node, in a unit test.
+**Found by.** A second reader of the fix for wide-try-stalls-node, in a unit test.
 
 **Cause.** The first step checked the try's checksum and dropped it, since to sum the rest at each step would take too long.
 

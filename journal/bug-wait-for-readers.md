@@ -6,7 +6,7 @@
 2. Readers of 25 s overlapped, and each follower's disk stalled for 0.7 s every 10 s. The restart never came, though a minute was promised.
 3. Of three nodes that restarted 6 s apart, the last handed over to the first, and an older reader got `HF_CONFLICT`.
 
-**Found by.** Not recorded. It came to light after the fix for reader-loses-at-hand-over, in the simulator.
+**Found by.** A second reader of the fix for reader-loses-at-hand-over, in the simulator.
 
 **Cause.**
 

@@ -2,7 +2,7 @@
 
 **How it showed.** In the simulator. A slot was to move while a try of over 8,192 ops was in doubt on it. The slot froze again and again, and sections on its other lines took 300 ms.
 
-**Found by.** Not recorded. It came to light after the fix for wide-try-stalls-node, in the simulator.
+**Found by.** A second reader of the fix for wide-try-stalls-node, in the simulator.
 
 **Cause.** A move remembers the try that outlasted a freeze, and does not freeze again while that is there. The search for that try missed the locks that are kept as a sorted list.
 
