@@ -9,6 +9,6 @@ Without cells the new node's own reports open a connection to the candidate, whi
 
 **Fix.** A probe says how many nodes its sender knows of. A node that knows more sends their addresses, directly and not through the cells.
 
-**Test.** `absentees::the_root_recovers_just_after_a_node_was_added_that_its_candidate_has_not_noted`, with and without cells. It replaces the test that ran the seed. The seed passed too, with nothing but this fix added.
+**Test.** `absentees::the_root_recovers_just_after_a_node_was_added_that_its_candidate_has_not_noted`, with and without cells. The seed passed too, with nothing but this fix added, and `seeds::the_seeds_that_lost_an_added_node_pass` still runs it.
 
 **Cost.** One number in each probe, and a new message in wire version 38.

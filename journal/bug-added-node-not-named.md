@@ -9,6 +9,6 @@ Nor could node 4 have been given up: the view that the command was shown lacked 
 
 **Fix.** The members [learn of such nodes](bug-added-node-never-answers.md) from whomever they probe, the candidate among them, so all need the same. The view that a node shows the operator has those nodes too.
 
-**Test.** `absentees::the_operator_is_told_of_a_new_node_that_died_before_the_root_recovered`. It replaces the test that ran the seed. The seed passed too, with nothing but this fix added.
+**Test.** `absentees::the_operator_is_told_of_a_new_node_that_died_before_the_root_recovered`. The seed passed too, with nothing but this fix added, and `seeds::the_seeds_that_lost_an_added_node_pass` still runs it.
 
 **Cost.** None besides.

@@ -6,7 +6,7 @@
 
 **Cause.** Former members with old disks could once [make a second root](bug-removed-node-old-disk.md), and the storms were changed to avoid that.
 
-**Fix.** They go on spoiling disks. They spare only [what no rule can tell](bug-machines-from-before-a-growth.md): while another first node has not heard, a spoiled node keeps its marker.
+**Fix.** They go on spoiling disks. They spare only [what no rule can tell](bug-machines-from-before-a-growth.md): while another first node that was spoiled has not heard, a spoiled node keeps its marker.
 
 **Test.** Every storm, and `--upheavals` above all.
 

@@ -282,3 +282,46 @@ The last four have had no second reader.
 | `after_a_force_a_witness_denies_only_the_tries_of_later_epochs` | `a_force_puts_only_the_earlier_epochs_in_doubt`. A salvage tells no outcome. |
 | `forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile`, `forcing_a_lost_home_takes_back_no_slot_that_was_zeroed_meanwhile` | `forcing_a_lost_home_brings_back_its_slot_whatever_was_waiting_to_write_it` |
 | `nor_what_forcing_only_a_home_has` | `a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do` |
+
+### From `97784301` to `d58dbb71`
+From the diffs; what was restored was also run. The testbed, the checker, `holdfast chaos` and the golden traces did not change. The restorations have had no further reader.
+
+| test | change and why | verdict |
+|---|---|---|
+| `room::a_section_over_all_homes_gets_its_turn_*` | Any failure of the section had failed the test. It now ends in `HF_UNKNOWN`, which counts as the known issue | **Weakened, and not restored:** the old demand fails. The README and [the bug's file](bug-large-try-loses-on-full-disk.md) say so. A cure needs leaders to know their followers' room in the log, and was not tried |
+| storms: a spoiled node keeps its marker beside a first node that has not heard of its removal | They no longer stop spoiling disks in that state | Stricter there, but **weakened** elsewhere: the marker also stayed if that first node was merely away, or was the first of two old disks. Restored: it stays only beside one that was spoiled earlier |
+| `copies::assert_apart` | 3.25 s for 1 s, since a fence now has a notice | Right for the two tests that need a fence, and a recorded cost. **Weakened** for `copies_of_a_fenced_or_joining_program_*`, which needs none. It has its 1 s again |
+| `fences::a_live_programs_prepare_is_refused_*` | Commits every 163 ms for every 245, so that four still send a prepare. Only the fenced epoch's prepares count | The second is right. The first **dropped the old moments**, which are back beside the new. They need three prepares, not four: a program without beats now stops after 0.75 s, a recorded cost |
+| two seeds of `open::`, 80301241 and 80412109 | Replaced by staged tests in `absentees::` | Those are stricter, but **the seeds were dropped**. Restored as `seeds::the_seeds_that_lost_an_added_node_pass` |
+| `calls::traps::a_fenced_callers_call_takes_nothing_*` | Without the notice, so that the batch is still young | Right, but **no longer in a real cluster's set-up**. It now runs with the notice too |
+| three more of `calls::traps::`, and four of `calls::aftermath::`, without the notice | With it, the prepare's age would refuse it, and the leases go untested | Right. The planted bugs still name the three, and `nor_from_the_moment_of_its_callers_fence` has the notice |
+| `an_executor_does_not_vouch_for_a_caller_*` | No batch is sent, where it was refused | Stricter |
+| `detach_at_once` to `detach`, in tests and the nemesis | A leaver always tells the root again | Same |
+| storms: half of those that age prepares have no notice, and there a caller leaves in mid-batch | For the leases, as above | Accepted. But only a quarter of the storms now have both of a real cluster's rules, where half had. Timed runs all have them |
+| storms wake a twin beside an empty disk | It had been spared. Its hang is made 4 s longer | Stricter. Beside an old disk it is still spared, which is a known issue |
+| `confused::a_compute_node_cannot_end_the_epoch_of_another` | Waits for the notice too | Right. The other epoch must last longer |
+| `two_copies_resume_from_one_snapshot_*`, in C | A fence of 3 s and a sleep of 5, for 1 and 3 | Right: shorter fences are refused. The margin is the same |
+| `absentees::a_node_that_only_slept_goes_on_*` | Beside an empty disk, only if its clock stood still | Right: going on was [the bug](bug-sleeper-vouches.md). A new test demands the wait, and then the data |
+| the three `a_woken_twin_*` that are expected to fail | Their fixed stagings left them | Right. Each of those is a passing test, with the same demand |
+| `so_is_one_whose_witness_failed_over_between_the_two` | Watches from the failover's start; the old leader returns later | As strict. It could miss the hand-out before |
+| `outrun::a_section_that_only_subtracts_*` | Without steps, or the copy is not outrun | Right. The old set-up is a new test, with the same demands but for the setback |
+| `shipments::a_move_that_is_stuck_*` | 85 to 99 of 100 commit, for 30 to 69 | Stricter: the old one demanded the bug |
+| `lateness_lengthens_a_timeout_*` | 740 ms for 1 s at the old delay, by the new rule | Right. The cap is still demanded |
+| `readers_see_their_stamp_*` | Versions begin as the product now begins them | As strict |
+| `a_witness_does_not_grow_*`, `a_program_that_is_fenced_again_and_again_*` | From one table's unit test to the simulator; no longer expected to fail | Right: the fix is a refusal, which no table shows. Both also demand the answers |
+| `past_the_sizing_rule_it_ends_*` | Removed with the questions to the allocator | Right. `commands/memory.rs` has real limits |
+| `a_reader_outlasts_a_change_of_leader`, `sections_on_different_lines_*_across_a_change_of_leader` | Moved to `versions::`; no longer expected to fail | Stricter; the same steps |
+| `nor_is_it_just_after` (2), `nor_does_one_whose_programs_clock_stood_still`, `of_three_machines_one_is_late_*`, three of `starved::`, `a_followers_checkpoint_that_hangs_*`, `a_read_that_the_process_has_no_room_for_*` | No longer expected to fail | Stricter. Each keeps its staging and its limits |
+| the outside check | More registers and tries are judged; two more forgeries | Stricter |
+| the wiretap, the coordinator's bench | Put pieces together, by their true sender | As strict: they see the same whole messages |
+| the models | A last vote, a sleep | Only additions. The old scopes are unchanged |
+| `leaders::`, `receipts::`: forged prepares | Summed anew | Right, or the checksum would be what refuses them |
+| `limits::one_stands_still`, `puppets::`, `steps::`, `identity::`, the tally's and the server's unit tests, the format's number in storage's test and the fuzzer | Helpers, new fields and types | Same |
+
+### Four changes from before the round
+| test | change and why | verdict |
+|---|---|---|
+| `472c973d`: chaos `latent-damage` | Spares an entry's last copy, and a page's second | Right for entries: no system survives the loss of all three. **Weakened** for pages, since two bad copies must be borne. Restored since: only a last usable copy stays, and `a_page_may_go_bad_twice_*` demands that |
+| `9ae8f666`: storms | Leave a twin asleep beside a voter that has forgotten its successor | **Weakened:** it hid a real bug. Restored beside an empty disk, which is fixed. Beside an old disk or a stopped clock it stays out of the storms, as [twin-in-a-pair](bug-twin-in-a-pair.md), whose test is expected to fail |
+| `945e10e1`: `a_replica_that_logs_again_helps_to_commit_nothing_*` | No jitter on the slow disk | The test was wrong: chance decided whether its staging ended in time. As strict: the limits and the last assertion are the same, and the base's flush still lasts for thirty of its looks |
+| `4dd2b2f3`: `grow_and_put_the_first_directory_back` | Copies the directory once the write is decided | Right: it is about the root, and its assertions are the same. The case that it now avoids is [a wait](bug-lone-home-old-disk-locks.md), with a test of its own |

@@ -556,8 +556,8 @@ fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
     }
 }
 
-fn assert_apart(world: &mut World, copies: &[Peer]) {
-    world.run_for(SECOND + FENCE_NOTICE);
+fn assert_apart(world: &mut World, copies: &[Peer], within: Micros) {
+    world.run_for(within);
     let mut epochs: Vec<_> =
         copies.iter().map(|&copy| world.epoch_of(copy).expect("it has joined")).collect();
     epochs.sort_unstable();
@@ -584,7 +584,7 @@ pub fn copies_of_a_live_program_soon_have_epochs_of_their_own() {
         let snapshot = world.take_snapshot(original);
         world.run_for(60 * SECOND);
         let copy = world.resume_copy(snapshot, MILLI);
-        assert_apart(&mut world, &[original, copy]);
+        assert_apart(&mut world, &[original, copy], SECOND + FENCE_NOTICE);
     }
 }
 
@@ -600,7 +600,7 @@ fn a_copy_is_found_out_though_the_original_has_made_a_connection_since_the_snaps
         world.run_for(SECOND);
         write(&mut world, original, X, 1);
         let copy = world.resume_copy(snapshot, MILLI);
-        assert_apart(&mut world, &[original, copy]);
+        assert_apart(&mut world, &[original, copy], SECOND + FENCE_NOTICE);
     }
 }
 
@@ -638,7 +638,7 @@ fn copies_of_a_fenced_or_joining_program_are_given_different_epochs() {
             world.kill(original, Death::PowerLoss);
             world.run_for(if is_joining { 0 } else { 10 * SECOND });
             let copies = snapshots.map(|snapshot| world.resume_copy(snapshot, MILLI));
-            assert_apart(&mut world, &copies);
+            assert_apart(&mut world, &copies, SECOND);
             assert_eq!(world.view().unwrap().next_epoch, 4, "an epoch was shared, and fenced");
         }
     }

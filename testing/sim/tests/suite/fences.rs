@@ -498,9 +498,9 @@ fn a_program_that_leaves_in_mid_commit_is_not_fenced_while_its_prepare_can_be_ac
 /// The program lives, and only its beats are lost. Whatever it sends, and however late, is too old by the time of its fence.
 #[test]
 fn a_live_programs_prepare_is_refused_from_the_moment_of_its_fence() {
-    for cells in [1, 3] {
+    for (cells, step_ms, least_prepares) in [(1, 163, 4), (3, 163, 4), (1, 245, 3), (3, 245, 3)] {
         let mut prepares = 0;
-        for commits_at in (0..3_000).step_by(163).map(|ms| ms * MILLI) {
+        for commits_at in (0..3_000).step_by(step_ms).map(|ms| ms * MILLI) {
             let mut setup = Setup::new(9, 3, 3);
             setup.layout.cells = cells;
             let (mut world, a, b) = stage_word(setup);
@@ -529,7 +529,7 @@ fn a_live_programs_prepare_is_refused_from_the_moment_of_its_fence() {
                 assert_too_late(&mut world, &prepare);
             }
         }
-        assert!(prepares >= 4, "a program goes on for a while without an answer to its beats");
+        assert!(prepares >= least_prepares, "a program goes on for a while without an answer to its beats");
     }
 }
 

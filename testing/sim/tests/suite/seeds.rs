@@ -124,3 +124,10 @@ fn data_survives_while_each_page_and_entry_is_intact_on_some_disk() {
     assert!(summary.failures.is_empty(), "replay with `--rot`: {:#?}", summary.failures);
     assert!(summary.coverage[Seen::EveryCopyDamaged] > SEEDS / 4);
 }
+
+/// Each once left the root without a leader just after a node was added. `absentees` stages the causes, since a seed's run shifts.
+#[test]
+fn the_seeds_that_lost_an_added_node_pass() {
+    assert_eq!(run(80301241, Options { upheavals: true, ..Options::default() }).failure, None);
+    assert_eq!(run(80412109, Options { repairs: true, ..Options::default() }).failure, None);
+}

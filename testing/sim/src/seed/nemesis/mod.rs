@@ -7,6 +7,8 @@ mod twins;
 mod upheaval;
 mod wakers;
 
+use std::collections::BTreeSet;
+
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::message::{FromCaller, HomeReply, HomeRequest, ReplicaBody, RootReply};
 use holdfast_wire::note::Note;
@@ -154,6 +156,7 @@ pub struct Nemesis {
     all_are_spoiled: bool,
     /// Until then every disk is an empty one that has not caught up.
     was_ever_whole: bool,
+    ever_spoiled: BTreeSet<NodeId>,
 }
 
 impl Nemesis {
@@ -169,6 +172,7 @@ impl Nemesis {
             scrubbed_after: None,
             all_are_spoiled: false,
             was_ever_whole: false,
+            ever_spoiled: BTreeSet::new(),
         }
     }
 
@@ -430,6 +434,22 @@ impl Nemesis {
         blow
     }
 
+    /// What these nodes still know once their directories are lost. Mostly their markers are lost too. But if all of the root's first
+    /// machines went back to before a growth, markers and all, no rule could tell. So they are kept while one that was spoiled earlier
+    /// has not heard that the root has left it.
+    fn notes_after_a_loss<const N: usize>(&mut self, world: &World, nodes: [NodeId; N]) -> [Note; N] {
+        let is_behind = |other: &NodeId| !nodes.contains(other) && world.is_a_founder_left_behind(*other);
+        let keeps_markers = self.ever_spoiled.iter().any(is_behind);
+        self.ever_spoiled.extend(nodes);
+        nodes.map(|node| {
+            let mut note = Note::default();
+            if keeps_markers {
+                note.learn_from(world.note(node));
+            }
+            note
+        })
+    }
+
     /// Stops a node and spoils its disk. Unless reckless, it keeps to one node until that has caught up.
     fn spoil(&mut self, world: &mut World, fault: Fault, mut node: NodeId, death: Death) -> Option<Remedy> {
         self.look_at_health(world);
@@ -447,7 +467,8 @@ impl Nemesis {
         }
         world.kill(Peer::Node(node), death);
         world.say(format_args!("*** n{node}: {fault:?}"));
-        world.set_note(node, note_after_a_loss(world, node));
+        let [note] = self.notes_after_a_loss(world, [node]);
+        world.set_note(node, note);
         match fault {
             Fault::OldDisk => {
                 let (_, disk) = old_disk?;
@@ -506,16 +527,6 @@ fn draw_limp(world: &mut World) -> Limp {
         2 => Limp::Lossy(rng.random_range(1..=20)),
         _ => Limp::Starved(spread(rng, 20 * MILLI, 300 * MILLI)),
     }
-}
-
-/// What a node still knows once its directory is lost. Mostly its marker is lost too. But if all of the root's first machines went back
-/// to before a growth, markers and all, no rule could tell. So it is kept while one of them has not heard that the root has left it.
-fn note_after_a_loss(world: &World, node: NodeId) -> Note {
-    let mut note = Note::default();
-    if world.nodes().any(|other| other != node && world.is_a_founder_left_behind(other)) {
-        note.learn_from(world.note(node));
-    }
-    note
 }
 
 fn draw_death(world: &mut World) -> Death {

@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::plots::{cut_from_nodes, members_of};
-use super::{Nemesis, ROOMY_DISK_BYTES, Remedy, draw_death, note_after_a_loss, pick_group};
+use super::{Nemesis, ROOMY_DISK_BYTES, Remedy, draw_death, pick_group};
 use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
 /// Whether each group that has these nodes has another voter with all that they hold, and no move under way.
@@ -53,11 +53,12 @@ impl Nemesis {
 
         let links = cut_from_nodes(world, &[third]);
         self.remedies.push((world.now() + lasts, Remedy::Mend(links)));
-        for (node, disk) in copies {
+        let notes = self.notes_after_a_loss(world, [first, second]);
+        for ((node, disk), note) in copies.into_iter().zip(notes) {
             world.kill(Peer::Node(node), death);
             world.say(format_args!("*** n{node}: one of two old disks"));
             world.coverage.note(Seen::OldDisk);
-            world.set_note(node, note_after_a_loss(world, node));
+            world.set_note(node, note);
             disk.crash();
             disk.set_capacity(ROOMY_DISK_BYTES);
             world.drive(node).disk = disk;

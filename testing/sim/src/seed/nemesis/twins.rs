@@ -5,7 +5,7 @@ use holdfast_wire::{NodeId, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Fault, Nemesis, note_after_a_loss};
+use super::{Fault, Nemesis};
 use crate::{MILLI, SECOND, World, spread};
 
 impl Nemesis {
@@ -27,7 +27,7 @@ impl Nemesis {
             };
             disk.crash();
             disk.set_capacity(super::ROOMY_DISK_BYTES);
-            let note = note_after_a_loss(world, node);
+            let [note] = self.notes_after_a_loss(world, [node]);
             world.replace_hung(node, disk);
             world.set_note(node, note);
             world.start(node);

@@ -316,7 +316,12 @@ pub fn an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease() 
 
 #[test]
 fn a_fenced_callers_call_takes_nothing_from_the_others_in_its_batch() {
-    let (mut world, _, caller, _) = warm_stage_without_notice();
+    for (world, _, caller, _) in [warm_stage_without_notice(), warm_stage()] {
+        fence_one_of_two_callers(world, caller);
+    }
+}
+
+fn fence_one_of_two_callers(mut world: World, caller: Peer) {
     let other = attach(&mut world);
     assert_eq!(call(&mut world, other), Ok(Some(2)));
     world.run_for(10 * MILLI);
