@@ -3,6 +3,8 @@
 #ifndef HOLDFAST_HPP
 #define HOLDFAST_HPP
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cmath>
@@ -76,6 +78,8 @@ inline void check(hf_status status, const hf_section *section = nullptr) {
   }
 }
 
+enum class Mode : unsigned { writing = 0, read_only = HF_READ_ONLY };
+
 // ---- Typed roots ----
 
 // A type that has `static constexpr std::uint64_t holdfast_tag = holdfast::tag("Job, version 1");` is stored
@@ -128,165 +132,230 @@ union Copy {
   T value;
 };
 
-// A section's reads and writes, and the copies of objects that `->` works on.
+// The copies of objects that `->` works on.
 //
-// A try has one copy of each object, which lasts to its end. So all expressions and references that reach the object see each
+// A try has one copy of each byte, which lasts to its end. So all expressions and references that reach an object see each
 // other's changes. A change is written to the section at the end of its expression, and one through a kept reference before
-// anything else touches those bytes, or else before the commit.
+// anything else touches those bytes, or else before the commit. The library itself says when that is, so nothing gets past.
+//
+// A copy cannot grow or move, since the program may have references into it. So if a try follows a Ptr to a part of an object
+// and then one to the whole, it is given up. The next keeps its copies in a *mirror*: a range of addresses as long as the space,
+// in which each byte has its place beforehand. That takes system calls and page faults, so other sections go without.
 class Copies {
  public:
-  struct Object {
-    hf_addr addr;
-    std::size_t len, alignment;
-    // Twice `len`: what the program sees, and then what the section had when the two last agreed.
-    unsigned char *bytes;
-    // How many expressions are using it.
-    unsigned loans = 0;
-
-    Object(hf_addr addr, std::size_t len, std::size_t alignment)
-        : addr(addr), len(len), alignment(alignment), bytes(static_cast<unsigned char *>(::operator new(2 * len, std::align_val_t{alignment}))) {
-      std::memset(bytes, 0, 2 * len);
-    }
-    Object(const Object &) = delete;
-    ~Object() { ::operator delete(bytes, std::align_val_t{alignment}); }
-    hf_addr end() const { return addr + len; }
-    unsigned char *now(hf_addr at) const { return bytes + (at - addr); }
-    unsigned char *before(hf_addr at) const { return now(at) + len; }
-    bool has_changed(hf_addr from, hf_addr to) const { return std::memcmp(now(from), before(from), to - from) != 0; }
-  };
-
-  explicit Copies(hf_section *section) : section_(section) {}
-
-  void read(hf_addr addr, void *into, std::size_t len) {
-    write_back(addr, len);
-    check(hf_read(section_, addr, into, len));
-  }
-  void write(hf_addr addr, const void *from, std::size_t len) {
-    change(addr, len, [&] { return hf_write(section_, addr, from, len); });
-  }
-  void add(hf_addr addr, std::int64_t delta) {
-    change(addr, sizeof delta, [&] { return hf_add(section_, addr, delta); });
-  }
-  // Changes that are still to be written would land in whatever is allocated there next, so they are dropped.
-  void free(hf_addr addr) {
-    std::size_t len;
-    check(hf_free_and_measure(section_, addr, &len));
-    each_within(addr, len, [](Object &object, hf_addr from, hf_addr to) { std::memcpy(object.before(from), object.now(from), to - from); });
+  Copies(hf_section *section, Mode mode)
+      : section_(section), is_read_only_(mode == Mode::read_only), wants_mirror_(std::exchange(next_wants_mirror_, false)) {}
+  Copies(const Copies &) = delete;
+  ~Copies() {
+    if (is_given_up_) next_wants_mirror_ = true;
+    if (mirror_) munmap(mirror_, space_bytes_);
   }
 
-  // The copy that has these bytes, up to date.
-  Object &lend(hf_addr addr, std::size_t len, std::size_t alignment) {
-    Object *found = nullptr;
+  hf_section *section() const noexcept { return section_; }
+  // Then the try has lost, whatever the body has made of the exception.
+  bool is_given_up() const noexcept { return is_given_up_; }
+
+  // Where the program finds these bytes, up to date.
+  unsigned char *lend(hf_addr addr, std::size_t len, std::size_t alignment) {
+    if (space_bytes_ == 0) check(hf_observe(section_, observe, this, &space_bytes_));
+    if (wants_mirror_ && !mirror_) map_mirror();
+    unsigned char *bytes = nullptr;
     each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) {
       write_back(object, from, to);
-      if (to - from == len && reinterpret_cast<std::uintptr_t>(object.now(addr)) % alignment == 0) found = &object;
+      check(refresh(object, from, to));
+      if (to - from == len && is_aligned(object.now(addr), alignment)) bytes = object.now(addr);
     });
-    if (found) check(refresh(*found, addr, addr + len));
-    Object &object = found ? *found : make(addr, len, alignment);
-    ++object.loans;
-    return object;
+    if (!bytes) bytes = fits_mirror(addr, len, alignment) ? fill_mirror(addr, len) : copy_apart(addr, len, alignment);
+    ++loans_;
+    return bytes;
   }
-  void take_back(Object &object, hf_addr addr, std::size_t len) noexcept {
-    --object.loans;
-    write_back(object, addr, addr + len);
+  void take_back(hf_addr addr, std::size_t len) noexcept {
+    --loans_;
+    write_back(addr, len);
   }
 
-  // Call before a commit.
-  void write_all_back() {
+  // HF_CONFLICT if the try must not commit.
+  hf_status before_commit() noexcept {
+    if (is_given_up_) return HF_CONFLICT;
     for (const auto &[addr, object] : by_addr_) write_back(*object, addr, object->end());
-    for (const auto &[addr, object] : replaced_) {
-      if (!object->has_changed(addr, object->end())) continue;
-      throw Invalid("a reference from `->` was written through after a holdfast::Ptr to a larger or overlapping object had been "
-                    "followed; follow the pointer again");
+    // So that a change to one is refused, like any other.
+    if (is_read_only_) {
+      for (const auto &[addr, object] : retired_) write_back(*object, addr, object->end());
     }
-  }
-
-  // Call when a try has ended.
-  void clear() noexcept {
-    replaced_.clear();
-    for (auto next = by_addr_.begin(); next != by_addr_.end();) {
-      Object &object = *next->second;
-      // Its expression is not over yet, and must not bring this try's changes into the next.
-      std::memcpy(object.before(object.addr), object.now(object.addr), object.len);
-      next = object.loans > 0 ? std::next(next) : by_addr_.erase(next);
-    }
+    return HF_OK;
   }
 
  private:
-  // Visits each copy that has some of the range, with that part of it.
+  struct Object {
+    hf_addr addr;
+    std::size_t len, alignment;
+    // What the section had when it and the program last agreed.
+    unsigned char *agreed;
+    // What the program sees: in the mirror, or else after `agreed`.
+    unsigned char *seen;
+
+    Object(hf_addr addr, std::size_t len, std::size_t alignment, unsigned char *in_mirror) : addr(addr), len(len), alignment(alignment) {
+      const std::size_t padded = (len + alignment - 1) / alignment * alignment, bytes = in_mirror ? len : padded + len;
+      agreed = static_cast<unsigned char *>(::operator new(bytes, std::align_val_t{alignment}));
+      seen = in_mirror ? in_mirror : agreed + padded;
+    }
+    Object(const Object &) = delete;
+    ~Object() { ::operator delete(agreed, std::align_val_t{alignment}); }
+    hf_addr end() const { return addr + len; }
+    unsigned char *now(hf_addr at) const { return seen + (at - addr); }
+    unsigned char *before(hf_addr at) const { return agreed + (at - addr); }
+    bool has_changed(hf_addr from, hf_addr to) const { return std::memcmp(now(from), before(from), to - from) != 0; }
+    void forget_changes(hf_addr from, hf_addr to) { std::memcpy(before(from), now(from), to - from); }
+  };
+
+  static bool is_aligned(const void *at, std::size_t alignment) { return reinterpret_cast<std::uintptr_t>(at) % alignment == 0; }
+
+  // ---- What the library tells ----
+
+  // A read or a write that fails here also fails the try, and so is not lost by being ignored.
+  static hf_status observe(hf_event event, hf_addr addr, std::size_t len, void *self) noexcept {
+    Copies &copies = *static_cast<Copies *>(self);
+    if (copies.is_own_access_) return HF_OK;
+    switch (event) {
+      case HF_BEFORE_ACCESS: copies.write_back(addr, len); break;
+      case HF_AFTER_CHANGE: copies.each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) { copies.refresh(object, from, to); }); break;
+      case HF_AFTER_FREE: copies.after_free(addr, len); break;
+      case HF_BEFORE_COMMIT: return copies.before_commit();
+      case HF_AFTER_RETRY: copies.after_retry(); break;
+    }
+    return HF_OK;
+  }
+
+  // Changes that are still to be written would land in whatever is allocated there next.
+  void after_free(hf_addr addr, std::size_t len) noexcept {
+    each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) {
+      object.forget_changes(from, to);
+      if (to - from == object.len) retire(object);
+    });
+  }
+
+  void after_retry() noexcept {
+    if (std::exchange(is_given_up_, false)) wants_mirror_ = true;
+    // An expression that is not over yet needs its memory, but must not bring the last try's changes into this one.
+    if (loans_ > 0) {
+      for (const auto &[addr, object] : by_addr_) object->forget_changes(addr, object->end());
+      for (const auto &[addr, object] : retired_) object->forget_changes(addr, object->end());
+    } else {
+      by_addr_.clear();
+      retired_.clear();
+    }
+  }
+
+  // ---- Making copies ----
+
+  unsigned char *copy_apart(hf_addr addr, std::size_t len, std::size_t alignment) {
+    each_within(addr, len, [&](Object &object, hf_addr, hf_addr) {
+      // Copies of what cannot change cannot differ.
+      if (is_read_only_) return retire(object);
+      if (mirror_) {
+        throw Invalid("a try followed holdfast::Ptrs to overlapping objects, and the address of one is not aligned for its type; "
+                      "align it, or use `*` for that one");
+      }
+      is_given_up_ = true;
+      throw Retry(HF_CONFLICT, "a try followed a holdfast::Ptr to a part of an object, and then one to the whole; the next try can do so");
+    });
+    return add(addr, len, std::max(alignment, alignof(std::max_align_t)), nullptr).seen;
+  }
+
+  void map_mirror() {
+    void *const mapped = mmap(nullptr, space_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (mapped == MAP_FAILED) {
+      throw Invalid("a try that follows a holdfast::Ptr to a part of an object and then one to the whole needs as many free addresses as "
+                    "the space has bytes, and the system refused them; follow the pointer to the whole first, or lift `ulimit -v`");
+    }
+    mirror_ = static_cast<unsigned char *>(mapped);
+    madvise(mirror_, space_bytes_, MADV_NOHUGEPAGE);
+  }
+
+  unsigned char *in_mirror(hf_addr addr) const { return mirror_ + (addr - HF_SPACE_BASE); }
+
+  bool fits_mirror(hf_addr addr, std::size_t len, std::size_t alignment) {
+    bool fits = mirror_ && len <= space_bytes_ && addr - HF_SPACE_BASE <= space_bytes_ - len && is_aligned(in_mirror(addr), alignment);
+    if (fits) each_within(addr, len, [&](Object &object, hf_addr from, hf_addr) { fits &= object.now(from) == in_mirror(from); });
+    return fits;
+  }
+
+  // Adds what the copies so far lack.
+  unsigned char *fill_mirror(hf_addr addr, std::size_t len) {
+    hf_addr filled = addr;
+    const auto fill_to = [&](hf_addr end) {
+      if (filled < end) add(filled, end - filled, alignof(std::max_align_t), in_mirror(filled));
+    };
+    each_within(addr, len, [&](Object &, hf_addr from, hf_addr to) {
+      fill_to(from);
+      filled = to;
+    });
+    fill_to(addr + len);
+    return in_mirror(addr);
+  }
+
+  Object &add(hf_addr addr, std::size_t len, std::size_t alignment, unsigned char *in_mirror) {
+    auto made = std::make_unique<Object>(addr, len, alignment, in_mirror);
+    check(refresh(*made, addr, addr + len));
+    return *by_addr_.emplace(addr, std::move(made)).first->second;
+  }
+
+  // Its memory stays, since the program may have references into it.
+  void retire(Object &object) noexcept { retired_.insert(by_addr_.extract(object.addr)); }
+
+  // ---- Keeping them and the section alike ----
+
+  // Visits each copy that has some of the range, with that part of it. The visitor may retire that copy.
   template <class Visit>
   void each_within(hf_addr addr, std::size_t len, Visit visit) {
     auto next = by_addr_.upper_bound(addr);
     if (next != by_addr_.begin() && std::prev(next)->second->end() > addr) --next;
-    for (; next != by_addr_.end() && next->first < addr + len; ++next) {
-      Object &object = *next->second;
-      visit(object, std::max(addr, object.addr), std::min(addr + len, object.end()));
+    // The range is the program's, and may be anything.
+    const hf_addr end = addr + std::min<hf_addr>(len, UINT64_MAX - addr);
+    while (next != by_addr_.end() && next->first < end) {
+      Object &object = *(next++)->second;
+      visit(object, std::max(addr, object.addr), std::min(end, object.end()));
     }
-  }
-
-  // It takes the place of the copies that it overlaps. They cannot move into it, since the program may have references to them.
-  Object &make(hf_addr addr, std::size_t len, std::size_t alignment) {
-    std::vector<hf_addr> overlapped;
-    each_within(addr, len, [&](Object &object, hf_addr, hf_addr) {
-      if (object.loans > 0) {
-        throw Invalid("an expression followed a holdfast::Ptr to an object, and then one to a larger or overlapping object; follow "
-                      "the larger one first, or use two statements");
-      }
-      write_back(object, object.addr, object.end());
-      overlapped.push_back(object.addr);
-    });
-    auto made = std::make_unique<Object>(addr, len, std::max(alignment, alignof(std::max_align_t)));
-    check(refresh(*made, addr, addr + len));
-    for (const hf_addr old : overlapped) {
-      longest_replaced_ = std::max(longest_replaced_, by_addr_[old]->len);
-      replaced_.insert(by_addr_.extract(old));
-    }
-    return *by_addr_.emplace(addr, std::move(made)).first->second;
-  }
-
-  template <class Change>
-  void change(hf_addr addr, std::size_t len, Change change) {
-    write_back(addr, len);
-    check(change());
-    each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) { check(refresh(object, from, to)); });
-    refresh_replaced(addr, addr + len);
   }
 
   hf_status refresh(Object &object, hf_addr from, hf_addr to) noexcept {
+    is_own_access_ = true;
     const hf_status status = hf_read(section_, from, object.now(from), to - from);
-    std::memcpy(object.before(from), object.now(from), to - from);
+    is_own_access_ = false;
+    object.forget_changes(from, to);
     return status;
-  }
-
-  // References to them may still be read.
-  void refresh_replaced(hf_addr start, hf_addr end) noexcept {
-    for (auto next = replaced_.lower_bound(start - longest_replaced_); next != replaced_.end() && next->first < end; ++next) {
-      Object &object = *next->second;
-      const hf_addr from = std::max(start, object.addr), to = std::min(end, object.end());
-      if (from < to && !object.has_changed(from, to)) refresh(object, from, to);
-    }
   }
 
   void write_back(hf_addr addr, std::size_t len) noexcept {
     each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) { write_back(object, from, to); });
   }
 
-  // A write that fails also fails the try, and so is not lost by being ignored here.
   void write_back(Object &object, hf_addr from, hf_addr to) noexcept {
     if (!object.has_changed(from, to)) return;
+    is_own_access_ = true;
     for (hf_addr start = from, end; start < to; start = end + 1) {
       for (end = start; end < to && *object.now(end) != *object.before(end);) ++end;
       if (end > start) hf_write(section_, start, object.now(start), end - start);
     }
-    std::memcpy(object.before(from), object.now(from), to - from);
-    refresh_replaced(from, to);
+    is_own_access_ = false;
+    object.forget_changes(from, to);
   }
 
+  // A call has a new Section for each try, and a program may have too.
+  static inline thread_local bool next_wants_mirror_ = false;
+
   hf_section *const section_;
+  const bool is_read_only_;
+  bool wants_mirror_, is_given_up_ = false, is_own_access_ = false;
+  // Known from the first `->` on, when the observing begins.
+  std::uint64_t space_bytes_ = 0;
+  unsigned char *mirror_ = nullptr;
+  // How many expressions are using a copy.
+  std::size_t loans_ = 0;
   // No two of these overlap.
   std::map<hf_addr, std::unique_ptr<Object>> by_addr_;
-  std::multimap<hf_addr, std::unique_ptr<Object>> replaced_;
-  std::size_t longest_replaced_ = 0;
+  // Of freed blocks, or in a read-only try of parts whose whole came later.
+  std::multimap<hf_addr, std::unique_ptr<Object>> retired_;
 };
 
 // Those of the section that `->` and `*` use on this thread. A program's libraries must all see the same.
@@ -298,9 +367,9 @@ inline Copies &current_copies() {
 }
 
 template <class T>
-T load(Copies &copies, hf_addr addr) {
+T load(hf_section *section, hf_addr addr) {
   Copy<T> copy;
-  copies.read(addr, copy.bytes, sizeof(T));
+  check(hf_read(section, addr, copy.bytes, sizeof(T)));
   return copy.value;
 }
 
@@ -308,14 +377,14 @@ T load(Copies &copies, hf_addr addr) {
 template <class T>
 class Loan {
  public:
-  explicit Loan(hf_addr addr) : copies_(current_copies()), object_(copies_.lend(addr, sizeof(Copy<T>), alignof(T))), addr_(addr) {}
+  explicit Loan(hf_addr addr) : copies_(current_copies()), bytes_(copies_.lend(addr, sizeof(Copy<T>), alignof(T))), addr_(addr) {}
   Loan(const Loan &) = delete;
-  ~Loan() { copies_.take_back(object_, addr_, sizeof(T)); }
-  T *operator->() { return reinterpret_cast<T *>(object_.now(addr_)); }
+  ~Loan() { copies_.take_back(addr_, sizeof(T)); }
+  T *operator->() { return reinterpret_cast<T *>(bytes_); }
 
  private:
   Copies &copies_;
-  Copies::Object &object_;
+  unsigned char *bytes_;
   hf_addr addr_;
 };
 
@@ -325,9 +394,9 @@ class Ref {
  public:
   explicit Ref(hf_addr addr) : addr_(addr) {}
   Ref(const Ref &) = delete;
-  operator T() && { return load<T>(current_copies(), addr_); }
-  void operator=(const T &value) && { current_copies().write(addr_, &value, sizeof(Copy<T>)); }
-  void operator=(Ref &&other) && { std::move(*this) = load<T>(current_copies(), other.addr_); }
+  operator T() && { return load<T>(current_copies().section(), addr_); }
+  void operator=(const T &value) && { check(hf_write(current_copies().section(), addr_, &value, sizeof(Copy<T>))); }
+  void operator=(Ref &&other) && { std::move(*this) = load<T>(current_copies().section(), other.addr_); }
 
  private:
   hf_addr addr_;
@@ -376,8 +445,6 @@ class Ptr {
 };
 
 // ---- Spaces and sections ----
-
-enum class Mode : unsigned { writing = 0, read_only = HF_READ_ONLY };
 
 class Space;
 namespace plain {
@@ -449,7 +516,7 @@ class Section {
  public:
   explicit Section(const Space &space, Mode mode = Mode::writing) : Section() {
     check(hf_begin(space.handle(), static_cast<unsigned>(mode), &handle_));
-    copies_ = std::make_unique<detail::Copies>(handle_);
+    copies_ = std::make_unique<detail::Copies>(handle_, mode);
   }
   Section(Section &&other) noexcept : Section() { swap(other); }
   Section &operator=(Section other) noexcept { return swap(other), *this; }
@@ -459,28 +526,20 @@ class Section {
 
   hf_section *handle() const noexcept { return handle_; }
   hf_section_id id() const { return hf_id(handle_); }
-  void commit() {
-    hf_section *const handle = owned();
-    copies().write_all_back();
-    check(hf_commit(handle), handle);
-  }
-  void retry() {
-    hf_section *const handle = owned();
-    copies().clear();
-    check(hf_retry(handle));
-  }
+  void commit() { check(hf_commit(owned()), handle_); }
+  void retry() { check(hf_retry(owned())); }
 
-  void read(hf_addr addr, void *into, std::size_t len) { copies().read(addr, into, len); }
-  void write(hf_addr addr, const void *from, std::size_t len) { copies().write(addr, from, len); }
+  void read(hf_addr addr, void *into, std::size_t len) { check(hf_read(handle_, addr, into, len)); }
+  void write(hf_addr addr, const void *from, std::size_t len) { check(hf_write(handle_, addr, from, len)); }
   void prefetch(std::initializer_list<hf_range> ranges) { prefetch(ranges.begin(), ranges.size()); }
   void prefetch(const hf_range *ranges, std::size_t count) { check(hf_prefetch(handle_, ranges, count)); }
 
   template <class T>
-  T load(Ptr<T> from) { return detail::load<T>(copies(), from.addr()); }
+  T load(Ptr<T> from) { return detail::load<T>(handle_, from.addr()); }
   template <class T>
   void store(Ptr<T> to, const detail::Same<T> &value) { write(to.addr(), &value, sizeof(detail::Copy<T>)); }
   // Adds never conflict with each other.
-  void add(Ptr<std::int64_t> to, std::int64_t delta) { copies().add(to.addr(), delta); }
+  void add(Ptr<std::int64_t> to, std::int64_t delta) { check(hf_add(handle_, to.addr(), delta)); }
 
   // `count` objects whose bytes are zero, on the home of `near` if they are small.
   template <class T>
@@ -499,7 +558,7 @@ class Section {
   // Like `delete`, this does nothing to a null pointer.
   template <class T>
   void free(Ptr<T> block) {
-    if (block) copies().free(block.addr());
+    if (block) check(hf_free(handle_, block.addr()));
   }
 
   // Null if it was never set.
@@ -531,7 +590,7 @@ class Section {
   friend class detail::Call;
 
   Section() = default;
-  explicit Section(hf_section *lent) : handle_(lent), copies_(std::make_unique<detail::Copies>(lent)), lent_(true), is_librarys_(true) {}
+  explicit Section(hf_section *lent) : handle_(lent), copies_(std::make_unique<detail::Copies>(lent, Mode::writing)), lent_(true), is_librarys_(true) {}
 
   void swap(Section &other) noexcept {
     std::swap(handle_, other.handle_);
@@ -578,10 +637,8 @@ auto Space::run(Body &&body, Mode mode) const {
       hf_status ended = HF_OK;
       std::exception_ptr thrown;
       try {
-        section.copies().clear();
         Using scope(section);
         body(section);
-        section.copies().write_all_back();
       } catch (const Error &error) {
         ended = error.status() == HF_OK ? HF_CANCELLED : error.status();
         thrown = std::current_exception();
@@ -590,6 +647,7 @@ auto Space::run(Body &&body, Mode mode) const {
         thrown = std::current_exception();
         if (!thrown) throw;  // Not a C++ exception: the thread is being cancelled.
       }
+      if (section.copies_ && section.copies_->is_given_up()) ended = HF_CONFLICT;
       const hf_status status = hf_finish(section.handle(), ended, &again);
       if (!again && thrown && status == ended) std::rethrow_exception(thrown);
       check(status, section.handle());
@@ -640,8 +698,9 @@ class Call {
   hf_status run(hf_section *handle) {
     ended_ = HF_OK;
     thrown_ = nullptr;
+    std::optional<Section> lent;
     try {
-      Section section(handle);
+      Section &section = lent.emplace(Section(handle));
       Using scope(section);
       if constexpr (std::is_void_v<Value>) {
         body_(section);
@@ -649,7 +708,7 @@ class Call {
       } else {
         ::new (static_cast<void *>(result_.bytes)) Value(body_(section));
       }
-      section.copies().write_all_back();
+      ended_ = section.copies().before_commit();
     } catch (const Error &error) {
       // An Unknown that the body threw is not about this call.
       const bool is_ours = error.status() != HF_OK && error.status() != HF_UNKNOWN;
@@ -659,6 +718,7 @@ class Call {
       ended_ = HF_CANCELLED;
       thrown_ = std::current_exception();
     }
+    if (lent && lent->copies_ && lent->copies_->is_given_up()) ended_ = HF_CONFLICT;
     return ended_;
   }
 

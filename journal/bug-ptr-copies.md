@@ -6,9 +6,9 @@
 
 **Cause.** `->` made a copy of the object in a temporary, and wrote it back at the end of the expression. Two of them did not see each other, nor did `*p` or `Section::load` see either.
 
-**Fix.** A section keeps one copy of each object until its try ends (`detail::Copies`). A `Ptr` to a part of a copied object uses that copy. Every read, write, add and free of the C++ interface first writes back what has changed in its range, and a write then refreshes the copy. A copy cannot grow, since the program may hold references into it. So a `Ptr` to a larger or overlapping object gets a new one, and the old one stays readable and up to date. It throws `Invalid` if the old one is in use in the same expression, or is written to afterwards.
+**Fix.** A section keeps one copy of each object until its try ends (`detail::Copies`). A `Ptr` to a part of a copied object uses that copy. Every read, write, add and free of the C++ interface first writes back what has changed in its range, and a write then refreshes the copy. A copy cannot grow, since the program may hold references into it. So a `Ptr` to a larger or overlapping object gets a new one, and the old one stays readable and up to date. It throws `Invalid` if the old one is in use in the same expression, or is written to afterwards. (That left [a stale read](bug-ptr-part-reads-stale.md), whose fix replaced this refusal.)
 
-**Test.** `typed_pointers_with_gcc_and_clang`, in its cases `two_pointers_to_one_object_see_each_others_changes` and `copies_that_cannot_be_one_are_refused`.
+**Test.** `typed_pointers_with_gcc_and_clang`, in its cases `two_pointers_to_one_object_see_each_others_changes` and `a_part_and_then_its_whole_are_one_object`.
 
 **Cost.** The first `->` on an object allocates twice its size until the try ends, and each looks up a map. In one measurement on a busy machine, a first `->` that reads took 205 ns of processor time in place of 52, and a later one that writes 193 in place of 225. `part->a = 1, whole->b = 2` in one expression is refused, where it used to work.
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use holdfast::bytemuck::Zeroable;
 use holdfast::collections::raw::{self, Contents, Handle, MAX_ITEM_BYTES, whole};
-use holdfast::{AsyncSection, Error, Result, block_on};
+use holdfast::{Addr, AsyncSection, Error, Result, block_on};
 use smallvec::SmallVec;
 
 use crate::handle::{Out, SectionHandle, array, buffer, cleared, null, with_section};
+use crate::observer::{Event, tell_after};
 use crate::status::Status;
 
 /// Receives a walk's entries. They are valid until it returns.
@@ -66,6 +67,22 @@ unsafe fn show(
     Ok(())
 }
 
+/// An array is the one collection whose memory a program reads and writes itself, and so may have copies of.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_array_destroy(
+    section: *const SectionHandle,
+    collection: Option<&Handle>,
+) -> Status {
+    let mut freed = (Addr::NULL, 0);
+    let destroy = async |section: &mut AsyncSection| {
+        let array = given(collection)?;
+        freed = (array.addr(), raw::array::destroy(section, array).await? as usize);
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { tell_after(operate(section, destroy), section, Event::AfterFree, freed.0, freed.1) }
+}
+
 /// Defines functions that take a section, run a body with it, and return a status.
 macro_rules! export {
     ($(fn $name:ident($section:ident $(, $arg:ident: $type:ty)*) $body:block)*) => {$(
@@ -88,10 +105,6 @@ export! {
     ) {
         let addr = cleared(addr, "addr", 0)?;
         raw::array::locate(given(collection)?, element_len, start, count).map(|found| *addr = found.0)
-    }
-
-    fn hf_array_destroy(section, collection: Option<&Handle>) {
-        raw::array::destroy(section, given(collection)?).await
     }
 
     fn hf_map_create(section, key_len: usize, value_len: usize, expected: u64, created: Out<Handle>) {

@@ -10,6 +10,7 @@ use std::mem::MaybeUninit;
 use holdfast::{Error, Process, Result, Section, Space};
 
 use crate::cancellation::uncancellable;
+use crate::observer::Observer;
 use crate::status::{Status, contain, report_briefly};
 
 pub struct Handle<T> {
@@ -22,7 +23,12 @@ pub type SpaceHandle = Handle<Space>;
 /// `hf_section`.
 pub type SectionHandle = Handle<OpenSection>;
 
-pub enum OpenSection {
+pub struct OpenSection {
+    held: Held,
+    pub observer: Cell<Option<Observer>>,
+}
+
+enum Held {
     /// From `hf_begin`. A cell because `hf_id` takes a const pointer, and may have to pick the id.
     Owned(Box<UnsafeCell<Section>>),
     /// To a body or a procedure, which may not commit, retry or end it.
@@ -30,15 +36,19 @@ pub enum OpenSection {
 }
 
 impl OpenSection {
+    pub fn owned(section: Section) -> OpenSection {
+        OpenSection { held: Held::Owned(Box::new(section.into())), observer: Cell::new(None) }
+    }
+
     pub fn is_lent(&self) -> bool {
-        matches!(self, OpenSection::Lent(_))
+        matches!(self.held, Held::Lent(_))
     }
 
     #[inline]
     fn get(&self) -> *mut Section {
-        match self {
-            OpenSection::Owned(section) => section.get(),
-            OpenSection::Lent(section) => *section,
+        match &self.held {
+            Held::Owned(section) => section.get(),
+            Held::Lent(section) => *section,
         }
     }
 }
@@ -54,7 +64,8 @@ pub fn is_lending() -> bool {
 
 /// Gives `work` a handle to the section, which is good until it returns.
 pub fn lend<T>(section: &mut Section, work: impl FnOnce(*mut SectionHandle) -> T) -> T {
-    let mut handle = Handle { process: Process::current(), value: OpenSection::Lent(section) };
+    let value = OpenSection { held: Held::Lent(section), observer: Cell::new(None) };
+    let mut handle = Handle { process: Process::current(), value };
     let was_lending = IS_LENDING.replace(true);
     let result = work(&raw mut handle);
     IS_LENDING.set(was_lending);

@@ -1,11 +1,13 @@
 //! Allocation and named roots.
 
 use std::ffi::{CString, c_char, c_void};
+use std::mem::MaybeUninit;
 
 use holdfast::{Addr, Section, block_on};
 
 use crate::cancellation::uncancellable;
 use crate::handle::{Out, SectionHandle, cleared, null, string, with_section};
+use crate::observer::{Event, tell_after};
 use crate::status::Status;
 
 #[unsafe(no_mangle)]
@@ -26,7 +28,7 @@ pub unsafe extern "C" fn hf_alloc(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_free(section: *const SectionHandle, addr: Addr) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { with_section(section, |section| section.free(addr)) }
+    unsafe { hf_free_and_measure(section, addr, Some(&mut MaybeUninit::uninit())) }
 }
 
 #[unsafe(no_mangle)]
@@ -35,12 +37,15 @@ pub unsafe extern "C" fn hf_free_and_measure(
     addr: Addr,
     len: Out<usize>,
 ) -> Status {
+    let mut freed = 0;
     let free = |section: &mut Section| {
         let len = cleared(len, "len", 0)?;
-        block_on(section.as_async().free_and_measure(addr)).map(|freed| *len = freed as usize)
+        freed = block_on(section.as_async().free_and_measure(addr))? as usize;
+        *len = freed;
+        Ok(())
     };
     // SAFETY: see the crate's rule.
-    unsafe { with_section(section, free) }
+    unsafe { tell_after(with_section(section, free), section, Event::AfterFree, addr, freed) }
 }
 
 #[unsafe(no_mangle)]

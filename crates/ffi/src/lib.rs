@@ -16,6 +16,7 @@ mod collections;
 mod exits;
 mod handle;
 mod heap;
+mod observer;
 mod section;
 mod space;
 mod status;

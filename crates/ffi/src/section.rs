@@ -12,6 +12,7 @@ use crate::handle::{
     Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, is_lending, lend, null,
     with_section, with_section_briefly,
 };
+use crate::observer::{Event, tell, tell_after};
 use crate::status::{Status, report};
 
 const READ_ONLY: c_uint = 1;
@@ -79,7 +80,7 @@ pub unsafe extern "C" fn hf_begin(
         let section = cleared(section, "section", null_mut())?;
         // SAFETY: see the crate's rule.
         let begun = unsafe { begin(space, flags) }?;
-        *section = Box::into_raw(Handle::new(OpenSection::Owned(Box::new(begun.into()))));
+        *section = Box::into_raw(Handle::new(OpenSection::owned(begun)));
         Ok(())
     })
 }
@@ -97,7 +98,10 @@ pub unsafe extern "C" fn hf_read(
         if section.read_at_hand(addr, into)? { Ok(()) } else { fetch_and_read(section, addr, into) }
     };
     // SAFETY: see the crate's rule.
-    unsafe { with_section_briefly(section, read) }
+    unsafe {
+        tell(section, Event::BeforeAccess, addr, len);
+        with_section_briefly(section, read)
+    }
 }
 
 #[inline(never)]
@@ -117,6 +121,21 @@ pub unsafe extern "C" fn hf_prefetch(
     unsafe { with_section(section, |section| section.prefetch(&pairs(array(ranges, count, "ranges")?))) }
 }
 
+/// Like [`with_section_briefly`], for `work` that changes this range.
+#[inline]
+unsafe fn change(
+    section: *const SectionHandle,
+    addr: Addr,
+    len: usize,
+    work: impl FnOnce(&mut Section) -> Result<()>,
+) -> Status {
+    // SAFETY: the caller's promise.
+    unsafe {
+        tell(section, Event::BeforeAccess, addr, len);
+        tell_after(with_section_briefly(section, work), section, Event::AfterChange, addr, len)
+    }
+}
+
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_write(
     section: *const SectionHandle,
@@ -125,13 +144,13 @@ pub unsafe extern "C" fn hf_write(
     len: usize,
 ) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { with_section_briefly(section, |section| section.write(addr, array(from, len, "from")?)) }
+    unsafe { change(section, addr, len, |section| section.write(addr, array(from, len, "from")?)) }
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_add(section: *const SectionHandle, addr: Addr, delta: i64) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { with_section_briefly(section, |section| section.add(addr, delta)) }
+    unsafe { change(section, addr, size_of::<i64>(), |section| section.add(addr, delta)) }
 }
 
 #[unsafe(no_mangle)]
@@ -152,13 +171,16 @@ pub unsafe extern "C" fn hf_wait_for_change(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_commit(section: *const SectionHandle) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { as_owner(section, Section::commit) }
+    unsafe {
+        tell(section, Event::BeforeCommit, Addr::NULL, 0);
+        as_owner(section, Section::commit)
+    }
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_retry(section: *const SectionHandle) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { as_owner(section, Section::retry) }
+    unsafe { tell_after(as_owner(section, Section::retry), section, Event::AfterRetry, Addr::NULL, 0) }
 }
 
 #[unsafe(no_mangle)]
@@ -167,15 +189,25 @@ pub unsafe extern "C" fn hf_finish(
     body_status: Status,
     again: Out<c_int>,
 ) -> Status {
+    if body_status == Status::OK {
+        // SAFETY: see the crate's rule.
+        unsafe { tell(section, Event::BeforeCommit, Addr::NULL, 0) }
+    }
     let mut result = Ok(());
+    let mut has_begun_next = false;
     let turn = |section: &mut Section| {
         let again = cleared(again, "again", 0)?;
         // Kept apart from the try's own failure, which may differ from what the body made of it.
-        result = finish(section, body_status).map(|done| *again = (!done).into());
+        result = finish(section, body_status).map(|done| has_begun_next = !done);
+        *again = has_begun_next.into();
         Ok(())
     };
     // SAFETY: see the crate's rule.
     match unsafe { as_owner(section, turn) } {
+        // SAFETY: see the crate's rule.
+        Status::OK if has_begun_next => unsafe {
+            tell_after(Status::OK, section, Event::AfterRetry, Addr::NULL, 0)
+        },
         Status::OK => report(|| result),
         refused => refused,
     }

@@ -17,5 +17,5 @@ fn typed_pointers_with_gcc_and_clang() {
 fn the_c_functions_see_a_write_through_a_kept_reference() {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "g++ -std=c++17 -O0", &program("cpp/typed_beside_c.cpp"), "holdfast");
-    holdfast_known::known_issue("ptr-arrow-writeback", "are_both_saved", || _ = run(&cluster, &binary, &[]));
+    run(&cluster, &binary, &[]);
 }

@@ -20,8 +20,8 @@ pub fn locate(array: &Handle, element_bytes: usize, start: u64, count: u64) -> R
     Ok(array.unit(start, element_bytes))
 }
 
-/// Frees the elements. No copy of the handle may be used afterwards.
-pub async fn destroy(section: &mut AsyncSection, array: &Handle) -> Result<()> {
+/// Frees the elements, and returns the length of their block. No copy of the handle may be used afterwards.
+pub async fn destroy(section: &mut AsyncSection, array: &Handle) -> Result<u64> {
     array.expect(Kind::Array)?;
-    section.free(array.addr()).await
+    section.free_and_measure(array.addr()).await
 }

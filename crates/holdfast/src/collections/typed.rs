@@ -148,7 +148,7 @@ impl<T: Plain> Array<T> {
 
            /// Frees the elements.
            fn destroy | destroy_async(&self, section) -> () {
-               array::destroy(section, &self.0).await
+               array::destroy(section, &self.0).await.map(drop)
            }
        }
 }

@@ -216,23 +216,137 @@ static void a_reference_to_a_field_is_good_until_the_try_ends() {
   CHECK(tries == 2 && saved(account).payments == 1);
 }
 
-static void copies_that_cannot_be_one_are_refused() {
+struct Load {
+  long weight;
+};
+
+struct Van {
+  long parcels;
+  Load load;
+
+  void fill(const long &watched) {
+    for (int nth = 0; nth < 100 && watched < 30; ++nth) load.weight += 10, ++parcels;
+  }
+};
+
+// However the section is made.
+static void a_reference_to_a_part_sees_writes_to_the_whole() {
+  Ptr<Van> van;
+  const auto fill = [](Ptr<Van> van) {
+    const long &weight = van.field(&Van::load)->weight;
+    van->fill(weight);
+  };
+  const auto check_with = [&](auto section) {
+    van = Ptr<Van>(fresh(sizeof(Van)));
+    section();
+    CHECK(peek(van.field(&Van::load).addr()) == 30 && peek(van.addr()) == 3);
+  };
+  check_with([&] { ours().run([&](Section &) { fill(van); }); });
+  check_with([&] { ours().call(van, [fill, van](Section &) { fill(van); }); });
+  const auto swallows = [fill](Ptr<Van> van) {
+    try {
+      fill(van);
+    } catch (const holdfast::Error &) {
+    }
+  };
+  const auto renames = [fill](Ptr<Van> van) {
+    try {
+      fill(van);
+    } catch (const holdfast::Error &) {
+      throw std::out_of_range("mine");
+    }
+  };
+  check_with([&] { ours().run([&](Section &) { swallows(van); }); });
+  check_with([&] { ours().run([&](Section &) { renames(van); }); });
+  check_with([&] { ours().call(van, [swallows, van](Section &) { swallows(van); }); });
+  check_with([&] { ours().call(van, [renames, van](Section &) { renames(van); }); });
+  const auto try_in = [&](Section &section) {
+    const holdfast::Using scope(section);
+    swallows(van);
+    section.commit();
+  };
+  check_with([&] {
+    Section section(ours());
+    THROWS(holdfast::Retry, try_in(section));
+    section.retry();
+    try_in(section);
+  });
+  check_with([&] {
+    for (const bool is_first : {true, false}) {
+      Section section(ours());
+      if (is_first) THROWS(holdfast::Retry, try_in(section));
+      else try_in(section);
+    }
+  });
+}
+
+// The second try has other addresses than the first, and its objects cross pages.
+static void parts_before_wholes_cost_one_try_in_all() {
+  constexpr int count = 1000;
+  int tries = 0;
+  const Ptr<Account> accounts = ours().run([&](Section &section) {
+    const Ptr<Account> made(section.alloc<Account>(count * ++tries).addr() + 8);
+    for (int nth = 0; nth < count - 1; ++nth) {
+      const Ptr<Account> account = made + nth;
+      long &balance = account.field(&Account::purse)->balance;
+      account->total = nth;
+      balance = account->total + 1;
+      CHECK(account->purse.balance == nth + 1);
+    }
+    return made;
+  });
+  CHECK(tries == 2);
+  ours().run_read_only([&](Section &) {
+    ++tries;
+    for (int nth = 0; nth < count - 1; ++nth) CHECK((accounts + nth).field(&Account::purse)->balance == (accounts + nth)->total + 1);
+  });
+  CHECK(tries == 3);
+  THROWS(holdfast::Invalid, ours().run_read_only([&](Section &) {
+    long &balance = accounts.field(&Account::purse)->balance;
+    balance = accounts->total + 5;
+  }));
+}
+
+static void a_block_that_is_freed_and_reused_for_a_larger_type_costs_no_try() {
+  int tries = 0;
+  ours().run([&](Section &section) {
+    ++tries;
+    const Ptr<Purse> purse = section.alloc<Purse>(2);
+    purse->balance = 1;
+    section.free(purse);
+    const Ptr<Van> van = section.alloc<Van>();
+    CHECK(van.addr() == purse.addr() && van->parcels == 0);
+  });
+  CHECK(tries == 1);
+}
+
+static void a_whole_that_is_not_aligned_cannot_follow_its_part() {
+  const Ptr<Van> van(fresh(64) + 1);
+  ours().run([&](Section &) { van->parcels = 1, van.field(&Van::load)->weight = 2; });
+  THROWS(holdfast::Invalid, ours().run([&](Section &) {
+    van.field(&Van::load)->weight = 3;
+    van->parcels = 4;
+  }));
+  CHECK(peek(van.addr()) == 1 && peek(van.field(&Van::load).addr()) == 2);
+}
+
+static void a_part_and_then_its_whole_are_one_object() {
   const Ptr<Account> account = new_account();
   const Ptr<Purse> purse = account.field(&Account::purse);
-  THROWS(holdfast::Invalid, ours().run([&](Section &) { purse->balance += 1, account->purse.balance += 1; }));
-  THROWS(holdfast::Invalid, ours().run([&](Section &) {
+  ours().run([&](Section &) { purse->balance += 1, account->purse.balance += 1; });
+  ours().run([&](Section &) {
     long &balance = purse->balance;
     account->total = 1;
     balance += 1;
-  }));
-  CHECK(saved(account).purse.balance == 100 && saved(account).total == 0);
+  });
+  CHECK(saved(account).purse.balance == 103 && saved(account).total == 1);
   CHECK(ours().run([&](Section &) {
     purse->balance += 1;
     const long &balance = purse->balance;
     account->purse.balance += 1;
     purse->balance += 1;
     return balance;
-  }) == 103);
+  }) == 106);
 }
 
 static void a_change_to_a_freed_block_does_not_reach_the_next() {
@@ -249,7 +363,9 @@ static void a_change_to_a_freed_block_does_not_reach_the_next() {
 }
 
 MAIN(CASE(two_pointers_to_one_object_see_each_others_changes), CASE(a_reference_to_a_field_is_good_until_the_try_ends),
-     CASE(copies_that_cannot_be_one_are_refused), CASE(a_change_to_a_freed_block_does_not_reach_the_next),
+     CASE(a_reference_to_a_part_sees_writes_to_the_whole), CASE(parts_before_wholes_cost_one_try_in_all),
+     CASE(a_block_that_is_freed_and_reused_for_a_larger_type_costs_no_try), CASE(a_whole_that_is_not_aligned_cannot_follow_its_part),
+     CASE(a_part_and_then_its_whole_are_one_object), CASE(a_change_to_a_freed_block_does_not_reach_the_next),
      CASE(an_array_is_stored_and_not_its_address), CASE(a_field_may_be_of_an_object_larger_than_the_stack),
      CASE(a_time_that_is_past_or_far_off_does_not_wrap), CASE(a_section_commits_or_vanishes), CASE(pointers_follow_the_running_section),
      CASE(an_exception_drops_the_writes_and_is_never_stale), CASE(each_failure_has_its_exception),

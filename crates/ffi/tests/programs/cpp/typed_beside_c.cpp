@@ -1,4 +1,6 @@
 // holdfast.hpp and holdfast.h in one try.
+#include <holdfast/collections.hpp>
+
 #include "check.hpp"
 
 using holdfast::Ptr;
@@ -22,4 +24,65 @@ static void each_adds_one() {
   CHECK(are_both_saved);
 }
 
-MAIN(CASE(each_adds_one))
+static void a_kept_reference_and_a_kept_handle_take_turns() {
+  const Ptr<Tally> tally(fresh(sizeof(Tally)));
+  const auto body = [tally](Section &section) {
+    hf_section *const handle = section.handle();
+    long &total = tally->total;
+    const long more = total + 10;
+    total = 1;
+    OK(hf_write(handle, tally.addr(), &more, sizeof more));
+    total += 100;
+    OK(hf_add(handle, tally.addr(), 1000));
+    total += 1;
+  };
+  ours().run(body);
+  CHECK(peek(tally.addr()) == 1111);
+  ours().call(tally, body);
+  CHECK(peek(tally.addr()) == 2222);
+}
+
+static void c_ends_the_tries() {
+  const Ptr<Tally> tally(fresh(sizeof(Tally)));
+  const auto add_by_reference = [&](long amount) {
+    long &total = tally->total;
+    total += amount;
+  };
+  for (const bool by_finish : {false, true}) {
+    Section section(ours());
+    const holdfast::Using scope(section);
+    int again;
+    add_by_reference(100);
+    OK(by_finish ? hf_finish(section.handle(), HF_CONFLICT, &again) : hf_retry(section.handle()));
+    add_by_reference(1);
+    OK(by_finish ? hf_finish(section.handle(), HF_OK, &again) : hf_commit(section.handle()));
+    CHECK(peek(tally.addr()) == 1 + by_finish);
+  }
+}
+
+using Tallies = holdfast::Array<Tally>;
+
+template <class Free>
+static void no_change_outlives(Free free) {
+  const Tallies next = ours().run([&](Section &section) {
+    const Tallies first = Tallies::create(section, 4);
+    long &total = first.at(section, 1)->total;
+    total = 777;
+    free(section, first);
+    const Tallies second = Tallies::create(section, 4);
+    CHECK(second.at(section, 0) == first.at(section, 0));
+    return second;
+  });
+  CHECK(ours().run([&](Section &section) { return next.get(section, 1).total; }) == 0);
+}
+
+static void a_change_to_a_destroyed_array_does_not_reach_the_next() {
+  no_change_outlives([](Section &section, Tallies array) { array.destroy(section); });
+}
+
+static void nor_does_one_to_a_block_that_c_has_freed() {
+  no_change_outlives([](Section &section, Tallies array) { OK(hf_free(section.handle(), array.at(section, 0).addr())); });
+}
+
+MAIN(CASE(each_adds_one), CASE(a_kept_reference_and_a_kept_handle_take_turns), CASE(c_ends_the_tries),
+     CASE(a_change_to_a_destroyed_array_does_not_reach_the_next), CASE(nor_does_one_to_a_block_that_c_has_freed))

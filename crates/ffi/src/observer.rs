@@ -1,0 +1,81 @@
+//! `hf_observe`. The C++ binding keeps copies of objects, and a program may use C's functions on the same section.
+//! So those functions tell the binding what they are about to do, and what they have done.
+
+use std::ffi::c_void;
+
+use holdfast::{Addr, Section};
+
+use crate::cancellation::uncancellable;
+use crate::handle::{Handle, Out, SectionHandle, cleared, null, with_section_briefly};
+use crate::status::Status;
+
+/// `hf_event`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub enum Event {
+    BeforeAccess,
+    AfterChange,
+    AfterFree,
+    BeforeCommit,
+    AfterRetry,
+}
+
+/// `hf_observer`.
+type Function = unsafe extern "C" fn(Event, Addr, usize, *mut c_void) -> Status;
+
+#[derive(Clone, Copy)]
+pub struct Observer {
+    function: Function,
+    arg: *mut c_void,
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_observe(
+    section: *const SectionHandle,
+    function: Option<Function>,
+    arg: *mut c_void,
+    space_bytes: Out<u64>,
+) -> Status {
+    let observe = |open: &mut Section| {
+        *cleared(space_bytes, "space_bytes", 0)? = open.space().len_bytes();
+        let function = function.ok_or_else(|| null("observer"))?;
+        // SAFETY: see the crate's rule.
+        unsafe { Handle::open(section, "section") }?.observer.set(Some(Observer { function, arg }));
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section_briefly(section, observe) }
+}
+
+/// Tells the section's observer, if it has one, and fails the try if that objects. The observer uses the section, so
+/// this must not be called inside `with_section`. `section` must be null or live.
+#[inline]
+pub unsafe fn tell(section: *const SectionHandle, event: Event, addr: Addr, len: usize) {
+    // SAFETY: the caller's promise.
+    let Some(Observer { function, arg }) = unsafe { section.as_ref() }.and_then(|it| it.value.observer.get())
+    else {
+        return;
+    };
+    // SAFETY: the header asks that an observer last as long as its section.
+    let status = unsafe { function(event, addr, len, arg) };
+    if status != Status::OK {
+        // SAFETY: the caller's promise.
+        uncancellable(|| unsafe { with_section_briefly(section, |_| status.meaning()) });
+    }
+}
+
+/// Like [`tell`], for what has happened only if `status` says so. Returns `status`.
+#[inline]
+pub unsafe fn tell_after(
+    status: Status,
+    section: *const SectionHandle,
+    event: Event,
+    addr: Addr,
+    len: usize,
+) -> Status {
+    if status == Status::OK {
+        // SAFETY: the caller's promise.
+        unsafe { tell(section, event, addr, len) }
+    }
+    status
+}
