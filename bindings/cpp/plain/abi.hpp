@@ -28,7 +28,7 @@ void holdfast_plain_begin_cleanup() noexcept;
 void holdfast_plain_end_cleanup() noexcept;
 // Comes before a static variable's initialiser that may use the variables of its function.
 void holdfast_plain_before_dependent_initialiser() noexcept;
-// These come before reads that a twin makes by itself. Only a static variable's initialiser minds them.
+// These come before reads that a twin makes by itself. A static variable's initialiser and an executor mind them.
 void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept;
 void holdfast_plain_before_unseen_read(const char *what) noexcept;
 

@@ -17,6 +17,7 @@
 #include <tree-into-ssa.h>
 #include <tree-pass.h>
 #include <tree-ssa-address.h>
+#include <varasm.h>
 
 #include "../abi.hpp"
 
@@ -140,10 +141,21 @@ bool may_be_older(tree operand) {
   return is_indirect(operand) || (base && VAR_P(base) && is_global_var(base));
 }
 
-// Whether the try may have changed it. Only the initialiser of a static variable minds that.
+// A `const` that another file defines may be set as the process starts, to a value of its own. The runtime can tell by its address.
+bool is_known_constant(tree variable) {
+  return TREE_READONLY(variable) && !TREE_THIS_VOLATILE(variable) && !DECL_HARD_REGISTER(variable) && decl_binds_to_current_def_p(variable);
+}
+
+// Whether the try may have changed it, which the initialiser of a static variable minds, or it may differ between
+// processes, which an executor minds.
 bool is_changeable_global(tree operand) {
   const tree base = get_base_address(operand);
-  return base && VAR_P(base) && is_global_var(base) && !TREE_READONLY(base) && !DECL_HARD_REGISTER(base);
+  return base && VAR_P(base) && is_global_var(base) && !is_known_constant(base);
+}
+
+bool is_in_register(tree operand) {
+  const tree base = get_base_address(operand);
+  return base && VAR_P(base) && DECL_HARD_REGISTER(base);
 }
 
 // The base of a reference. Without the optimiser, even a known variable may be reached through a temporary pointer.
@@ -204,6 +216,12 @@ class Place {
   HOST_WIDE_INT position_, bits_;
   bool is_integer_, is_ordinary_;
 };
+
+// What only reads is right on local memory, and faults on the space. But a static variable's initialiser must not
+// read what the try has written, nor a call its executor's variables, so the runtime hears of it.
+void declare_unseen_read(gimple *statement, const char *what) {
+  Builder(statement).call("before_unseen_read", void_type_node, {text_constant(what)});
+}
 
 // ---- Assignments ----
 
@@ -272,7 +290,8 @@ bool copy_in_place(Builder &builder, tree to, tree from) {
 void visit_assignment(gassign *assignment) {
   if (!gimple_assign_single_p(assignment) || gimple_clobber_p(assignment)) return;
   const tree to = gimple_assign_lhs(assignment), from = gimple_assign_rhs1(assignment);
-  const bool writes = may_be_older(to), reads = is_indirect(from) || is_changeable_global(from);
+  const bool writes = may_be_older(to), reads = is_indirect(from) || (is_changeable_global(from) && !is_in_register(from));
+  if (is_changeable_global(from) && is_in_register(from)) declare_unseen_read(assignment, "a register variable");
   if (!writes && !reads) return;
   if (is_coverage_counter(variable_behind(writes ? to : from))) return;
 
@@ -351,6 +370,8 @@ void localise_result(gcall *call) {
 
 bool only_reads(const gcall *call) { return gimple_call_flags(call) & (ECF_CONST | ECF_PURE); }
 
+bool reads_memory(const gcall *call) { return (gimple_call_flags(call) & (ECF_CONST | ECF_PURE | ECF_NOVOPS)) == ECF_PURE; }
+
 bool is_data_pointer(tree type) { return POINTER_TYPE_P(type) && !FUNC_OR_METHOD_TYPE_P(TREE_TYPE(type)); }
 
 template <class Test>
@@ -374,12 +395,6 @@ void require_private_pointers(gcall *call, const char *what) {
   }
 }
 
-// What only reads is right on local memory, and faults on the space. But a static variable's initialiser must not
-// read what the try has written, so the runtime hears of it.
-void declare_unseen_read(gimple *statement, const char *what) {
-  Builder(statement).call("before_unseen_read", void_type_node, {text_constant(what)});
-}
-
 void declare_atomic_load(gcall *call) {
   const tree address = gimple_call_arg(call, 0);
   // Each use of a static variable loads its guard, which no try writes.
@@ -391,6 +406,7 @@ void declare_atomic_load(gcall *call) {
 void visit_internal_call(gcall *call) {
   const char *const name = internal_fn_name(gimple_call_internal_fn(call));
   if (startswith(name, "ATOMIC_")) return require_private_pointers(call, "an atomic write");
+  if (reads_memory(call) && any_argument(call, is_data_pointer)) declare_unseen_read(call, name);
   if (!only_reads(call) && !(gimple_call_flags(call) & ECF_NOVOPS)) Builder(call).refuse(name);
 }
 
@@ -457,6 +473,7 @@ bool visit_builtin(gcall *call, tree callee) {
   const auto is_float = [](tree type) { return FLOAT_TYPE_P(type); };
   if (any_argument(call, is_float) && !any_argument(call, is_data_pointer)) return true;
   if (!startswith(name, "__builtin_")) return false;
+  if (reads_memory(call) && any_argument(call, is_data_pointer)) declare_unseen_read(call, name);
   if (!only_reads(call)) Builder(call).refuse(name);
   return true;
 }

@@ -257,8 +257,10 @@ void Block::copy(void *to, const void *from, std::size_t len) {
     std::memmove(to, from, len);
     return;
   }
-  if (!is_shared(from)) return write(to, from, len);
-  copy_within_space(to, from, len);
+  if (is_shared(from)) return copy_within_space(to, from, len);
+  // A static's initialiser is stopped by the write, with better words.
+  if (!is_for_good()) before_local_read(from, len);
+  write(to, from, len);
 }
 
 // Not inlined, so that only such copies pay for the buffer.
@@ -465,7 +467,14 @@ void Block::free_later(void (*release)(void *), void *block) {
 }
 
 const char *Block::local_text(const char *text) {
-  if (!is_shared(text)) return text;
+  if (!is_shared(text)) {
+    if (is_executing()) {
+      // First, since the executor's own threads may be changing or freeing it.
+      before_local_read(text, 1);
+      before_local_read(text, std::strlen(text) + 1);
+    }
+    return text;
+  }
   text_.clear();
   for (char letter = 1; letter; ++text) {
     read(&letter, text, 1);

@@ -82,6 +82,8 @@ class TwinTable {
 };
 
 TwinTable twins;
+// Functions that have no twin, and that the compiler has said only read. Each is listed as its own, but apart, since it reads unseen.
+TwinTable readers;
 
 const StandIns &all_stand_ins() {
   static const StandIns *const all = [] {
@@ -167,7 +169,10 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
   if (!name) name = symbol.name;
   void *instead = symbol.is_stub ? twins.find(behind_stub(symbol.name)) : nullptr;
   if (!instead) instead = find_stand_in(function, name);
-  if (!instead && only_reads) instead = function;
+  if (!instead && only_reads) {
+    readers.insert(function, function);
+    return function;
+  }
   if (!instead) {
     if (!Block::current().is_for_good()) refuse_call(name);
     before_unseen_call(name);
@@ -202,6 +207,8 @@ void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_pl
 
 void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noexcept {
   void *twin = twins.find(function);
+  // A call through a pointer does not say that it only reads.
+  if (!twin && (twin = readers.find(function))) only_reads = true;
   if (!twin) twin = resolve(function, name, only_reads);
   if (!only_reads || twin != function) return twin;
   // It might read the executor's variables.

@@ -235,6 +235,25 @@ fn no_block_reads_the_executors_variables() {
 
 #[test]
 #[cfg(target_arch = "x86_64")]
+fn nor_does_one_by_a_constant_a_copy_a_name_or_a_function_pointer() {
+    let cluster = Cluster::start(1, 2);
+    for level in ["-O0", "-O2", "-O2 -flto"] {
+        let compiler =
+            format!("g++ -fchecking -Wextra {level} '{}'", program("cpp/calls/settings.cpp").display());
+        let binary = compile(&cluster, &compiler, &program("cpp/calls/unseen.cpp"), "holdfast-plain");
+        for case in [
+            "constants_of_another_file",
+            "copies_into_the_space",
+            "names_of_roots",
+            "a_library_function_through_a_pointer",
+        ] {
+            run(&cluster, &binary, &[case]);
+        }
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
 fn no_refusal_of_a_block_harms_the_executor() {
     run_plain_case("no_refusal_harms_the_executor");
 }
