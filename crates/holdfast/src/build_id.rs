@@ -7,6 +7,8 @@ use std::ffi::{c_int, c_void};
 
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::forks::without_forks;
+
 const NOTE_HEADER_BYTES: usize = 12;
 const NT_GNU_BUILD_ID: u32 = 3;
 
@@ -23,8 +25,9 @@ struct Search {
 pub(crate) fn identify(code: usize) -> Option<u128> {
     let mut search =
         Search { code, is_first: true, has_found_code: false, has_unknown_module: false, hash: Xxh3::new() };
+    // The C library does not release this function's lock in a child.
     // SAFETY: `visit` takes its last argument for a `Search`, which outlives the call.
-    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
+    without_forks(|| unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) });
     (search.has_found_code && !search.has_unknown_module).then(|| search.hash.digest128())
 }
 

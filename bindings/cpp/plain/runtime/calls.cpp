@@ -13,6 +13,7 @@
 
 #include "../abi.hpp"
 #include "block.hpp"
+#include "forks.hpp"
 #include "module.hpp"
 
 namespace holdfast::plain {
@@ -31,6 +32,7 @@ class TwinTable {
 
   // The first twin of a function stays.
   void insert(void *original, void *twin) {
+    const NoFork no_fork;
     const std::lock_guard lock(mutex_);
     Slots *slots = slots_.load(std::memory_order_relaxed);
     if (!slots || 2 * slots->used >= slots->all.size()) slots = grow(slots);
@@ -86,6 +88,7 @@ TwinTable twins;
 TwinTable readers;
 
 const StandIns &all_stand_ins() {
+  const NoFork no_fork;
   static const StandIns *const all = [] {
     for (const StandIn &stand_in : library_stand_ins()) {
       if (!twins.find(stand_in.instead)) stop({"the runtime's stand-in for ", stand_in.pattern, " is not instrumented"});
@@ -201,7 +204,10 @@ void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_pl
   // A library's constructors may run sections before those of the module that holds this runtime, whose stand-ins need
   // their twins by then. The loader runs constructors one at a time.
   static bool is_own_listed = false;
-  if (!std::exchange(is_own_listed, true)) list_module(first_pair, end_of_pairs);
+  if (!std::exchange(is_own_listed, true)) {
+    NoFork::watch();
+    list_module(first_pair, end_of_pairs);
+  }
   if (begin != first_pair) list_module(begin, end);
 }
 

@@ -14,6 +14,7 @@
 #include <mutex>
 
 #include "block.hpp"
+#include "forks.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -64,6 +65,8 @@ Bytes constants_around(const void *at, std::size_t len) {
     }
     return static_cast<int>(search.found.len > 0);
   };
+  // The C library does not release this function's lock in a child.
+  const NoFork no_fork;
   dl_iterate_phdr(visit, &search);
   return search.found;
 }

@@ -4,6 +4,7 @@
 #include <unwind.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
@@ -87,7 +88,9 @@ int c_allocate_aligned_into(void **into, size_t alignment, size_t len) {
 
 // A program may replace `malloc` and leave the C library's `malloc_usable_size`, which then answers nonsense.
 size_t size_of_block(void *at) {
-  static const bool is_known = are_in_one_module(reinterpret_cast<void *>(std::malloc), reinterpret_cast<void *>(malloc_usable_size));
+  // With no initialiser, whose lock a fork could catch.
+  static std::atomic<bool> is_known{false};
+  if (!is_known) is_known = are_in_one_module(reinterpret_cast<void *>(std::malloc), reinterpret_cast<void *>(malloc_usable_size));
   if (!is_known) refuse({"a section called realloc, but the program's own malloc comes without a malloc_usable_size"});
   return malloc_usable_size(at);
 }

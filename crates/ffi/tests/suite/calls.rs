@@ -84,6 +84,14 @@ fn a_forked_child_of_an_executor_or_a_caller_attaches_anew() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn no_fork_leaves_its_child_the_list_of_libraries_locked() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile(&cluster, "g++ -O1 -Wextra", &program("cpp/calls/forks.cpp"), "holdfast-plain");
+    run(&cluster, &binary, &[]);
+}
+
+#[test]
 fn two_builds_never_run_each_others_calls() {
     let cluster = Cluster::start(3, 3);
     for linking in ["-Wl,--build-id", "-Wl,--build-id=none"] {
