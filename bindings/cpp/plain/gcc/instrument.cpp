@@ -72,6 +72,20 @@ PointerRows pointers_in(tree type) {
   return rows;
 }
 
+// The type of what `to` stores. A class whose padding another may use is assigned as an array of bytes that ends with its last field.
+// The reference still names the class, but so may one to a member that really is such an array. That is shorter.
+tree stored_type(tree to) {
+  const tree type = TREE_TYPE(to);
+  if (TREE_CODE(to) != MEM_REF || TREE_CODE(type) != ARRAY_TYPE || int_size_in_bytes(TREE_TYPE(type)) != 1) return type;
+  const tree named = TREE_TYPE(TREE_TYPE(TREE_OPERAND(to, 1)));
+  if (TREE_CODE(named) != RECORD_TYPE || int_size_in_bytes(named) <= int_size_in_bytes(type)) return type;
+  for (tree field = TYPE_FIELDS(named); field; field = DECL_CHAIN(field)) {
+    if (TREE_CODE(field) != FIELD_DECL || !DECL_SIZE(field) || !tree_fits_shwi_p(DECL_SIZE(field))) continue;
+    if (int_bit_position(field) + tree_to_shwi(DECL_SIZE(field)) > 8 * int_size_in_bytes(type)) return type;
+  }
+  return named;
+}
+
 // Adds statements in front of a given one.
 class Builder {
  public:
@@ -259,7 +273,7 @@ void store(Builder &builder, tree to, tree value) {
   } else {
     const tree temporary = new_temporary(TREE_TYPE(value));
     builder.add(gimple_build_assign(temporary, value));
-    builder.copy_as(type, address, build_fold_addr_expr(temporary), MIN(place.bytes(), int_size_in_bytes(TREE_TYPE(value))));
+    builder.copy_as(stored_type(to), address, build_fold_addr_expr(temporary), MIN(place.bytes(), int_size_in_bytes(TREE_TYPE(value))));
   }
 }
 
@@ -282,7 +296,7 @@ bool copy_in_place(Builder &builder, tree to, tree from) {
   const Place source(from);
   if (!source.has_address()) return false;
   // A base class may be shorter than its type, with another's fields in the padding.
-  const tree type = is_indirect(to) ? TREE_TYPE(to) : void_type_node;
+  const tree type = is_indirect(to) ? stored_type(to) : void_type_node;
   builder.copy_as(type, target.address(builder), source.address(builder), MIN(target.bytes(), source.bytes()));
   return true;
 }

@@ -99,6 +99,38 @@ static void a_pointer_to_the_processs_own_memory() {
   CHECK(global == 0 && peek(at(wide)) == 0 && peek(at(link)) == 0 && live_blocks() == blocks);
 }
 
+// No C struct, and with padding at its end. GCC assigns it as bytes.
+struct Padded {
+  const void *name = nullptr;
+  int amount = 0;
+};
+struct Derived : Padded {
+  char letter = 0;
+};
+struct Holder {
+  char text[12];
+  Padded padded;
+  Derived derived;
+};
+template <class T>
+__attribute__((noipa)) static void assign(T *to, const T &from) { *to = from; }
+__attribute__((noipa)) static Padded padded_with(const void *name) { return {name, 5}; }
+
+static void one_in_a_class_with_padding_at_its_end() {
+  Holder *const holder = in_space<Holder>();
+  const Derived older{{&global, 5}, 'a'};
+  const auto refuses = [](auto body) { return is_refused("its process's own memory", [&] { atomically(body); }); };
+  CHECK(refuses([&] { assign<Padded>(&holder->padded, older); }));
+  CHECK(refuses([&] { assign(&holder->derived, older); }));
+  CHECK(refuses([&] { holder->padded = older; }));
+  CHECK(refuses([&] { holder->derived = older; }));
+  CHECK(refuses([&] { holder->padded = Padded{older.name, older.amount + 1}; }));
+  CHECK(refuses([&] { holder->padded = padded_with(&global); }));
+  CHECK(refuses([&] { static_cast<Padded &>(holder->derived) = padded_with(&global); }));
+  CHECK(peek(at(&holder->padded)) == 0 && peek(at(&holder->derived)) == 0);
+  atomically([&] { holder->padded = padded_with(holder); });
+}
+
 static void what_leaves_no_such_pointer_is_saved() {
   Link *const link = in_space<Link>();
   long *const number = in_space<long>();
@@ -159,4 +191,5 @@ static void a_pure_function_reads_what_a_failed_try_wrote() {
 }
 
 MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
-     CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(what_leaves_no_such_pointer_is_saved))
+     CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(what_leaves_no_such_pointer_is_saved),
+     CASE(one_in_a_class_with_padding_at_its_end))

@@ -145,6 +145,7 @@ fn a_pointer_to_the_processs_own_memory_is_not_saved() {
     for_each(&["-O0", "-O2", "-O3 -flto", "-Os -no-pie -fno-pie"], |cluster, options| {
         let binary = build(cluster, options, &program("cpp/plain_unsaved.cpp"));
         run(cluster, &binary, &["a_pointer_to_the_processs_own_memory"]);
+        run(cluster, &binary, &["one_in_a_class_with_padding_at_its_end"]);
         run(cluster, &binary, &["what_leaves_no_such_pointer_is_saved"]);
     });
 }
