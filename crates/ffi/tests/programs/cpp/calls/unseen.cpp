@@ -25,7 +25,7 @@ static void do_errand(int) {}
 static std::int64_t *word_at(hf_addr addr) { return reinterpret_cast<std::int64_t *>(addr); }
 HOLDFAST_PURE static place pure_here() { return here(); }
 HOLDFAST_PURE static void note_run() {
-  if (here().is_executor && own_number >= 0) BUMP(board->marks[0]);
+  if (here().is_executor) BUMP(board->marks[0]);
 }
 
 static ticket take_ticket(hf_addr seat) {
@@ -40,7 +40,7 @@ static auto call(Body body) {
   });
 }
 
-// Does `work` until its call has begun in a worker's executor a few times.
+// Does `work` until its call has begun in an executor a few times.
 template <class Work>
 static void repeat(Work work) {
   const std::int64_t enough = LOAD(board->marks[0]) + 3;
