@@ -166,6 +166,12 @@ fn an_exit_of_any_kind_waits_for_the_run_under_way_and_no_other_begins() {
 }
 
 #[test]
+fn another_process_takes_over_while_an_executors_exit_handlers_run() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile(&cluster, "gcc -O1 -Wextra", &program("c/exits.c"), "holdfast"), &["slowly"]);
+}
+
+#[test]
 fn a_process_whose_exit_would_go_unheard_executes_no_calls() {
     let cluster = Cluster::start(1, 2);
     let binary =

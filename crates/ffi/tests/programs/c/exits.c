@@ -5,7 +5,7 @@
 
 #include "crowd.h"
 
-enum { DETACH, RETURN_FROM_MAIN, EXIT, ERRX, ERROR, ERRX_AFTER_ON_EXIT, QUICK_EXIT, WAYS };
+enum { DETACH, RETURN_FROM_MAIN, EXIT, ERRX, ERROR, ERRX_AFTER_ON_EXIT, QUICK_EXIT, SLOWLY, WAYS };
 #define WAY_OUT (board->marks[0])
 
 typedef struct { hf_addr counter, seat; } order;
@@ -49,6 +49,13 @@ static void destroy(void) {
 }
 static void destroy_on_exit(int status, void *unused) { (void)status, (void)unused, destroy(); }
 
+/* It makes calls of its own, and lasts until it is let go. */
+static void linger(void) {
+  for (int round = 0; round < 3; ++round) take_and_note(own_number * THREADS);
+  STORE(board->marks[2], true);
+  while (!LOAD(board->marks[3])) usleep(1000);
+}
+
 static void *leave(void *way) {
   if (way == (void *)EXIT) exit(0);
   if (way == (void *)QUICK_EXIT) quick_exit(0);
@@ -61,6 +68,10 @@ static void end_work(void) {
   const intptr_t way = LOAD(WAY_OUT);
   pthread_t thread;
   if (way == DETACH) return hf_detach(space);
+  if (way == SLOWLY) {
+    CHECK(atexit(linger) == 0);
+    return;
+  }
   CHECK((way == ERRX_AFTER_ON_EXIT ? on_exit(destroy_on_exit, NULL) : way == QUICK_EXIT ? at_quick_exit(destroy) : atexit(destroy)) == 0);
   STORE(must_dawdle, true);
   /* Another process may have become the executor meanwhile. */
@@ -87,6 +98,18 @@ static void by_error(void) { exit_by(ERROR); }
 static void by_errx_after_on_exit(void) { exit_by(ERRX_AFTER_ON_EXIT); }
 static void by_quick_exit(void) { exit_by(QUICK_EXIT); }
 
+static void slowly(void) {
+  start_crowd(3);
+  const int leaver = find_worker(true);
+  STORE(WAY_OUT, SLOWLY);
+  STORE(board->workers[leaver].must_leave, true);
+  AWAIT(LOAD(board->marks[2]));
+  await_progress();
+  STORE(board->marks[3], true);
+  dismiss(leaver);
+  STORE(WAY_OUT, DETACH);
+}
+
 static void *take_tickets_here(void *thread) {
   for (int round = 0; round < 20; ++round) CHECK(!take_and_note((int)(size_t)thread).where.is_executor);
   return NULL;
@@ -101,4 +124,5 @@ static void unheard(void) {
   CHECK(statistics.calls_sent == 0);
 }
 
-CROWD_MAIN(CASE(by_returning), CASE(by_exit), CASE(by_errx), CASE(by_error), CASE(by_errx_after_on_exit), CASE(by_quick_exit), CASE(unheard))
+CROWD_MAIN(CASE(by_returning), CASE(by_exit), CASE(by_errx), CASE(by_error), CASE(by_errx_after_on_exit), CASE(by_quick_exit), CASE(slowly),
+           CASE(unheard))

@@ -6,7 +6,7 @@
 
 use std::os::unix::thread::JoinHandleExt;
 use std::pin::Pin;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::Context;
@@ -49,6 +49,8 @@ pub(super) struct Executing {
     /// How many threads may be in a procedure, those that were left behind included. Each releases as it leaves, since
     /// the program may free what its procedures use once detach has seen none.
     runners: AtomicUsize,
+    /// How many of the process's own calls may be waiting for an executor.
+    own_calls: AtomicUsize,
     /// By procedure, in the order of definition.
     paces: Mutex<Vec<Pace>>,
 }
@@ -103,7 +105,22 @@ impl Watch {
     }
 }
 
+/// While it lives, a call of this process may be sent. There may be no other process to execute it.
+pub(super) struct OwnCall<'a>(&'a Executing);
+
+impl Drop for OwnCall<'_> {
+    fn drop(&mut self) {
+        self.0.own_calls.fetch_sub(1, SeqCst);
+    }
+}
+
 impl Executing {
+    /// Nothing, if the process is exiting. Its executor could only decline, and would keep others from taking over.
+    pub fn may_send(&self) -> Option<OwnCall<'_>> {
+        self.own_calls.fetch_add(1, SeqCst);
+        Some(OwnCall(self)).filter(|_| !exits::has_begun())
+    }
+
     /// Starts an executor on the lane, unless the process has one. If no thread can be started, the home asks another caller.
     pub fn volunteer(&self, space: &Space, lane: &Arc<Lane>) {
         let mut watcher = lock(&self.watcher);
@@ -294,7 +311,9 @@ impl Procedures for Runner {
     }
 
     fn is_dismissed(&self) -> bool {
-        self.watch.is_dismissed.load(Relaxed)
+        // In an exit it stays only to send the process's own calls back to their threads.
+        let has_no_own_calls = || self.section.space().0.calls.executing.own_calls.load(SeqCst) == 0;
+        self.watch.is_dismissed.load(Relaxed) || (exits::has_begun() && has_no_own_calls())
     }
 }
 

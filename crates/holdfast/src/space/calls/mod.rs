@@ -165,11 +165,15 @@ impl Space {
                 }
             },
         };
+        let Some(own_call) = self.0.calls.executing.may_send() else {
+            return self.run_here_to_the_end(procedure, input, output);
+        };
         let mut port = self.0.port();
         let shared = port.shared().clone();
         let volunteer = || self.0.calls.executing.volunteer(self, &self.0.lane_of(&shared));
         let its_input = input.to_vec().into();
         let sent = block_on(send_call(&mut port, &shared, procedure.id, line, its_input, reads, volunteer));
+        drop(own_call);
         let sent = sent.map_err(|failure| self.describe(failure))?;
         about.into_iter().for_each(|about| busy.note_sent(about, line, &sent, now()));
         drop(port);
