@@ -8,8 +8,8 @@ use holdfast::collections::raw::{self, Contents, Handle, MAX_ITEM_BYTES, whole};
 use holdfast::{Addr, AsyncSection, Error, Result, block_on};
 use smallvec::SmallVec;
 
-use crate::handle::{Out, SectionHandle, array, buffer, cleared, null, with_section};
-use crate::observer::{Event, tell_after};
+use crate::handle::{Event, Out, SectionHandle, array, buffer, cleared, null, with_section};
+use crate::observer::tell_after;
 use crate::status::Status;
 
 /// Receives a walk's entries. They are valid until it returns.

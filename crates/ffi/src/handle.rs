@@ -4,13 +4,12 @@
 //! hang. Each handle records the process that made it, and is refused anywhere else.
 
 use std::cell::{Cell, UnsafeCell};
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, c_char, c_void};
 use std::mem::MaybeUninit;
 
-use holdfast::{Error, Process, Result, Section, Space};
+use holdfast::{Addr, Error, Process, Result, Section, Space};
 
 use crate::cancellation::uncancellable;
-use crate::observer::Observer;
 use crate::status::{Status, contain, report_briefly};
 
 pub struct Handle<T> {
@@ -33,6 +32,26 @@ enum Held {
     Owned(Box<UnsafeCell<Section>>),
     /// To a body or a procedure, which may not commit, retry or end it.
     Lent(*mut Section),
+}
+
+/// `hf_event`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub enum Event {
+    BeforeAccess,
+    AfterChange,
+    AfterFree,
+    BeforeCommit,
+    AfterRetry,
+}
+
+/// `hf_observer`.
+pub type ObserverFunction = unsafe extern "C" fn(Event, Addr, usize, *mut c_void) -> Status;
+
+#[derive(Clone, Copy)]
+pub struct Observer {
+    pub function: ObserverFunction,
+    pub arg: *mut c_void,
 }
 
 impl OpenSection {

@@ -6,8 +6,8 @@ use std::mem::MaybeUninit;
 use holdfast::{Addr, Section, block_on};
 
 use crate::cancellation::uncancellable;
-use crate::handle::{Out, SectionHandle, cleared, null, string, with_section};
-use crate::observer::{Event, tell_after};
+use crate::handle::{Event, Out, SectionHandle, cleared, null, string, with_section};
+use crate::observer::tell_after;
 use crate::status::Status;
 
 #[unsafe(no_mangle)]

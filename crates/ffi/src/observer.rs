@@ -6,33 +6,15 @@ use std::ffi::c_void;
 use holdfast::{Addr, Section};
 
 use crate::cancellation::uncancellable;
-use crate::handle::{Handle, Out, SectionHandle, cleared, null, with_section_briefly};
+use crate::handle::{
+    Event, Handle, Observer, ObserverFunction, Out, SectionHandle, cleared, null, with_section_briefly,
+};
 use crate::status::Status;
-
-/// `hf_event`.
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub enum Event {
-    BeforeAccess,
-    AfterChange,
-    AfterFree,
-    BeforeCommit,
-    AfterRetry,
-}
-
-/// `hf_observer`.
-type Function = unsafe extern "C" fn(Event, Addr, usize, *mut c_void) -> Status;
-
-#[derive(Clone, Copy)]
-pub struct Observer {
-    function: Function,
-    arg: *mut c_void,
-}
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_observe(
     section: *const SectionHandle,
-    function: Option<Function>,
+    function: Option<ObserverFunction>,
     arg: *mut c_void,
     space_bytes: Out<u64>,
 ) -> Status {

@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 
 use crate::cancellation::uncancellable;
 use crate::handle::{
-    Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, is_lending, lend, null,
-    with_section, with_section_briefly,
+    Event, Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, is_lending, lend,
+    null, with_section, with_section_briefly,
 };
-use crate::observer::{Event, tell, tell_after};
+use crate::observer::{tell, tell_after};
 use crate::status::{Status, report};
 
 const READ_ONLY: c_uint = 1;
