@@ -16,6 +16,8 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(20);
 const ORDER_INTERVAL: Duration = Duration::from_millis(50);
 /// Well over the time that a change takes to reach the copies of the view that a survey sees.
 const VIEW_LAG: Duration = Duration::from_millis(300);
+/// Well over the time that a look takes. With more than this between two, the command was paused.
+const PAUSE: Duration = Duration::from_secs(3);
 const MAX_FORESEEN_STEPS: usize = 200;
 
 /// Why an order was not given, or is not known to have taken effect.
@@ -43,6 +45,14 @@ pub struct Operator {
     surveyor: Surveyor,
     layout: Layout,
     word: Option<GivenWord>,
+    outset: Option<Outset>,
+}
+
+/// The last order that had taken effect when a command began to prepare its own.
+struct Outset {
+    ticket: u64,
+    /// When it was seen, if the root had no leader at first. The views may then be behind, so the next look may correct it.
+    unsure_since: Option<Instant>,
 }
 
 /// The word that some nodes are gone. It is repeated but never renewed, since a command may wake from a pause into a later outage.
@@ -65,13 +75,36 @@ impl GivenWord {
 impl Operator {
     /// Sets up networking only. No node is dialled until the first survey.
     pub fn new(cluster: &ClusterFile) -> Result<Operator, EndpointError> {
-        Ok(Operator { surveyor: Surveyor::new(cluster)?, layout: cluster.layout.clone(), word: None })
+        Ok(Operator {
+            surveyor: Surveyor::new(cluster)?,
+            layout: cluster.layout.clone(),
+            word: None,
+            outset: None,
+        })
     }
 
     /// What the nodes say now, and the verdict on it. Fails if none can be reached.
     pub fn look(&mut self) -> Result<(Survey, Status), SurveyError> {
         let survey = self.surveyor.reach()?;
         let status = Status::new(&self.layout, &survey);
+        Ok((survey, status))
+    }
+
+    /// A look that an order may rest on. The first of them sets the [`Outset`].
+    fn look_before_order(&mut self) -> Result<(Survey, Status), SurveyError> {
+        let (survey, status) = self.look()?;
+        let ticket = survey.view.last_ticket;
+        let now = Some(Instant::now());
+        match &mut self.outset {
+            None => {
+                self.outset =
+                    Some(Outset { ticket, unsure_since: now.filter(|_| status.root.leader.is_none()) })
+            }
+            Some(outset) if outset.unsure_since.is_some_and(|since| since.elapsed() < PAUSE) => {
+                *outset = Outset { ticket, unsure_since: now };
+            }
+            Some(_) => {}
+        }
         Ok((survey, status))
     }
 
@@ -82,7 +115,7 @@ impl Operator {
         let longest_election = self.layout.timing.timers().probation;
         let mut awaited_since = None;
         loop {
-            let (survey, status) = self.look()?;
+            let (survey, status) = self.look_before_order()?;
             // This also keeps a command that wakes from a pause from giving its word on a later outage.
             if began.elapsed() > ORDER_TIMEOUT + longest_election {
                 return Err(OrderError::Unconfirmed(status.into()));
@@ -170,24 +203,28 @@ impl Operator {
         let began = Instant::now();
         let mut led_since = None;
         let ticket = holdfast_transport::unique_number();
-        let mut first_seen = None;
         loop {
-            let (survey, status) = self.look()?;
+            let (survey, status) = self.look_before_order()?;
             self.repeat_word(&survey, &status);
             let view = survey.view;
             if view.last_ticket == ticket {
+                self.outset = None;
                 return Ok(view);
             }
             led_since = status.root.leader.map(|_| led_since.unwrap_or_else(Instant::now));
             if let Some(leader) = status.root.leader
                 && led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG)
             {
+                let outset = self.outset.as_mut().expect("every look sets it");
+                outset.unsure_since = None;
+                let is_overtaken = outset.ticket != view.last_ticket;
                 let mut steps = wish(&view, &status).map_err(OrderError::Refused)?;
                 steps.extend(self.word.iter().flat_map(|word| word.steps(&status)));
                 if steps.is_empty() {
+                    self.outset = None;
                     return Ok(view);
                 }
-                if *first_seen.get_or_insert(view.last_ticket) != view.last_ticket {
+                if is_overtaken {
                     return Err(OrderError::Overtaken);
                 }
                 let order = Order { ticket: Some(ticket), ..view.order(steps) };

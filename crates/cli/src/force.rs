@@ -29,7 +29,7 @@ A salvage runs on copies, and ends in a backup for a new cluster. The cluster's 
 Example:
   holdfast force --cluster cluster.toml --out salvage.toml
   # stop every node, and copy salvage.toml to each machine that is left. There:
-  holdfast node --cluster salvage.toml --id 0 --dir /var/lib/holdfast --copy-to /spare
+  holdfast node --cluster salvage.toml --id 0 --dir /var/lib/holdfast/node0 --copy-to /spare
   holdfast force --cluster salvage.toml --without 1,2                    only say what the backup would lack
   holdfast force --cluster salvage.toml --without 1,2 --accept-loss
   holdfast backup --cluster salvage.toml --out salvaged.backup

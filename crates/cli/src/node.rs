@@ -77,8 +77,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    // Asked now, since later the file may have been replaced, and it is the new one that a restart must run.
-    let program = std::env::current_exe()?;
+    // Later the file may have been replaced, and it is the new one that a restart must run.
+    let program = crate::options::own_path()?;
     let Some(id) = args.id else { return run_all(&program, &args) };
     match args.only_weigh {
         false => last_resort::run_again_with("--only-weigh"),

@@ -1,6 +1,9 @@
 //! Options that several commands share.
 
-use std::path::PathBuf;
+use std::ffi::{CStr, OsStr};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use holdfast_transport::ClusterFile;
@@ -38,6 +41,20 @@ pub fn describe_nodes(addresses: &[String], domains: Vec<String>) -> anyhow::Res
         .zip(domains)
         .map(|(it, domain)| NodeInfo { address: it.trim().into(), domain })
         .collect())
+}
+
+/// The path by which this program was started. Unlike `current_exe` it keeps its links, since an upgrade may turn one.
+pub fn own_path() -> io::Result<PathBuf> {
+    // SAFETY: `getauxval` has no conditions.
+    let name = unsafe { libc::getauxval(libc::AT_EXECFN) } as *const libc::c_char;
+    // SAFETY: the kernel has put a string there, which lasts as long as the process.
+    let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) });
+    let path = name.map(|name| Path::new(OsStr::from_bytes(name.to_bytes())));
+    // A program that was started by a descriptor has no path that lasts.
+    match path.filter(|path| !path.starts_with("/proc") && !path.starts_with("/dev/fd")) {
+        Some(path) => std::path::absolute(path),
+        None => std::env::current_exe(),
+    }
 }
 
 /// Reads a size such as `8GiB`, rounded up to whole pages.

@@ -20,7 +20,7 @@ pub struct Watching {
     pub no_wait: bool,
     /// Stop watching after this long, and exit 1. The order stands
     #[arg(long, value_name = "SECONDS")]
-    timeout: Option<u64>,
+    pub timeout: Option<u64>,
 }
 
 impl Watching {

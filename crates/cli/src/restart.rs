@@ -1,11 +1,16 @@
 //! `holdfast restart`: has the root restart the nodes in turn.
 
-use holdfast_admin::{NodeState, Operator, Status};
+use std::time::{Duration, Instant};
+
+use holdfast_admin::{NodeState, Operator, OrderError, Status};
 use holdfast_wire::view::orders::{Duty, Step};
 use holdfast_wire::{NodeId, View};
 
 use crate::options::ClusterOption;
 use crate::progress::{Watching, hindrance};
+
+/// A healthy cluster is not so for a moment whenever the root moves a replica or a leader.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -46,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .order(|view, _| Ok(restarting(view).map(|node| Step::Assign(node, Duty::Serving)).collect()))?;
         return crate::print("No more nodes will restart.\n");
     }
-    let view = operator.order(|view, status| wish(&args.ids, view, status))?;
+    let view = order_once_healthy(&mut operator, &args)?;
     let mut done = named(&args.ids, &view);
     done.retain(|&node| view.restart_roll.contains(&node) && !view.duty(node).restarts());
     if !done.is_empty() {
@@ -64,6 +69,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let left = restarting(view).count();
         Ok((left > 0 || !status.healthy).then(|| format!("{left} left: {now}{}", hindrance(status))))
     })
+}
+
+fn order_once_healthy(operator: &mut Operator, args: &Args) -> Result<View, OrderError> {
+    let timeout = args.watching.timeout.map_or(HEALTH_TIMEOUT, Duration::from_secs);
+    let mut refused_at = None;
+    loop {
+        let mut are_members = true;
+        let result = operator.order(|view, status| {
+            are_members = args.ids.iter().all(|&node| view.staying().any(|it| it == node));
+            wish(&args.ids, view, status)
+        });
+        if !matches!(result, Err(OrderError::Refused(_))) || !are_members {
+            return result;
+        }
+        let since = refused_at.get_or_insert_with(|| {
+            eprintln!("Waiting up to {timeout:?} for the cluster to be ready.");
+            Instant::now()
+        });
+        if since.elapsed() >= timeout {
+            return result;
+        }
+    }
 }
 
 fn named(ids: &[NodeId], view: &View) -> Vec<NodeId> {

@@ -90,7 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Surveyor::new(&file)?.reach().is_err(),
         "this cluster's nodes are already running from another folder, or were started by hand. Stop them first"
     );
-    let mut nodes = LocalNodes::new(&env::current_exe()?, &args.dir);
+    let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
     for node in 0..file.nodes().len() as NodeId {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
     }
@@ -217,7 +217,7 @@ fn detach(dir: &Path) -> anyhow::Result<()> {
     let log = File::options().create(true).append(true).open(&path);
     let log = log.with_context(|| format!("cannot write {}", path.display()))?;
     let logged_before = log.metadata()?.len() as usize;
-    let mut command = Command::new(env::current_exe()?);
+    let mut command = Command::new(crate::options::own_path()?);
     command.args(env::args_os().skip(1)).arg("--detached");
     let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?;
     for line in BufReader::new(child.stdout.take().expect("piped")).lines() {

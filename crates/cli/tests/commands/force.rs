@@ -64,7 +64,7 @@ impl Salvage {
 
     fn node_line(&self, node: NodeId) -> String {
         let line = self.line(Step::StartNode).replace("--id 0", &format!("--id {node}"));
-        line.replace("/var/lib/holdfast", &format!("node{node}")).replace("/spare", "spare")
+        line.replace("/var/lib/holdfast/node0", &format!("node{node}")).replace("/spare", "spare")
     }
 
     fn start(&mut self, node: NodeId) {

@@ -152,6 +152,39 @@ fn a_paused_command_does_not_give_a_node_up_in_a_later_outage() {
     assert!(!view.is_given_up(0));
 }
 
+/// The command is paused after its first look, before it has sent anything.
+#[test]
+fn a_command_that_was_paused_before_its_order_undoes_no_later_one() {
+    let cluster = Cluster::start(4, 3);
+    let file = ClusterFile::load(cluster.cluster_file()).unwrap();
+    let mut paused = Operator::new(&file).unwrap();
+    paused.find_awaited(&[3]).unwrap();
+    // With no leader at that look, only a long pause tells another's order from a view that was behind.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    let mut other = Operator::new(&file).unwrap();
+    for duty in [Duty::Draining, Duty::Serving] {
+        other.order(|_, _| Ok(vec![Step::Assign(3, duty)])).unwrap();
+    }
+    let result = paused.order(|view, _| view.resize(3, &[], &[3]));
+    assert!(matches!(result, Err(holdfast_admin::OrderError::Overtaken)), "the order was given");
+}
+
+#[test]
+fn a_restart_waits_for_a_cluster_that_is_unhealthy_for_a_moment() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.kill(0);
+    let mut restart =
+        crate::command(cluster.folder(), "restart --cluster cluster.toml --id 1 --no-wait --timeout 120");
+    let mut restart = Background(restart.stderr(std::process::Stdio::piped()).spawn().unwrap());
+    let mut said = std::io::BufReader::new(restart.0.stderr.take().unwrap());
+    let mut lines = std::io::BufRead::lines(&mut said).map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("for the cluster to be ready")), "it did not wait");
+    cluster.start_node(0);
+    let rest = Vec::from_iter(lines).join("\n");
+    assert!(restart.0.wait().unwrap().success(), "{rest}");
+}
+
 #[test]
 fn the_line_without_an_id_starts_a_node_that_has_died_again() {
     let mut cluster = Cluster::create(3, 3, |_| {});
@@ -205,6 +238,40 @@ fn every_node_restarts_in_turn_into_the_replaced_program() {
         assert_eq!(cluster.log(node).matches("upgraded").count(), 1, "node {node}");
     }
     assert_eq!(nodes.reap(), []);
+}
+
+#[test]
+fn a_restart_follows_a_link_that_was_turned_to_another_release() {
+    let mut cluster = Cluster::create(3, 3, |_| {});
+    let folder = cluster.folder().to_owned();
+    let shell = |line: String| {
+        assert!(Command::new("sh").args(["-c", &line]).current_dir(&folder).status().unwrap().success());
+    };
+    let real = holdfast_testbed::binary().display();
+    shell(format!("mkdir old new; ln -s '{real}' old/holdfast; ln -s old current"));
+    let mut nodes = LocalNodes::new(&folder.join("current/holdfast"), &folder);
+    (0..3).for_each(|node| nodes.start(node).unwrap());
+    cluster.wait_healthy();
+    shell(format!(r#"printf '#!/bin/sh\necho upgraded\nexec "{real}" "$@"\n' >new/holdfast"#));
+    shell("chmod +x new/holdfast; ln -sfn new current".into());
+
+    assert_contains(&succeeds(&folder, "restart --cluster cluster.toml --timeout 120"), "HEALTHY");
+    for node in 0..3 {
+        assert_eq!(cluster.log(node).matches("upgraded").count(), 1, "node {node}");
+    }
+}
+
+#[test]
+fn a_known_address_is_not_added_in_another_domain() {
+    let mut cluster = Cluster::start(3, 3);
+    let folder = cluster.folder().to_owned();
+    let add = format!("add --cluster cluster.toml --nodes {}", addresses(1));
+    order(&mut cluster, &format!("{add} --domains a"));
+    cluster.start_node(3);
+    fails(&folder, &format!("{add} --domains b --timeout 120"), "cannot be changed");
+    succeeds(&folder, "remove --cluster cluster.toml --id 3 --timeout 120");
+    fails(&folder, &format!("{add} --domains b --timeout 120"), "cannot be changed");
+    succeeds(&folder, &format!("{add} --domains a --timeout 120"));
 }
 
 #[test]

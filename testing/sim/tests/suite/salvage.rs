@@ -182,6 +182,36 @@ fn a_commit_whose_vote_is_away_stays_in_doubt_and_is_never_undone() {
     assert_eq!(fresh_read(&mut world), Ok([2, 2]));
 }
 
+/// Images that were made a moment apart. Every group elects a leader, so nothing is forced.
+#[test]
+fn a_salvage_ends_a_doubt_whose_commit_the_other_home_has_forgotten() {
+    let (mut world, a) = stage_nodes(6);
+    world.intercept(|it| is_decision(it, 1) || is_settling(it) || matches!(it.message, Message::PassOn(..)));
+    assert!(put_both(&mut world, 2));
+    world.run_for(20 * MILLI);
+    assert_eq!(status_of(&world, 1).prepared, 1);
+    let images = Vec::from_iter((3..6).map(|node| (node, world.drive(node).disk.copy())));
+    world.stop_intercepting();
+    for value in 3..9 {
+        [X, Y].into_iter().for_each(|at| write(&mut world, a, at, value));
+        world.run_for(SECOND);
+    }
+
+    let _ = world.originals();
+    kill(&mut world, 0..6);
+    world.run_for(SECOND);
+    world.forget_the_past();
+    for (node, disk) in images {
+        disk.crash();
+        world.drive(node).disk = disk;
+    }
+    world.begin_salvage();
+    start_all(&mut world, 0..6);
+    world.run_for(5 * SECOND);
+    world.assert_nothing_is_forced();
+    assert_eq!(fresh_read(&mut world), Ok([8, 1]));
+}
+
 /// The one disk that is left is a deposed leader's, whose log ends in a yes that its successor has denied.
 #[test]
 fn a_try_that_failed_takes_no_effect_though_only_a_deposed_leader_is_left() {

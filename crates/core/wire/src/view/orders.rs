@@ -146,6 +146,13 @@ impl View {
                         info.address
                     ));
                 }
+                Some(node) if !info.domain.is_empty() && info.domain != then.nodes[node as usize].domain => {
+                    return Err(format!(
+                        "{} is node {node}'s address, whose domain is `{}` and cannot be changed. \
+                         For another domain, add a node with another port",
+                        info.address, then.nodes[node as usize].domain
+                    ));
+                }
                 Some(node) if then.duty(node).stays() => {}
                 Some(node) => take(&mut then, Step::Assign(node, Duty::Serving)),
                 None => {

@@ -58,13 +58,14 @@ pub(super) fn is_of_former_root(key: TryKey, cx: &Host) -> bool {
     key.epoch < cx.view.forcing.first_epoch
 }
 
-/// Whether a successor would come to the same decision, so that it may be enacted ahead of the log. After a `force` it may not:
+/// Whether a successor would come to the same decision, so that it may be enacted ahead of the log. In a salvage it may not:
 /// a lost vote or a forgotten commit aborts a try, unless the decision to commit it arrives first.
 #[inline]
 pub(super) fn is_decision_final(key: TryKey, tries: &Tries, homes_time: Time, cx: &Host) -> bool {
     // The forced home may answer before this node's view shows it.
     let lacks_a_vote = |open: &Open| open.settling.as_ref().is_some_and(|it| it.lacks_a_vote);
-    !cx.view.is_from_before_force(key.epoch)
+    !cx.shared.is_salvage
+        && !cx.view.is_from_before_force(key.epoch)
         && !cx.shared.lease.may_hide_a_force(homes_time)
         && !tries.get(key).is_some_and(lacks_a_vote)
 }
@@ -100,7 +101,9 @@ impl Settler {
         let was_forced =
             |own: Participant| own.home == self.home && generation(own.term) < generation(self.term);
         // So may any home, under a root that has forgotten an order: these may be the replicas which that discarded.
-        let may_be_lost = yes.participants.iter().any(was_forced) || is_of_former_root(key, cx);
+        // In a salvage all of a home's replicas may be older than the other homes', and then nothing is forced.
+        let may_be_lost =
+            cx.shared.is_salvage || yes.participants.iter().any(was_forced) || is_of_former_root(key, cx);
         let proposal = if may_be_lost { Time::MAX } else { yes.proposal };
         for &Participant { home, term } in &settling.unheard {
             let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal, way };

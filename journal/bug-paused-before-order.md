@@ -1,0 +1,14 @@
+# paused-before-order: a command that was paused early undid a later one
+
+**How it showed.** `remove` was paused 0.2 s after it had looked at the cluster. Another `remove` took that node out, and `add` put it back. The first was resumed, and removed it again.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**Cause.** A command refuses if another's order has taken effect meanwhile. But it counted from when it first sent its own, which is 0.3 s after its first look, or longer while the root has no leader.
+
+**Fix.** It counts from its first look. If the root has no leader then, the nodes' views may be behind, so each next look that comes within 3 s may correct it, until the root has led for 0.3 s.
+In that case alone, an order that takes effect in a shorter pause goes unnoticed. A command that is paused before it has seen anything is one that starts later.
+
+**Test.** `a_command_that_was_paused_before_its_order_undoes_no_later_one`, among the tests of the commands. It fails without the fix.
+
+**Cost.** Of two commands that start within 0.3 s, one is refused more often than before, and has to be run again.
