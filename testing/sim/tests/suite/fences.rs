@@ -13,6 +13,7 @@ use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES, SPACE_BASE};
+use holdfast_wire::time::Reading;
 use holdfast_wire::{Epoch, GroupId, Message, NodeId, Peer, Time};
 
 use crate::stage::*;
@@ -1063,4 +1064,40 @@ fn no_failover_of_the_root_shortens_the_notice() {
         }
     }
     assert!(prepares >= 40, "only {prepares} prepares were sent");
+}
+
+/// A former leader's challenge comes late, while a large try is on its way to the next. That one's clock is two seconds behind.
+#[test]
+fn a_reading_of_one_leaders_clock_lets_no_prepare_in_at_the_next() {
+    let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+    let leader = Peer::Node(world.leader(GroupId::Home(2)).unwrap());
+    let former = Peer::Node(world.view().unwrap().homes[2].members[1]);
+    part_home_2_from_the_root(&mut world);
+    let is_echo = |it: &Envelope| matches!(it.message, Message::ToHome(2, HomeRequest::Echo(..)));
+    let is_passed = |it: &Envelope| matches!(it.message, Message::FromHome(_, HomeReply::Passed(..)));
+    world.intercept(move |it| is_echo(it) || is_passed(it) || is_settling(it));
+    world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, W, 1);
+        attempt.write(X, &vec![1; 128 << 10])?;
+        attempt.commit().await
+    });
+    world.run_for(50 * MILLI);
+    let (own, others): (Vec<_>, Vec<_>) =
+        world.intercepted().iter().filter(|it| is_passed(it)).cloned().partition(|it| it.from == leader);
+    let Message::FromHome(_, HomeReply::Passed(_, reading)) = own[0].message else { unreachable!() };
+    let ahead = Reading::of(reading.since(Reading::default()) + Duration::from_secs(2));
+    let challenge =
+        Envelope { from: former, to: a, message: Message::FromHome(2, HomeReply::Challenge(ahead)) };
+    for envelope in [&own[0], &challenge].into_iter().chain(&others) {
+        world.deliver(envelope);
+    }
+    world.run_for(20 * MILLI);
+    world.kill(a, Death::PowerLoss);
+    assert!(world.run_until(P3_BOUND, is_fenced));
+
+    let echoes =
+        Vec::from_iter(world.intercepted().iter().filter(|it| is_echo(it) && it.to == leader).cloned());
+    assert!(!echoes.is_empty());
+    echoes.iter().for_each(|echo| assert_too_late(&mut world, echo));
 }

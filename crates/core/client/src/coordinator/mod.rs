@@ -576,7 +576,7 @@ impl<T> Coordinator<T> {
                 }
             }
             HomeReply::Passed(key, reading) => {
-                self.voting.handle_passed(home, key, reading);
+                self.voting.handle_passed(home, from, key, reading);
                 self.release_staged();
             }
             HomeReply::Executor(message) => self.listener.receive(home, message, self.clock.now()),
@@ -616,7 +616,7 @@ impl<T> Coordinator<T> {
     }
 
     fn handle_challenge(&mut self, node: NodeId, home: HomeId, reading: Reading) {
-        if self.voting.defers_echo(home, reading) {
+        if self.voting.defers_echo(home, node, reading) {
             return self.release_staged();
         }
         match self.membership.epoch_if_root_is_heard(&self.clock) {
@@ -626,9 +626,9 @@ impl<T> Coordinator<T> {
     }
 
     fn release_staged(&mut self) {
-        for (home, reading) in self.voting.release_staged(&self.clock) {
-            if let Some(leader) = self.router.leader(home).filter(|_| self.membership.epoch().is_some()) {
-                self.owed.add(leader, home, reading, &mut self.stamper);
+        for (node, home, reading) in self.voting.release_staged(&self.clock) {
+            if self.membership.epoch().is_some() {
+                self.owed.add(node, home, reading, &mut self.stamper);
             }
         }
     }

@@ -90,10 +90,6 @@ impl Router {
         &self.routes[home as usize].readings
     }
 
-    pub fn leader(&self, home: HomeId) -> Option<NodeId> {
-        self.routes[home as usize].leader
-    }
-
     /// Whether the home has a leader that has spoken lately.
     #[inline]
     pub fn is_alive(&self, home: HomeId, clock: &Clock) -> bool {

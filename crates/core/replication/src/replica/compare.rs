@@ -7,6 +7,9 @@
 //! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
 //! right: nothing is touched, a home stops serving, and the operator is told. Every voter logs the dispute, so it outlasts the leader, and a restart of all.
 //!
+//! The others may end a dispute without the replica that is wrong. So each voter *doubts* its own copy of those pages until a majority
+//! has had the same digest of them. If it is elected before that, it opens the dispute again.
+//!
 //! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second opinion. It stops being
 //! so once all voters have agreed on each of its pages, since no replica then knows better.
 
@@ -45,6 +48,8 @@ pub(super) struct Comparison {
     outbox: BTreeMap<NodeId, CompareMessage>,
     passes: u64,
     dispute: Option<Dispute>,
+    /// Pages that were in dispute, and on which no majority has agreed with this replica since.
+    doubt: Option<Dispute>,
     /// What a restart would find.
     logged_dispute: Option<Dispute>,
 }
@@ -64,6 +69,18 @@ pub(super) enum Verdict {
     Outvoted,
 }
 
+/// An `end` of 0 is after every page.
+fn last_before(end: Place) -> Place {
+    end.wrapping_sub(1)
+}
+
+/// The pages of both, and those between.
+fn span(one: Option<Dispute>, other: Option<Dispute>) -> Option<Dispute> {
+    let (Some(one), Some(other)) = (one, other) else { return one.or(other) };
+    let until = std::cmp::max_by_key(one.until, other.until, |&end| last_before(end));
+    Some(Dispute { from: one.from.min(other.from), until })
+}
+
 impl Comparison {
     pub fn new(is_borrowed: bool, dispute: Option<Dispute>) -> Comparison {
         Comparison { is_borrowed, dispute, logged_dispute: dispute, ..Comparison::default() }
@@ -72,9 +89,15 @@ impl Comparison {
     /// Writes down that a dispute has begun or ended, if one has.
     #[inline]
     pub fn log_dispute(&mut self, group: GroupId, disk: &mut DiskQueue) {
-        if std::mem::replace(&mut self.logged_dispute, self.dispute) != self.dispute {
-            disk.log(Record::Dispute { group, dispute: self.dispute });
+        let dispute = span(self.dispute, self.doubt);
+        if std::mem::replace(&mut self.logged_dispute, dispute) != dispute {
+            disk.log(Record::Dispute { group, dispute });
         }
+    }
+
+    /// Call when it is elected.
+    pub fn dispute_own_doubt(&mut self) {
+        self.dispute = span(self.dispute, self.doubt.take());
     }
 
     /// Call after a base, which leaves no dispute on the disk.
@@ -88,6 +111,7 @@ impl Comparison {
         self.is_borrowed = true;
         self.agreed_below = 0;
         self.answered = None;
+        self.doubt = None;
     }
 
     pub fn is_borrowed(&self) -> bool {
@@ -133,12 +157,17 @@ impl Comparison {
         }
         self.next_at = Some(cx.clock.now + CHORE_INTERVAL);
         let mut agreed = None;
+        let mut upheld = None;
         if let Some((sample, digests)) = self.round.take() {
             let digest_of = |voter: &NodeId| digests.get(voter).map(|answer| answer.digest);
             let own = digest_of(&cx.me());
             let is_unanimous = own.is_some() && core.members().voters.iter().all(|it| digest_of(it) == own);
             agreed = is_unanimous.then_some(sample);
+            let votes = digests.values().filter(|it| Some(it.digest) == own).count();
             let outvoted = self.judge(core, sample, digests, cx);
+            if self.dispute.is_none() && votes > core.members().voters.len() / 2 {
+                upheld = own.map(|digest| (sample, digest));
+            }
             if outvoted.contains(&cx.me()) {
                 return Verdict::Outvoted;
             }
@@ -159,7 +188,7 @@ impl Comparison {
             if voter == core.me {
                 self.handle_ask(core, machine, voter, sample, agreed, &mut cx.disk);
             } else {
-                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed });
+                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed, upheld });
             }
         }
         Verdict::Stands
@@ -197,7 +226,7 @@ impl Comparison {
             }
             // Replicas that differ in which pages they have end the sample at different places.
             let ends = digests.values().map(|it| it.digest.next);
-            let until = ends.max_by_key(|end| end.wrapping_sub(1)).unwrap_or(0);
+            let until = ends.max_by_key(|&end| last_before(end)).unwrap_or(0);
             self.dispute.get_or_insert(Dispute { from: sample.from, until });
         }
         if !has_majority {
@@ -218,8 +247,12 @@ impl Comparison {
         disk: &mut DiskQueue,
     ) -> Verdict {
         match message {
-            CompareMessage::Ask { sample, agreed } => {
+            CompareMessage::Ask { sample, agreed, upheld } => {
                 if core.raft.leader() == Some(from) {
+                    self.doubt = span(self.dispute, self.doubt);
+                    if let Some((sample, digest)) = upheld.filter(|_| upheld == self.answered) {
+                        self.lessen_doubt(sample.from, digest.next);
+                    }
                     self.dispute = sample.disputed_until.map(|until| Dispute { from: sample.from, until });
                     self.from = sample.from;
                 }
@@ -257,6 +290,14 @@ impl Comparison {
         self.from = sample.from;
         self.owed = Some((sample, leader));
         self.make_digest_if_due(core, machine);
+    }
+
+    /// A majority has the same pages as this replica from `from` up to `until`, or to the end if that is 0.
+    fn lessen_doubt(&mut self, from: Place, until: Place) {
+        if let Some(doubt) = self.doubt.filter(|doubt| from <= doubt.from) {
+            let rest = Dispute { from: doubt.from.max(until), ..doubt };
+            self.doubt = (last_before(until) < last_before(doubt.until)).then_some(rest);
+        }
     }
 
     fn note_answer(&mut self, from: NodeId, sample: Sample, answer: Answer) {

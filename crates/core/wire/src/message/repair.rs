@@ -97,6 +97,8 @@ pub enum CompareMessage {
         sample: Sample,
         /// The sample before it, if all voters made the same digest.
         agreed: Option<Sample>,
+        /// The sample before it, if a majority made the same digest, with that.
+        upheld: Option<(Sample, Digest)>,
     },
     /// To the leader, from a voter that has applied the entry.
     Answer {

@@ -1979,3 +1979,64 @@ fn a_dispute_ends_though_the_third_replica_is_a_commit_ahead_of_the_log() {
     assert_eq!(scene.outvoted(), Vec::from_iter((0..6).map(|node| u64::from(node == wrong))));
     assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
 }
+
+/// The other two settle it among themselves, and the comparison moves on to other pages. Then the wrong one returns, and is elected.
+#[test]
+fn a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new();
+        scene.world.dismiss_oracle();
+        // A pass takes half a minute.
+        scene.world.perform(scene.peer, async |program| {
+            let fill = async |attempt: &mut Try<Program>| {
+                (PAGES..30 * 256).try_for_each(|page| attempt.write(place(0, page), &[1]))
+            };
+            assert_eq!(run(&program, Mode::Writing, fill).await, Ok(()));
+        });
+        scene.commit_to_all();
+        scene.world.pause(Peer::Node(2));
+        scene.commit_wrongly_at(&[1]);
+        let commit = scene.commits.len() - 1;
+        assert!(scene.world.run_until(40 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
+
+        scene.world.run_for(100 * MILLI);
+        let links = scene.world.isolate(&[Peer::Node(1)]);
+        scene.world.resume(Peer::Node(2));
+        assert!(scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
+        scene.world.run_for(3 * SECOND);
+        scene.world.mend(&links);
+        scene.world.run_for(3 * SECOND);
+        if restarts {
+            scene.world.kill(Peer::Node(1), Death::PowerLoss);
+            scene.world.start(1);
+            scene.world.run_for(3 * SECOND);
+        }
+
+        scene.world.pause(Peer::Node(0));
+        scene.world.run_for(2 * SECOND);
+        let right = Ok([u64::from_le_bytes(label(commit))]);
+        let read = scene.read_the_wrong_commit(commit);
+        assert!(read.is_err() || read == right, "bytes that nobody wrote");
+        scene.world.resume(Peer::Node(0));
+        scene.world.run_for(15 * SECOND);
+        assert_eq!((scene.outvoted(), scene.read_the_wrong_commit(commit)), (vec![0, 1, 0], right));
+    }
+}
+
+/// Or the next failover would stop the home for another comparison.
+#[test]
+fn the_replicas_that_were_right_in_a_dispute_serve_at_once_when_they_are_elected() {
+    let (mut scene, _) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
+    scene.world.run_for(6 * SECOND);
+    scene.world.start(2);
+    scene.world.run_for(15 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 1, 0]);
+    for _ in 0..2 {
+        let leader = Peer::Node(scene.world.leader(HOME).unwrap());
+        scene.world.pause(leader);
+        let has_successor = |world: &World| world.leader(HOME).is_some_and(|it| Peer::Node(it) != leader);
+        assert!(scene.world.run_until(SECOND, has_successor));
+        scene.world.resume(leader);
+        scene.world.run_for(500 * MILLI);
+    }
+}

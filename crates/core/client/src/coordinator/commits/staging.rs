@@ -7,7 +7,7 @@
 //!
 //! To the protocol this is only a slow message, so it is always safe to stop waiting.
 
-use holdfast_wire::ids::{HomeId, TryKey};
+use holdfast_wire::ids::{HomeId, NodeId, TryKey};
 use holdfast_wire::message::HomeRequest;
 use holdfast_wire::time::{Now, Reading};
 
@@ -15,8 +15,8 @@ use crate::coordinator::clock::Clock;
 use crate::coordinator::router::Router;
 
 pub struct Staging {
-    /// Each participant, with its latest reading once it has answered the barrier.
-    homes: Vec<(HomeId, Option<Reading>)>,
+    /// Each participant, with the node that has answered the barrier and its latest reading. That means nothing to any other node.
+    homes: Vec<(HomeId, Option<(NodeId, Reading)>)>,
     ask_at: Now,
     /// A home that is cut off looks like a narrow link. This leaves the time to have the try settled.
     pub until: Now,
@@ -39,14 +39,14 @@ impl Staging {
         }
     }
 
-    pub fn note_arrival(&mut self, home: HomeId, reading: Reading) {
-        self.homes.iter_mut().filter(|it| it.0 == home).for_each(|it| it.1 = Some(reading));
+    pub fn note_arrival(&mut self, home: HomeId, node: NodeId, reading: Reading) {
+        self.homes.iter_mut().filter(|it| it.0 == home).for_each(|it| it.1 = Some((node, reading)));
     }
 
     /// Keeps the reading for later. Returns whether the home is a participant, and must not have its echo yet.
-    pub fn defers_echo(&mut self, home: HomeId, reading: Reading) -> bool {
+    pub fn defers_echo(&mut self, home: HomeId, node: NodeId, reading: Reading) -> bool {
         let Some((_, latest)) = self.homes.iter_mut().find(|it| it.0 == home) else { return false };
-        *latest = latest.map(|_| reading);
+        latest.iter_mut().filter(|it| it.0 == node).for_each(|it| it.1 = reading);
         true
     }
 
@@ -54,7 +54,9 @@ impl Staging {
         self.homes.iter().all(|(_, reading)| reading.is_some())
     }
 
-    pub fn into_echoes(self) -> impl Iterator<Item = (HomeId, Reading)> {
-        self.homes.into_iter().filter_map(|(home, reading)| Some((home, reading?)))
+    pub fn into_echoes(self) -> impl Iterator<Item = (NodeId, HomeId, Reading)> {
+        self.homes
+            .into_iter()
+            .filter_map(|(home, latest)| latest.map(|(node, reading)| (node, home, reading)))
     }
 }

@@ -253,17 +253,19 @@ impl<T> Voting<T> {
         self.last_key
     }
 
-    pub fn handle_passed(&mut self, home: HomeId, key: TryKey, reading: Reading) {
-        self.staged.get_mut(&key).into_iter().for_each(|staging| staging.note_arrival(home, reading));
+    pub fn handle_passed(&mut self, home: HomeId, node: NodeId, key: TryKey, reading: Reading) {
+        self.staged.get_mut(&key).into_iter().for_each(|staging| staging.note_arrival(home, node, reading));
     }
 
     /// Whether the home's challenge must wait for its answer, because a large try has yet to reach its other homes.
-    pub fn defers_echo(&mut self, home: HomeId, reading: Reading) -> bool {
-        self.staged.values_mut().fold(false, |defers, staging| staging.defers_echo(home, reading) | defers)
+    pub fn defers_echo(&mut self, home: HomeId, node: NodeId, reading: Reading) -> bool {
+        self.staged
+            .values_mut()
+            .fold(false, |defers, staging| staging.defers_echo(home, node, reading) | defers)
     }
 
     /// The echoes that let the homes vote on the large tries which they all have.
-    pub fn release_staged(&mut self, clock: &Clock) -> Vec<(HomeId, Reading)> {
+    pub fn release_staged(&mut self, clock: &Clock) -> Vec<(NodeId, HomeId, Reading)> {
         let mut echoes = Vec::new();
         while let Some((&key, _)) = self.staged.iter().find(|(_, staging)| staging.is_complete()) {
             let sent = self.sent.get_mut(&key).expect("only a try that is sent is staged");
