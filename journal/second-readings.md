@@ -160,3 +160,25 @@ By reading, unless it says staged. No lost write, wrong answer, lost claim or st
 **Not reviewed.**
 Nothing ran on real processes. `a_draft_that_was_dropped_*` and the test of hung-checkpoint-withholds were not run. The README's "2% of the sections" is in neither the bugs' files nor the list of promises, and was not checked.
 After the fix, 155 tests of the simulator (`fairness`, `calls`, `golden`, `doubts`, `starved`, `regressions`, `lines`), `seeds::`, `planted::` and the server's clippy passed. The rest was not run.
+
+## The notice before a fence, disputes, checksums, and the fixes of their readers
+The commits `ec05d799`, `0b61a42c` and `0356e7de..f3b0ee7b`. The other commits of `97784301..0356e7de` had second readers, whose finds are the commits after `0356e7de`, but whose lists of attacks were not kept.
+
+**Staged in the simulator.**
+- **A dispute that ends while the wrong replica is away.** It later served its bytes: [fixed](bug-dispute-ends-without-the-wrong-one.md).
+- **A reading of one leader's clock, echoed to the next.** It let a prepare in after its fence: [fixed](bug-echo-of-another-clock.md).
+- **The notice, in random runs.** The wiretap objects to a yes only if that home knew of the fence. So the suite's wide seeds and those with calls were run once with a stricter one, which was not kept: no yes for a prepare that arrives
+  when any node knows its epoch or a caller to be fenced. All had the notice, a fence of 3 s and clocks within 1%. In all, 119 such prepares came to a home that did not know their own epoch to be fenced, and none was accepted.
+
+**By reading only, and nothing found.**
+- **The notice.** A root that fails over with silences or a leaver in flight, late beats, a relay's stamps, a caller that joins after the stamp, a batch's second round, and a second join beside an ending epoch.
+- **The root's clocks.** Slow answers, and reboots. One shared replica whose clock stopped with the program's is enough to hide a pause from it, as [the bug's file](bug-unfenced-sleeper.md) implies.
+- **Disputes.** Their record across bases and copies, a new leader that hears of one late, early decisions that are adopted twice or late, and whether outcomes hash alike on all replicas.
+- **Checksums.** From the coordinator to the page, across steps, checkpoints and old versions.
+- **The small fixes.** Markers and twins, the kernel's log, a step's record of its commit, backups at a full node, the line at a log, a call's age, the second round's allowance, windows, the wait for readers, and the versions' tables.
+
+**Not attacked.**
+- Nothing ran on real processes, and no fresh seeds were swept. No bit was flipped beyond the authors' tests. The last stamp, the thread that cannot start and the models' new scopes were only read.
+- Two gaps were seen and not staged. A replica that is outvoted with no dispute is not told if it is away just then, and one whose log is damaged forgets a dispute. Either can then lead until its pages are compared again.
+- A leader whose versions fill its budget may shrink and grow their table at each pulse. That was not measured.
+- The two fixes above have had no second reader.
