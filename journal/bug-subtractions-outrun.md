@@ -8,6 +8,6 @@
 
 **Fix.** Every section pays for the bytes that it changes. Reads and the zeroing of whole pages cost nothing, as before.
 
-**Test.** `outrun::a_section_that_only_subtracts_is_held_back_like_any_other`. Without the fix the follower never catches up.
+**Test.** `outrun::a_section_that_only_subtracts_is_held_back_like_any_other`. It runs with sections that are enacted at once, and in large steps. Without the fix the follower never catches up.
 
 **Cost.** While writers are held back, the few bytes that a free changes share their rate.

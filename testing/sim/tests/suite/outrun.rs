@@ -89,19 +89,22 @@ fn subtract(attempt: &mut Try<Program>) {
     (0..DATA_BYTES).step_by(16).for_each(|at| attempt.add(at, -1).unwrap());
 }
 
-/// Such a section counts as a free, which needs no room. Its patches are as large as any. To outrun the copy they must come at once.
+/// Such a section counts as a free, which needs no room. Its patches are as large as any. To outrun the copy they must come at once,
+/// or in large steps.
 #[test]
 fn a_section_that_only_subtracts_is_held_back_like_any_other() {
-    let setup = Setup { memory_budget_bytes: 1 << 20, ops_per_step: Some(u32::MAX), ..Setup::new(3, 1, 3) };
-    let (mut world, a, b) = loaded_with(setup);
-    let large = repeat(&mut world, a, 300 * MILLI, subtract);
-    let small = repeat(&mut world, b, 10 * MILLI, |it| it.add(DATA_BYTES, 1).unwrap());
-    return_with_an_empty_disk(&mut world, 2);
-    assert!(world.run_until(5 * SECOND, |world| has_setback(world, 0, Setback::CopyOutrun(2))));
-    let before = small.get();
-    await_whole(&mut world);
-    assert!(small.get() > before + 100);
-    assert_released(&mut world, &large);
+    for ops_per_step in [Some(u32::MAX), Some(120_000)] {
+        let (mut world, a, b) =
+            loaded_with(Setup { memory_budget_bytes: 1 << 20, ops_per_step, ..Setup::new(3, 1, 3) });
+        let large = repeat(&mut world, a, 300 * MILLI, subtract);
+        let small = repeat(&mut world, b, 10 * MILLI, |it| it.add(DATA_BYTES, 1).unwrap());
+        return_with_an_empty_disk(&mut world, 2);
+        assert!(world.run_until(5 * SECOND, |world| has_setback(world, 0, Setback::CopyOutrun(2))));
+        let before = small.get();
+        await_whole(&mut world);
+        assert!(small.get() > before + 100);
+        assert_released(&mut world, &large);
+    }
 }
 
 #[test]
