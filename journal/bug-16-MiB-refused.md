@@ -10,4 +10,5 @@
 
 **Why it is open.** Single bytes in pages of their own would pack into 160 MiB, and touch 16 million pages. A home now [enacts a try in steps](bug-wide-try-stalls-node.md), but still logs it as one entry, and one of 19 MB [can cost an election](bug-large-entry-stalls-node.md). So a higher limit would turn a clean refusal into an outage. Those pages would also take 64 GiB at each replica.
 
-**Test.** `sixteen_mebibytes_commit_as_three_bytes_of_each_page`, and `less_than_sixteen_mebibytes_commit_as_a_few_single_bytes_of_each_page` with seven single bytes in each of 1.1 million pages. Both are expected to fail. Tighter packing could cure only the second.
+**Test.** `sixteen_mebibytes_commit_as_three_bytes_of_each_page`, and `less_than_sixteen_mebibytes_commit_as_a_few_single_bytes_of_each_page` with seven single bytes in each of 1.1 million pages. Both are expected to fail. Tighter packing could pass only the second, and would not cure it:
+the tightest form that a home knows takes 30 bytes for those seven, so such a try would be refused at 14 MiB in place of 6.
