@@ -3,6 +3,8 @@
 //! A small block goes in a patch, which takes one read at one home. A large one goes in the lowest gap that a
 //! peek finds or, while others keep taking that first, in some district above it. Only when the hints run out does the try read the books in earnest, which conflicts with other
 //! allocations but cannot miss a gap, so "no space" is always true.
+//!
+//! While a home does not answer, a block goes between its runs if it fits there. A longer one has pages at that home, and waits for it.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -370,6 +372,9 @@ impl Allocator {
 
 /// Searches made at once find the same gap. Queueing at one line costs them far less than losing to each other.
 async fn take_turn(books: Books, memory: &mut impl Memory, offset: u64) -> Result<()> {
-    memory.read(&[books.turnstile(offset)]).await?;
-    memory.write(books.turnstile(offset).start, &[0])
+    // Neighbouring districts have their turnstiles at different homes.
+    let mut turnstiles = (0..books.stripes).map(|nth| books.turnstile(offset + nth * books.district_bytes()));
+    let Some(turnstile) = turnstiles.find(|it| memory.is_reachable(it.start)) else { return Ok(()) };
+    memory.read(std::slice::from_ref(&turnstile)).await?;
+    memory.write(turnstile.start, &[0])
 }

@@ -23,6 +23,11 @@ pub(crate) trait Memory {
     /// Zeroes whole pages at no cost per byte.
     fn zero(&mut self, pages: Bytes) -> Result<()>;
 
+    /// A hint: false if the home of this byte has stopped answering. It does not wait.
+    fn is_reachable(&self, _offset: u64) -> bool {
+        true
+    }
+
     /// A hint that the range will be read, perhaps by other tries. It does not wait.
     fn fetch_ahead(&mut self, _range: Bytes) {}
 

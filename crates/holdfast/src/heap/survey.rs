@@ -27,26 +27,59 @@ impl Piece {
     }
 }
 
+/// The slots that a search goes round, as if they were full, because their homes do not answer.
+#[derive(Default, PartialEq, Eq)]
+struct Detour {
+    /// By slot. Empty if all homes answer.
+    is_avoided: Vec<bool>,
+}
+
+impl Detour {
+    fn needed(books: Books, memory: &impl Memory) -> Detour {
+        // A slot that has moved still has its counts with the first slot of its stripe.
+        let is_lost =
+            |slot: u64| [slot, slot % books.stripes].iter().any(|it| !memory.is_reachable(it * RUN_BYTES));
+        let is_needed = (0..books.slots).any(is_lost);
+        Detour { is_avoided: if is_needed { (0..books.slots).map(is_lost).collect() } else { Vec::new() } }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.is_avoided.is_empty()
+    }
+
+    fn avoids_run(&self, run: u64) -> bool {
+        !self.is_empty() && self.is_avoided[(run % self.is_avoided.len() as u64) as usize]
+    }
+
+    /// If not, a search would open every band of the space in vain.
+    fn leaves_room_for(&self, len: u64) -> bool {
+        let twice_round = self.is_avoided.repeat(2);
+        self.is_empty() || twice_round.split(|&it| it).any(|runs| runs.len() as u64 * RUN_BYTES >= len)
+    }
+}
+
 /// The pieces still to be looked at, the lowest last.
-struct Survey {
+struct Survey<'a> {
     books: Books,
     sight: Sight,
+    detour: &'a Detour,
     ahead: Vec<Piece>,
 }
 
-impl Survey {
-    fn new(books: Books, sight: Sight) -> Survey {
+impl<'a> Survey<'a> {
+    fn new(books: Books, sight: Sight, detour: &'a Detour) -> Survey<'a> {
         let whole = Piece { mixed: Some(books.top(0)), ..Piece::free(0..books.bytes) };
-        Survey { books, sight, ahead: vec![whole] }
+        Survey { books, sight, detour, ahead: vec![whole] }
     }
 
     /// Puts a node's children ahead. A peek that gets no answer ends the survey.
     async fn open(&mut self, memory: &mut impl Memory, node: Node) -> Result<()> {
-        let books = self.books;
+        let (books, detour) = (self.books, self.detour);
         let data = books.extent(node);
+        let stripes = || (0..books.stripes).filter(|&stripe| !detour.avoids_run(stripe));
         let ranges = match node.level {
             0 => vec![books.entries(&data)],
-            _ => (0..books.stripes).map(|stripe| books.family(Node { stripe, ..node })).collect(),
+            _ => stripes().map(|stripe| books.family(Node { stripe, ..node })).collect(),
         };
         let Some(bytes) = self.sight.look(memory, &ranges).await? else {
             self.ahead.clear();
@@ -60,16 +93,25 @@ impl Survey {
             return Ok(());
         }
         for nth in (0..FAN_OUT).rev() {
-            let families = bytes.chunks(FAMILY_BYTES as usize).enumerate().rev();
-            let children = families.map(|(stripe, family)| {
-                let child = Node { stripe: stripe as u64, ..node.child(nth) };
-                (child, Family(family).free_bytes(&books, child))
+            let mut families = bytes.chunks(FAMILY_BYTES as usize).rev();
+            let children = (0..books.stripes).rev().map(|stripe| {
+                let child = Node { stripe, ..node.child(nth) };
+                let family = if detour.avoids_run(stripe) { None } else { families.next() };
+                (child, family.map_or(0, |family| Family(family).free_bytes(&books, child)))
             });
             if node.level == 1 {
-                children.for_each(|(run, free_bytes)| self.push(books.extent(run), free_bytes, run));
+                for (run, free_bytes) in children {
+                    let data = books.extent(run);
+                    let is_avoided = detour.avoids_run(data.start / RUN_BYTES);
+                    self.push(data, if is_avoided { 0 } else { free_bytes }, run);
+                }
             } else {
                 let band = node.child(nth);
-                self.push(books.extent(band), children.map(|(_, free_bytes)| free_bytes).sum(), band);
+                let (data, free_bytes) =
+                    (books.extent(band), children.map(|(_, free_bytes)| free_bytes).sum());
+                // An empty band must be opened too, if some of its runs are to be avoided.
+                let most_bytes = len_of(&data).saturating_sub(u64::from(!detour.is_empty()));
+                self.push(data, most_bytes.min(free_bytes), band);
             }
         }
         Ok(())
@@ -89,7 +131,7 @@ impl Survey {
     }
 }
 
-/// The lowest place at or after `from` with room for `len` bytes.
+/// The lowest place at or after `from` with room for `len` bytes. A place whose homes all answer comes before any other.
 pub(super) async fn find_gap(
     books: Books,
     memory: &mut impl Memory,
@@ -98,7 +140,31 @@ pub(super) async fn find_gap(
     align: u64,
     from: u64,
 ) -> Result<Option<u64>> {
-    let mut survey = Survey::new(books, sight);
+    let detour = Detour::needed(books, memory);
+    let gap = search(Survey::new(books, sight, &detour), memory, len, align, from).await?;
+    let next = match sight {
+        _ if gap.is_some() => return Ok(gap),
+        // That search may have been the first to find a home silent.
+        Sight::Peek => Detour::needed(books, memory),
+        // Only all homes together can say that there is no room.
+        Sight::Exact => Detour::default(),
+    };
+    if next == detour {
+        return Ok(None);
+    }
+    search(Survey::new(books, sight, &next), memory, len, align, from).await
+}
+
+async fn search(
+    mut survey: Survey<'_>,
+    memory: &mut impl Memory,
+    len: u64,
+    align: u64,
+    from: u64,
+) -> Result<Option<u64>> {
+    if !survey.detour.leaves_room_for(len) {
+        return Ok(None);
+    }
     // What is known to be free just behind us, and the unopened piece before that, whose end may be free too.
     let mut gap = 0..0;
     let mut behind: Option<Piece> = None;
@@ -138,7 +204,8 @@ pub(super) async fn find_gap(
 
 /// Every live block, in address order.
 pub(crate) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes>> {
-    let mut survey = Survey::new(books, Sight::Exact);
+    let no_detour = Detour::default();
+    let mut survey = Survey::new(books, Sight::Exact, &no_detour);
     let mut used: Vec<Bytes> = Vec::new();
     while let Some(piece) = survey.ahead.pop() {
         match (piece.mixed, used.last_mut()) {

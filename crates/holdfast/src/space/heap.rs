@@ -322,6 +322,10 @@ impl Memory for AsyncSection {
         self.attempt.reach(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
+    fn is_reachable(&self, offset: u64) -> bool {
+        self.attempt.is_reachable(offset)
+    }
+
     fn fetch_ahead(&mut self, range: Bytes) {
         self.attempt.fetch_ahead(range.start, len_of(&range));
     }

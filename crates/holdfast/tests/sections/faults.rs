@@ -96,6 +96,45 @@ fn a_lost_home_is_unavailable_and_the_others_go_on() {
     assert_eq!(current(&space, account(1)), 1);
 }
 
+/// The program learns of a hung home only by asking it.
+#[test]
+fn blocks_of_a_few_runs_go_round_a_lost_home() {
+    for is_hung in [false, true] {
+        let mut cluster = Cluster::start_with(4, 4, |layout| layout.replicas = 1);
+        let space = attach(&cluster);
+        space.set_timeout(Duration::from_secs(20));
+        let fill = |len: u64| {
+            let body = |section: &mut Section| {
+                let block = section.alloc(len as usize, Addr::NULL)?;
+                section.write(block, &vec![1; len as usize]).map(|()| block)
+            };
+            space.run(body).unwrap()
+        };
+        let mut blocks = vec![fill(1 << 20)];
+        let leader = cluster.leader_of(1);
+        if is_hung {
+            cluster.pause(leader)
+        } else {
+            cluster.kill(leader)
+        }
+        thread::scope(|scope| {
+            let threads = [10 * PAGE, STRIPE + PAGE, 2 * STRIPE, 3 * STRIPE]
+                .map(|len| scope.spawn(move || [len; 5].map(fill)));
+            blocks.extend(threads.into_iter().flat_map(|it| it.join().unwrap()));
+        });
+        space.run(|section| section.free(blocks[20])).unwrap();
+        blocks.pop();
+        if is_hung {
+            cluster.resume(leader)
+        } else {
+            cluster.start_node(leader)
+        }
+        blocks.sort();
+        let listed = space.run_read_only(|section| section.allocations()).unwrap();
+        assert_eq!(listed.iter().map(|it| it.addr).collect::<Vec<_>>(), blocks);
+    }
+}
+
 #[test]
 fn a_large_block_is_allocated_while_a_home_is_lost() {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);

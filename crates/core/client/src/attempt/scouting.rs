@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use holdfast_wire::message::{Read, When};
-use holdfast_wire::space::Extent;
+use holdfast_wire::space::{Extent, PAGE_BYTES};
 
 use super::Try;
 use super::reading::Data;
@@ -13,6 +13,11 @@ impl<P: Port> Try<P> {
     /// How long to wait before looking whether the coordinator has given the home up.
     fn first_timeout(&self) -> Duration {
         self.shared.timers.failover * 3
+    }
+
+    /// A hint: false if the home of this byte has stopped answering.
+    pub fn is_reachable(&self, offset: u64) -> bool {
+        self.shared.is_reachable(self.this.slot_map.home_of(offset / PAGE_BYTES as u64))
     }
 
     /// Like [`Try::prefetch`], but false if a home is not answering.
@@ -62,9 +67,7 @@ impl<P: Port> Try<P> {
         let now = self.port.now();
         self.this.chosen_deadline = Some(end.min(now + *timeout));
         *timeout *= 2;
-        Ok(now < end
-            && extents(ranges)
-                .all(|extent| self.shared.is_reachable(self.this.slot_map.home_of(extent.page))))
+        Ok(now < end && extents(ranges).all(|extent| self.is_reachable(extent.offset())))
     }
 }
 

@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::{Cluster, MIB};
 use crate::block_on;
+use crate::heap::books::PAGE;
 use crate::heap::memory::Memory;
 
 #[test]
@@ -108,6 +109,43 @@ fn small_blocks_go_round_a_home_that_is_down() {
             assert_ne!(Some(start / RUN_BYTES % 4), down);
         }
     }
+}
+
+#[test]
+fn so_do_large_blocks_that_fit_between_its_runs() {
+    // Trees of one, two and three levels. The first turnstile is at home 0.
+    for (space_bytes, down) in [(64 * MIB, 0), (1024 * MIB, 2), (1 << 40, 0), (1 << 40, 5)] {
+        let cluster = Cluster::new(space_bytes, 6);
+        let process = cluster.process();
+        let take =
+            |len| cluster.run(&process, |attempt| attempt.alloc(len, None)).map(|at| at..at + len).unwrap();
+        let mut blocks = vec![take(MIB), take(17 * PAGE), take(space_bytes / 4)];
+        cluster.store.borrow_mut().down = Some(down);
+        for len in [10 * PAGE, 17 * PAGE, 3 * RUN_BYTES, 5 * RUN_BYTES].repeat(20) {
+            let block = take(len);
+            assert!((block.start / RUN_BYTES..block.end.div_ceil(RUN_BYTES)).all(|run| run % 6 != down));
+            blocks.push(block);
+        }
+        let mut attempt = cluster.begin(&process);
+        let too_long = block_on(attempt.allocator.alloc(&mut attempt.memory, 5 * RUN_BYTES + 1, None));
+        assert!(matches!(too_long, Err(crate::Error::Unavailable(_))), "{too_long:?}");
+        assert!(attempt.memory.round_trips < 5, "it has searched in vain");
+        cluster.store.borrow_mut().down = None;
+        blocks.push(take(MIB));
+        blocks.sort_by_key(|block| block.start);
+        assert_eq!(cluster.blocks(), blocks);
+    }
+}
+
+#[test]
+fn a_space_whose_last_room_is_at_a_home_that_is_down_is_not_called_full() {
+    let cluster = Cluster::new(4 * RUN_BYTES, 4);
+    let process = cluster.process();
+    cluster.run(&process, |attempt| attempt.alloc(3 * RUN_BYTES, None)).unwrap();
+    cluster.store.borrow_mut().down = Some(3);
+    let mut attempt = cluster.begin(&process);
+    let result = block_on(attempt.allocator.alloc(&mut attempt.memory, 10 * PAGE, None));
+    assert!(matches!(result, Err(crate::Error::Unavailable(_))), "{result:?}");
 }
 
 /// In each round all the tries are open at once. Each allocates a block, and frees the oldest of everyone's.

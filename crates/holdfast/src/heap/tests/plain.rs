@@ -165,6 +165,10 @@ impl Memory for PlainTry {
         self.prefetch(ranges).await.map(|()| !self.is_down(ranges))
     }
 
+    fn is_reachable(&self, offset: u64) -> bool {
+        !self.is_down(std::slice::from_ref(&(offset..offset + 1)))
+    }
+
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
         let len = bytes.len() as u64;
         self.change(offset..offset + len, len, Change::Write(offset, bytes.into()))
