@@ -2,6 +2,8 @@
 //!
 //! Such a process yields: its claims stay short, or it makes none. A section that needs longer would never get a busy line. To let it
 //! through, the others must wait for as long as it takes. So that is put off in the hope that the limp passes, and then done rarely.
+//!
+//! A section also needs this if its answers take a narrow link so long that its homes seem silent, though its process may not limp.
 
 use std::time::Duration;
 

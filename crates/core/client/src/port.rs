@@ -123,7 +123,7 @@ pub(super) struct Caller {
     pub role: Role,
     /// The section's last try lost a line to another section, and not to a failover or a moving slot.
     pub was_beaten: bool,
-    /// Its process limps, and it claims as a last resort.
+    /// Its section has been losing for long, and it claims as a last resort.
     pub is_starved: bool,
     /// For a retry, how long its claims last.
     pub claim_bound_ms: u32,
@@ -283,11 +283,24 @@ pub(super) struct Question {
     pub gathered: Option<Range<u32>>,
     /// The coordinator's note of the route's generation when it last sent the question.
     pub sent_on: Option<u32>,
+    /// And of how many requests it had named by then.
+    pub sent_after: u64,
+    /// It is due to be sent again, once its answer is known not to be on its way.
+    pub is_overdue: bool,
 }
 
 impl Question {
     pub fn new(home: HomeId, query: Query) -> Question {
-        Question { home, query, optional: false, answer: None, gathered: None, sent_on: None }
+        Question {
+            home,
+            query,
+            optional: false,
+            answer: None,
+            gathered: None,
+            sent_on: None,
+            sent_after: 0,
+            is_overdue: false,
+        }
     }
 
     pub fn optional(home: HomeId, query: Query) -> Question {
@@ -318,6 +331,18 @@ pub(super) enum Whose {
 impl Query {
     pub fn is_small_read(&self) -> bool {
         matches!(self, Query::Read(read) if read.extents.iter().all(|extent| usize::from(extent.len) < PAGE_BYTES))
+    }
+
+    /// One of the pages that it asks about, if the answer may be a page or more.
+    pub fn page_if_large(&self) -> Option<PageNo> {
+        match self {
+            Query::Read(read) => {
+                let bytes: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
+                (bytes >= PAGE_BYTES).then(|| read.extents[0].page)
+            }
+            Query::Scan { pages, .. } => pages.first().copied(),
+            _ => None,
+        }
     }
 
     pub fn to_request(&self, request: RequestId) -> HomeRequest {

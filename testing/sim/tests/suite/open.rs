@@ -20,7 +20,7 @@ const TOO_SLOW: &str = "a section took over 2 s";
 
 /// The longest that any section has taken.
 #[derive(Clone, Default)]
-struct Slowest(Rc<Cell<Micros>>);
+pub struct Slowest(Rc<Cell<Micros>>);
 
 impl Slowest {
     /// Starts threads that count up the words, in one section after another, and `work` before each commit.
@@ -74,7 +74,7 @@ fn a_slow_section_holds_up_the_others_for_less_than_the_bound() {
 }
 
 /// Beside two threads that count [`X`] up, a section on a narrow link reads it, and writes 768 KiB from `at` on.
-fn upload_beside_others(at: u64) -> (World, Slowest, Job<Result<(), Failure>>) {
+pub fn upload_beside_others(at: u64) -> (World, Slowest, Job<Result<(), Failure>>) {
     let mut setup = Setup { ceiling_step: 1 << 20, ..Setup::new(3, 6, 3) };
     setup.storage.log_limit_bytes = Some(64 << 20);
     let (mut world, a, b) = stage_with(setup);
@@ -93,15 +93,6 @@ fn upload_beside_others(at: u64) -> (World, Slowest, Job<Result<(), Failure>>) {
 fn so_does_one_that_is_slow_to_send() {
     let (mut world, others, _) = upload_beside_others(Y);
     known_issue("slow-body-holds-others", TOO_SLOW, || others.demand_bound(&mut world, 60 * SECOND));
-}
-
-/// Its retry claims the lines that it writes by reading them. That takes the link 2.6 s, of a timeout of 10 s.
-#[test]
-fn a_large_section_that_has_lost_commits_over_a_narrow_link() {
-    let (mut world, _, upload) = upload_beside_others(X);
-    assert!(world.run_until(180 * SECOND, |_| upload.is_done()));
-    let result = world.finish(upload);
-    known_issue("narrow-link-repeats-reads", "Unavailable", || assert_eq!(result, Ok(())));
 }
 
 /// It needs some five round trips, and gets them as a last resort.

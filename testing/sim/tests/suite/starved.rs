@@ -227,9 +227,9 @@ fn but_not_if_they_wait_for_a_node_that_hangs() {
     assert!(world.run_until_sent(6 * SECOND, says_that_it_limps).is_none(), "a sound program yields");
 }
 
-/// A section loses so many slow tries, and then commits a large one. Its prepares and barriers are held back.
-fn stage_an_upload(world: &mut World, peer: Peer, slow_tries: u32) -> Job<Result<(), Failure>> {
-    let mut attempt = world.perform(peer, async move |program| {
+/// A section loses so many slow tries. Returns its next, which has counted [`X`] up.
+fn lose_slow_tries(world: &mut World, peer: Peer, slow_tries: u32) -> Try<Program> {
+    world.perform(peer, async move |program| {
         let mut attempt = program.begin(Mode::Writing);
         for _ in 0..slow_tries {
             count_up(&mut attempt).await.unwrap();
@@ -238,9 +238,14 @@ fn stage_an_upload(world: &mut World, peer: Peer, slow_tries: u32) -> Job<Result
             attempt.retry().await.unwrap();
         }
         count_up(&mut attempt).await.unwrap();
-        write_much(&mut attempt).unwrap();
         attempt
-    });
+    })
+}
+
+/// Then it commits a large one. Its prepares and barriers are held back.
+fn stage_an_upload(world: &mut World, peer: Peer, slow_tries: u32) -> Job<Result<(), Failure>> {
+    let mut attempt = lose_slow_tries(world, peer, slow_tries);
+    write_much(&mut attempt).unwrap();
     world.intercept(move |it| {
         it.from == peer
             && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::Barrier(_)))
@@ -382,4 +387,85 @@ fn large_reads_succeed_over_a_narrow_link() {
         });
         assert_eq!(read, Ok(()), "read {nth} has failed");
     }
+}
+
+/// Its retry claims the lines that it writes by reading them. That takes the link 2.6 s, of a timeout of 10 s.
+#[test]
+fn a_large_section_that_has_lost_commits_over_a_narrow_link() {
+    let (mut world, _, upload) = crate::open::upload_beside_others(X);
+    assert!(world.run_until(180 * SECOND, |_| upload.is_done()));
+    assert_eq!(world.finish(upload), Ok(()));
+}
+
+/// Three nodes' answers come seconds apart. With one copy of them, a read would take twice as long.
+#[test]
+fn a_large_answer_crosses_a_narrow_link_once() {
+    const BYTES: usize = 768 << 10;
+    for (bytes_per_s, mode) in
+        [(300_000, Mode::ReadOnly), (150_000, Mode::ReadOnly), (300_000, Mode::Writing)]
+    {
+        let (mut world, a, b) = roomy(3, 6, 0);
+        demand_commit(&mut world, b, 10 * SECOND, async |it| it.write(0, &vec![1; 4 * BYTES]));
+        world.limp(&[a], Limp::Narrow(bytes_per_s));
+        let began = world.now();
+        for nth in 0..4 {
+            let body =
+                async move |it: &mut Try<Program>| it.read(nth * BYTES as u64, &mut vec![0; BYTES]).await;
+            assert_eq!(world.perform(a, async move |program| run(&program, mode, body).await), Ok(()));
+        }
+        let (took, least) = (world.now() - began, 4 * BYTES as u64 * SECOND / bytes_per_s);
+        assert!(took < least * 12 / 10, "{took} us at {bytes_per_s} bytes a second");
+    }
+}
+
+/// So is the first peek, in the second run.
+#[test]
+fn a_large_read_that_is_lost_is_asked_again() {
+    for (lost_for, limit) in [(100 * MILLI, 400 * MILLI), (500 * MILLI, 450 * MILLI)] {
+        let (mut world, a, _) = roomy(3, 6, 0);
+        world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Read(..))));
+        let body = async |it: &mut Try<Program>| it.read(0, &mut vec![0; 768 << 10]).await;
+        let read = world.spawn(a, async move |program| run(&program, Mode::ReadOnly, body).await);
+        world.run_for(lost_for);
+        assert!(!world.stop_intercepting().is_empty());
+        assert!(world.run_until(limit, |_| read.is_done()), "it still waits");
+        assert_eq!(world.finish(read), Ok(()));
+    }
+}
+
+/// While the answers are on their way its homes seem silent, and a try gives up its claims for that.
+#[test]
+fn a_section_that_reads_much_over_a_narrow_link_gets_past_a_quick_one() {
+    for (bytes_per_s, kibibytes) in [(300_000, 768), (100_000, 96), (1_000_000, 2048)] {
+        let (mut world, a, b) = beside_a_quick_one();
+        keep_running(&mut world, b, 1, 100 * MILLI, async |attempt, _| count_up(attempt).await);
+        world.limp(&[a], Limp::Narrow(bytes_per_s));
+        demand_commit(&mut world, a, 180 * SECOND, async move |attempt| {
+            count_up(attempt).await?;
+            attempt.read(Y, &mut vec![0; kibibytes << 10]).await
+        });
+    }
+}
+
+/// Over a real link with a long queue, a program's connection sends nothing for as long as a large answer takes to arrive.
+#[test]
+fn a_starved_section_keeps_its_claims_while_its_renewals_are_held_up() {
+    let (mut world, a, _) = beside_a_quick_one();
+    let mut attempt = lose_slow_tries(&mut world, a, 7);
+    world.run_for(200 * MILLI);
+    world
+        .intercept(move |it| it.from == a && matches!(it.message, Message::ToHome(_, HomeRequest::Renew(_))));
+    world.run_for(2 * SECOND);
+    assert!(!world.stop_intercepting().is_empty());
+    assert_eq!(world.perform(a, async move |_| attempt.commit().await), Ok(()));
+}
+
+/// Its claims were to last for 32 s.
+#[test]
+fn but_a_starved_section_loses_them_with_its_fence() {
+    let (mut world, a, b) = beside_a_quick_one();
+    let _attempt = lose_slow_tries(&mut world, a, 7);
+    world.run_for(200 * MILLI);
+    world.pause(a);
+    demand_commit(&mut world, b, 4 * SECOND, async |attempt| attempt.write(X, &[1]));
 }

@@ -534,7 +534,9 @@ impl<P: Port> Try<P> {
         } else {
             self.this.caller.claim_bound_ms = self.port.claim_bound().after(self.history.lapses);
             self.this.caller.thread = self.port.thread();
-            self.this.caller.is_starved = self.history.has_right_to_claim && self.is_starved();
+            // A narrow link need not make the process limp: its stamps are quick between one large answer and the next.
+            let may_claim = self.history.has_right_to_claim || !self.shared.limps();
+            self.this.caller.is_starved = may_claim && self.is_starved();
         }
         if is_call {
             self.mark_as_call();

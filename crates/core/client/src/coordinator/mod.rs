@@ -598,6 +598,7 @@ impl<T> Coordinator<T> {
     }
 
     fn handle_answer(&mut self, home: HomeId, request: RequestId, mut answer: HomeReply) {
+        self.router.note_answer(home, request);
         if matches!(answer, HomeReply::Failed(_, Refusal::WrongHome)) {
             self.membership.beat_now(&self.clock);
         }

@@ -293,7 +293,8 @@ impl OpenTries {
             if open.have_claims_lapsed(clock) {
                 open.release_claims(|_| false, clock, router);
             }
-            let renewal = open.renewal(false);
+            // Behind a large answer the acknowledgements are late too, and the kernel may then send nothing for seconds.
+            let renewal = open.renewal(open.caller.is_starved);
             open.claims.iter().for_each(|&home| renewals.entry(home).or_default().push(renewal));
         }
         for (home, renewals) in renewals {

@@ -38,6 +38,18 @@ impl Outbox {
         next_request(&mut self.requests, self.random)
     }
 
+    /// How many requests have been named.
+    #[inline]
+    pub fn request_count(&self) -> u64 {
+        self.requests
+    }
+
+    /// The count of requests when this one was named. None if it cannot be one of this process's.
+    #[inline]
+    pub fn count_at(&self, request: RequestId) -> Option<u64> {
+        Some(request as u64 / MAX_QUESTIONS as u64).filter(|&count| count <= self.requests)
+    }
+
     #[inline]
     pub fn send(&mut self, to: NodeId, message: Message) {
         self.messages.push((Peer::Node(to), message));

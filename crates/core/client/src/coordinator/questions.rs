@@ -3,10 +3,14 @@
 //! This is scatter-gather with at-least-once delivery. A caller's questions make up a *round*: they go out side by side and
 //! come back as one completion, so its thread wakes once. Questions are idempotent, so they are sent again to each new
 //! leader, and after a while to the same one. The first answer to each counts, and later ones are dropped.
+//!
+//! A large answer may take a narrow link seconds, and each copy would take as long again. So such a question is repeated only once its
+//! home has answered a later one. Links keep their order, so the first answer is then not on its way. A peek at one byte serves as
+//! that later question.
 
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
-use holdfast_wire::message::{Claim, HomeReply, MAX_WATCH, Read, RequestId, When};
-use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_WATCH, Read, RequestId, When};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
@@ -14,7 +18,7 @@ use super::clock::Clock;
 use super::completions::Completions;
 use super::open_tries::OpenTries;
 use super::router::Router;
-use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Questions, Role, Whose};
+use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Questions, Role, Whose};
 
 pub struct Rounds<T> {
     /// By the request id of the first question; the others follow on.
@@ -86,7 +90,7 @@ impl<T> Rounds<T> {
                     tries.note_claim(caller.number, question.home);
                 }
             }
-            question.sent_on = router.send(question.home, question.query.to_request(request), clock);
+            send(question, request, clock, router);
         }
         self.rounds.insert(first, round);
     }
@@ -299,12 +303,24 @@ impl<T> Round<T> {
             let gap = if is_recent { clock.timeouts.first_resend() } else { late_by };
             self.resend_at = Some(clock.now() + gap.min(longest_resend));
         }
+        let mut peeked_at = None;
         for (request, question) in (first..).zip(&mut self.asked.questions) {
             if question.answer.is_some() || question.optional {
                 continue;
             }
-            if resend || question.sent_on != Some(router.generation(question.home)) {
-                question.sent_on = router.send(question.home, question.query.to_request(request), clock);
+            question.is_overdue |= resend;
+            if question.sent_on != Some(router.generation(question.home)) {
+                send(question, request, clock, router);
+            } else if question.is_overdue {
+                let may_be_on_its_way = !router.has_answered_after(question.home, question.sent_after);
+                match question.query.page_if_large().filter(|_| may_be_on_its_way) {
+                    None => send(question, request, clock, router),
+                    // A home's reads lie side by side in a round.
+                    Some(page) if resend && peeked_at.replace(question.home) != Some(question.home) => {
+                        peek(question.home, page, clock, router)
+                    }
+                    Some(_) => {}
+                }
             }
             if late_by > clock.timeouts.suspect_after() {
                 router.probe(question.home, clock);
@@ -321,4 +337,18 @@ impl<T> Round<T> {
         }
         None
     }
+}
+
+#[inline]
+fn send(question: &mut Question, request: RequestId, clock: &Clock, router: &mut Router) {
+    question.sent_on = router.send(question.home, question.query.to_request(request), clock);
+    question.sent_after = router.outbox.request_count();
+    question.is_overdue = false;
+}
+
+/// Asks for something that the home answers at once, and in a few bytes. No round awaits the answer.
+fn peek(home: HomeId, page: PageNo, clock: &Clock, router: &mut Router) {
+    let read = Read::new(When::Peek, [Extent { page, start: 0, len: 1 }][..].into());
+    let request = router.outbox.new_request();
+    router.send(home, HomeRequest::Read(request, read), clock);
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, Term, TryKey};
-use holdfast_wire::message::{Decision, HomeRequest, MAX_ECHO_AGE, Message};
+use holdfast_wire::message::{Decision, HomeRequest, MAX_ECHO_AGE, Message, RequestId};
 use holdfast_wire::time::{Now, Reading};
 use holdfast_wire::view::{View, ViewUpdate};
 
@@ -48,6 +48,8 @@ struct Route {
     ask_reading_at: Now,
     /// When the leader of this term last spoke.
     heard_at: Option<Now>,
+    /// The newest request that the home has answered, by the outbox's count.
+    last_answered: u64,
     probed_at: Option<Now>,
     /// Since when the leader has been sought and not heard.
     sought_since: Option<Now>,
@@ -159,6 +161,17 @@ impl Router {
             route.sought_since = None;
             self.shared.set_reachable(home, true);
         }
+    }
+
+    #[inline]
+    pub fn note_answer(&mut self, home: HomeId, request: RequestId) {
+        let last_answered = &mut self.routes[home as usize].last_answered;
+        *last_answered = self.outbox.count_at(request).unwrap_or(0).max(*last_answered);
+    }
+
+    /// Whether the home has answered a request that was named after so many.
+    pub fn has_answered_after(&self, home: HomeId, request_count: u64) -> bool {
+        self.routes[home as usize].last_answered > request_count
     }
 
     pub fn handle_leads(
