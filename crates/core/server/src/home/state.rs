@@ -327,13 +327,10 @@ impl State {
                 self.books.ruled_out.retain(|key| key.epoch >= next_epoch || live.contains(&key.epoch));
                 self.pages.sweep(sweep_below);
             }
-            Command::Load(SlotPart { slot, shipment, part, bytes }) => {
-                if self.books.ownership_table.admit(slot, shipment, part) {
-                    if part == 0 {
-                        self.pages.clear(slot);
-                    }
-                    self.load_pieces(&bytes).expect("another home's stream is well formed");
-                }
+            Command::Load(part) => {
+                let mut versions = self.versions.take();
+                self.load_part(&part, versions.as_mut());
+                self.versions = versions;
             }
             Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
             Command::RuleOut(key) => _ = self.books.ruled_out.insert(key),
@@ -468,11 +465,26 @@ impl State {
     /// Takes a chunk of a checkpoint or a copy. Neither has the past, so the versions begin anew.
     pub fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         self.versions = None;
-        self.load_pieces(chunk)
+        self.load_pieces(chunk, None)
     }
 
-    /// The versions outlast a slot's arrival, since no reader from before that is answered about its pages here.
-    fn load_pieces(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
+    /// Takes a part of an arriving slot. If the replica has versions they must be given. They outlast the arrival, since no reader from
+    /// before that is answered about the slot's pages here.
+    pub fn load_part(&mut self, part: &SlotPart, versions: Option<&mut Versions>) {
+        let &SlotPart { slot, shipment, part, ref bytes } = part;
+        if self.books.ownership_table.admit(slot, shipment, part) {
+            if part == 0 {
+                self.pages.clear(slot);
+            }
+            self.load_pieces(bytes, versions).expect("another home's stream is well formed");
+        }
+    }
+
+    fn load_pieces(
+        &mut self,
+        mut chunk: &[u8],
+        mut versions: Option<&mut Versions>,
+    ) -> Result<(), Malformed> {
         // This may replace a state that is still being freed, and the node may have no room for both.
         self.pages.graveyard.release(&mut (2 * chunk.len().div_ceil(PAGE_BYTES)));
         while !chunk.is_empty() {
@@ -483,6 +495,15 @@ impl State {
                     let len = u16::try_from(bytes.len().max(1)).unwrap_or(0);
                     if !(Extent { page, start, len }).is_valid() {
                         return Err(postcard::Error::DeserializeBadEncoding.into());
+                    }
+                    // A start does no chores, and would otherwise hold every slot that has come and gone since its checkpoint.
+                    if !self.pages.stored(page).is_held()
+                        && let Some((zeroed, zeroed_at)) = self.pages.make_way(page)
+                    {
+                        match &mut versions {
+                            Some(versions) => _ = versions.empty(&mut self.pages, zeroed, zeroed_at),
+                            None => self.pages.empty(zeroed, zeroed_at),
+                        }
                     }
                     self.pages.write(page, start, bytes, time);
                 }
@@ -799,6 +820,45 @@ mod tests {
             let mut free = OpsBuilder::default();
             free.push(Op::Zero { first, count: BLOCK });
             state.enact(free.finish().borrowed(), Time(1));
+        }
+    }
+
+    /// The only part of a shipment, with a run of pages.
+    fn arrival(slot: SlotId, by_move: u64) -> SlotPart {
+        let mut bytes = Vec::new();
+        for page in (0..PAGES_PER_RUN).map(|nth| u64::from(slot) * PAGES_PER_RUN + nth) {
+            encode(&Piece::Bytes { page, start: 0, time: Time(1), bytes: &[1] }, &mut bytes);
+        }
+        let shipment = Shipment { by_move, from: 1, term: 1, attempt: 1 };
+        SlotPart { slot, shipment, part: 0, bytes: bytes.into() }
+    }
+
+    #[test]
+    fn slots_that_come_and_go_do_not_pile_up_while_a_log_is_applied() {
+        let mut state = State::new(0, 2);
+        for slot in (1..20).step_by(2) {
+            let by_move = 2 * u64::from(slot);
+            state.apply(Command::<Ops>::Load(arrival(slot, by_move)));
+            assert_eq!((state.pages.count(), held(&state).len() as u64), (PAGES_PER_RUN, PAGES_PER_RUN));
+            let by_move = by_move + 1;
+            let given = Ownership::Given { by_move, to: 1, from: Time::ZERO, since: Time(2), kept: true };
+            state.apply(Command::<Ops>::Ownership(slot, given));
+            state.apply(Command::<Ops>::Purge { slot, by_move });
+        }
+    }
+
+    #[test]
+    fn a_slot_that_takes_the_room_of_freed_pages_leaves_readers_their_bytes() {
+        let mut state = State::new(0, 2);
+        (0..PAGES_PER_RUN).for_each(|page| state.pages.write(page, 0, &[7], Time(1)));
+        state.set_readers(&Readers { horizon: Time(2), older: Vec::new() }, usize::MAX);
+        state.pages.zero(0..PAGES_PER_RUN, Time(3), |_| true);
+        state.apply(Command::<Ops>::Load(arrival(1, 1)));
+        assert_eq!(state.pages.count(), PAGES_PER_RUN);
+        for page in 0..PAGES_PER_RUN {
+            let (extent, mut got) = (Extent { page, start: 0, len: 1 }, Vec::new());
+            assert!(state.versions.as_ref().unwrap().read_past(extent, Time(2), &state.pages, &mut got));
+            assert_eq!((&got[..], state.pages.read(extent)), (&[7][..], &[0][..]));
         }
     }
 

@@ -249,7 +249,7 @@ impl Versions {
     }
 
     /// Really empties a page that has counted as zeroed since `time`. Returns whether its bytes had to be kept for readers.
-    fn empty(&mut self, pages: &mut Pages, page: PageNo, time: Time) -> bool {
+    pub fn empty(&mut self, pages: &mut Pages, page: PageNo, time: Time) -> bool {
         let is_needed = self.oldest_reader().unwrap_or(Time::MAX).min(self.horizon) < time;
         if is_needed {
             self.change(pages, Extent::whole(page), &[], None, time);

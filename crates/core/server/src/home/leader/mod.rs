@@ -352,10 +352,10 @@ impl Leader {
                 self.moves.applied_ownership(slot, ownership);
                 self.reads.stir_all();
             }
-            Command::Load(ref part @ SlotPart { slot, .. }) => {
-                self.growth.note_part_applied(part);
-                state.apply(command);
-                self.moves.acknowledge_load(slot, state, cx);
+            Command::Load(part) => {
+                self.growth.note_part_applied(&part);
+                state.load_part(&part, Some(&mut self.retention.versions));
+                self.moves.acknowledge_load(part.slot, state, cx);
             }
             _ => state.apply(command),
         }

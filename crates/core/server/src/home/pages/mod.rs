@@ -232,7 +232,7 @@ impl Pages {
         self.stored(page).is_held().then_some(time)
     }
 
-    /// Call before a try's write. The caller must first empty the page that this returns, which has counted as zeroed since that time.
+    /// Call before a try's write, and before a page arrives. The caller must first empty the page that this returns, which has counted as zeroed since that time.
     ///
     /// That is the page itself, if it still has its old bytes. If it has none, it is any other. So the pages never take more
     /// memory than they would at their most without chores, however quickly a log is applied.
