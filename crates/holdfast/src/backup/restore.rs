@@ -13,9 +13,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::channel;
 use std::thread;
 
-use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, Layout};
+use rustc_hash::FxHashMap;
 
 use super::file::{self, Pages};
 use super::{BackupError, Progress, Summary, copy};
@@ -35,6 +36,9 @@ pub struct Backup {
     summary: Summary,
     /// The end of the last page.
     data_end: u64,
+    /// The pages that some pass has as all zero, each with the last such pass. Up to that one they are not written: zeroes would take
+    /// room, and so would what the program had freed before the backup ended.
+    zeroed_in: FxHashMap<PageNo, u32>,
 }
 
 /// A backup, with the heap's books written out for one cluster.
@@ -50,15 +54,19 @@ impl Backup {
         let file_bytes = file.metadata()?.len();
         let mut done = 0;
         let mut data_end = 0;
+        let mut zeroed_in = FxHashMap::default();
         let (contents, summary) = file::read(BufReader::new(&file), |pages| {
             for (lines, bytes) in pages.iter() {
                 done += bytes.len() as u64;
                 data_end = data_end.max((lines.page + 1) * PAGE);
+                if *bytes == [0; PAGE_BYTES] {
+                    zeroed_in.insert(lines.page, pages.pass);
+                }
             }
             progress(done, file_bytes);
             Ok(())
         })?;
-        Ok(Backup { file, contents, summary, data_end })
+        Ok(Backup { file, contents, summary, data_end, zeroed_in })
     }
 
     /// What the check found in the file.
@@ -180,8 +188,11 @@ impl Restore {
         let done = AtomicU64::new(0);
         let all = data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE;
         let put = |stage: Stage, pages: Vec<(Lines, &[u8])>| {
+            let is_wanted = |(lines, _): &&(Lines, &[u8])| {
+                self.backup.zeroed_in.get(&lines.page).is_none_or(|&pass| stage.pass > pass.into())
+            };
             stage.run(space, |section| {
-                pages.iter().try_for_each(|&(lines, mut rest)| {
+                pages.iter().filter(is_wanted).try_for_each(|&(lines, mut rest)| {
                     lines.extents().try_for_each(|extent| {
                         let bytes =
                             rest.split_off(..usize::from(extent.len)).expect("each line has its bytes");
@@ -263,6 +274,35 @@ mod tests {
         let mut byte = [0];
         turn.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
         assert_eq!(byte, [2]);
+    }
+
+    /// Each pass frees the pages that the last had, and fills others. The first of all is used again in the end, in part.
+    #[test]
+    fn pages_that_were_freed_during_the_backup_take_no_room() {
+        const PAGES: u64 = 256;
+        let mut cluster = Cluster::start(1, 2);
+        let path = cluster.folder().join("backup");
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+        for pass in 0..4 {
+            let first = u64::from(pass) * PAGES;
+            let content = |page| if page < first { &[0; PAGE_BYTES][..] } else { &[1; PAGE_BYTES] };
+            let pages = first.saturating_sub(PAGES)..first + PAGES;
+            writer.pages(pass, pages.map(|page| (Extent::whole(page).into(), content(page)))).unwrap();
+        }
+        writer.pages(4, [(Lines { page: 0, mask: 2 }, &[2; 64][..])].into_iter()).unwrap();
+        writer.end(&Contents::default()).unwrap();
+        let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
+        let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
+        restore.write(&turn, &|_, _| {}).unwrap();
+
+        let mut expected = vec![0; (4 * PAGES * PAGE) as usize];
+        expected[64..128].fill(2);
+        expected[(3 * PAGES * PAGE) as usize..].fill(1);
+        let mut bytes = vec![9; expected.len()];
+        turn.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut bytes))).unwrap();
+        assert!(bytes == expected);
+        // With the first page, and the note of the stage.
+        cluster.wait_for("only the live pages", |status| status.used_bytes == (PAGES + 2) * PAGE);
     }
 
     /// An earlier release wrote such files after `force`, and called them whole.
