@@ -401,51 +401,48 @@ async fn spread_out(attempt: &mut Try<Program>) -> Result<(), Failure> {
     (0..24).try_for_each(|nth| attempt.write(4 * nth * PAGE, &[2; 512]))
 }
 
-/// The disks are full and slow, and small sections take each bit of room that a checkpoint frees. Also returns the count of their commits.
-fn with_logs_kept_full(stream_bytes_per_s: u64) -> (World, Peer, Rc<Cell<u32>>) {
+/// The disks are full and slow, and small sections take each bit of room that a checkpoint frees.
+fn with_logs_kept_full(stream_bytes_per_s: u64) -> (World, Peer) {
     let setup = Setup { stream_bytes_per_s, ..Setup::new(3, 6, 3) };
     let (mut world, a, b) = with_disks_of(2 << 20, setup);
     world.oracle = None;
     fill(&mut world, a, 0, 8);
     assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, spread_out).await), Ok(()));
-    let commits = Rc::new(Cell::new(0));
     for thread in 0..16 {
-        let commits = commits.clone();
         world.spawn(b, async move |program| {
             let at = ((6 + thread % 12) * PAGES_PER_RUN + thread / 12) * PAGE;
             loop {
-                let result = run(&program, Mode::Writing, async |it| it.write(at, &[1; 512])).await;
-                commits.set(commits.get() + u32::from(result.is_ok()));
+                _ = run(&program, Mode::Writing, async |it| it.write(at, &[1; 512])).await;
             }
         });
     }
     world.run_for(SECOND);
-    (world, a, commits)
+    (world, a)
+}
+
+fn commits_five_times(world: &mut World, peer: Peer) -> bool {
+    let large = world.spawn(peer, async move |program| {
+        for _ in 0..5 {
+            run(&program, Mode::Writing, spread_out).await?;
+        }
+        Ok(())
+    });
+    let result = world.run_until(30 * SECOND, |_| large.is_done()).then(|| world.finish(large));
+    // A vote that waits for the followers' full logs until the timeout leaves the try in doubt. That is the same bug.
+    assert!(matches!(result, None | Some(Ok(()) | Err(Failure::Unknown))), "{result:?}");
+    result == Some(Ok(()))
 }
 
 /// At any one speed of the disks it may be lucky, and get several turns in one round of checkpoints.
 #[test]
 fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
-    holdfast_known::known_issue("large-try-loses-on-full-disk", "has not committed five times", || {
+    holdfast_known::known_issue("large-try-loses-on-full-disk", "has not committed", || {
         for kibibytes_per_s in [100, 80, 60, 40] {
-            let (mut world, a, small_commits) = with_logs_kept_full(kibibytes_per_s << 10);
-            let (until, before) = (world.now() + 30 * SECOND, small_commits.get());
-            let large = world.spawn(a, async move |program| {
-                for _ in 0..5 {
-                    run(&program, Mode::Writing, spread_out).await?;
-                }
-                Ok(())
-            });
-            let result = world.run_until(30 * SECOND, |_| large.is_done()).then(|| world.finish(large));
-            if result != Some(Ok(())) {
-                // A vote that waits for the followers' full logs until the timeout leaves the try in doubt. That is the same bug.
-                assert!(matches!(result, None | Some(Err(Failure::Unknown))), "{result:?}");
-                world.run_for(until.saturating_sub(world.now()));
-                let small_commits = small_commits.get() - before;
-                assert!(small_commits >= 100, "the small ones stand still too: {small_commits} commits");
-                panic!(
-                    "it has not committed five times in 30 s, beside {small_commits} commits of small ones"
-                );
+            let (mut world, a) = with_logs_kept_full(kibibytes_per_s << 10);
+            if !commits_five_times(&mut world, a) {
+                world.nodes().for_each(|node| world.disk(node).set_capacity(1 << 30));
+                assert!(commits_five_times(&mut world, a), "it is not for lack of room");
+                panic!("it has not committed five times in 30 s");
             }
         }
     });
@@ -454,7 +451,7 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
 /// A round of checkpoints takes these disks 12 s.
 #[test]
 fn a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs() {
-    let (mut world, a, _) = with_logs_kept_full(107 << 10);
+    let (mut world, a) = with_logs_kept_full(107 << 10);
     let large = world.spawn(a, async move |program| {
         let mut commits = 0;
         while commits < 8 {
@@ -497,7 +494,7 @@ fn a_section_that_was_turned_away_and_never_returns_does_not_hold_up_the_others(
 /// Its program dies after four seconds of losses, just as the disks are given room.
 #[test]
 fn nor_does_one_that_had_been_losing_for_seconds() {
-    let (mut world, a, _) = with_logs_kept_full(100 << 10);
+    let (mut world, a) = with_logs_kept_full(100 << 10);
     let b = world.attach();
     assert!(world.run_until(5 * SECOND, |world| world.epoch_of(b).is_some()));
     let lost_since = Rc::new(Cell::new(None));
