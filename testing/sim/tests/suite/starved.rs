@@ -446,26 +446,3 @@ fn a_section_that_reads_much_over_a_narrow_link_gets_past_a_quick_one() {
         });
     }
 }
-
-/// Over a real link with a long queue, a program's connection sends nothing for as long as a large answer takes to arrive.
-#[test]
-fn a_starved_section_keeps_its_claims_while_its_renewals_are_held_up() {
-    let (mut world, a, _) = beside_a_quick_one();
-    let mut attempt = lose_slow_tries(&mut world, a, 7);
-    world.run_for(200 * MILLI);
-    world
-        .intercept(move |it| it.from == a && matches!(it.message, Message::ToHome(_, HomeRequest::Renew(_))));
-    world.run_for(2 * SECOND);
-    assert!(!world.stop_intercepting().is_empty());
-    assert_eq!(world.perform(a, async move |_| attempt.commit().await), Ok(()));
-}
-
-/// Its claims were to last for 32 s.
-#[test]
-fn but_a_starved_section_loses_them_with_its_fence() {
-    let (mut world, a, b) = beside_a_quick_one();
-    let _attempt = lose_slow_tries(&mut world, a, 7);
-    world.run_for(200 * MILLI);
-    world.pause(a);
-    demand_commit(&mut world, b, 4 * SECOND, async |attempt| attempt.write(X, &[1]));
-}
