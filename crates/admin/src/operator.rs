@@ -118,7 +118,7 @@ impl Operator {
             let (survey, status) = self.look_before_order()?;
             // This also keeps a command that wakes from a pause from giving its word on a later outage.
             if began.elapsed() > ORDER_TIMEOUT + longest_election {
-                return Err(OrderError::Unconfirmed(status.into()));
+                return Err(self.out_of_time(&survey.view, status));
             }
             let awaited: Vec<NodeId> =
                 status.awaited.iter().copied().filter(|node| leaving.contains(node)).collect();
@@ -231,9 +231,17 @@ impl Operator {
                 self.surveyor.tell(leader, &Message::ToRoot(RootRequest::Order(order)));
             }
             if began.elapsed() > ORDER_TIMEOUT {
-                return Err(OrderError::Unconfirmed(status.into()));
+                return Err(self.out_of_time(&view, status));
             }
             std::thread::sleep(ORDER_INTERVAL);
+        }
+    }
+
+    /// To run the command again is bad advice if another's order has come between.
+    fn out_of_time(&self, view: &View, status: Status) -> OrderError {
+        match &self.outset {
+            Some(outset) if outset.ticket != view.last_ticket => OrderError::Overtaken,
+            _ => OrderError::Unconfirmed(status.into()),
         }
     }
 

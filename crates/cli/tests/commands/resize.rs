@@ -170,6 +170,23 @@ fn a_command_that_was_paused_before_its_order_undoes_no_later_one() {
     assert!(matches!(result, Err(holdfast_admin::OrderError::Overtaken)), "the order was given");
 }
 
+/// Whoever followed that advice would undo the later order.
+#[test]
+fn an_overtaken_command_that_times_out_does_not_say_to_run_it_again() {
+    let mut cluster = Cluster::start(4, 3);
+    let file = ClusterFile::load(cluster.cluster_file()).unwrap();
+    let mut paused = Operator::new(&file).unwrap();
+    paused.find_awaited(&[3]).unwrap();
+    let mut other = Operator::new(&file).unwrap();
+    other.order(|_, _| Ok(vec![Step::Assign(3, Duty::Serving)])).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    paused.look().unwrap();
+
+    (0..3).for_each(|node| cluster.kill(node));
+    let error = paused.order(|view, _| view.resize(3, &[], &[3])).expect_err("the root has no leader");
+    assert!(matches!(error, holdfast_admin::OrderError::Overtaken), "{error}");
+}
+
 #[test]
 fn a_restart_waits_for_a_cluster_that_is_unhealthy_for_a_moment() {
     let mut cluster = Cluster::start(3, 3);
