@@ -2,7 +2,7 @@
 
 **This is open.**
 
-**How it shows.** Every program has the nodes' key. One that is hostile can greet as any node, and so vote, rewrite a group's log or ship a slot. It can give the operator's orders. It can reach other programs too:
+**How it shows.** Every program has the nodes' key. One that is hostile can greet as any node, and so vote, rewrite a group's log or ship a slot. It can give the operator's orders, vouch for [a time that it has invented](bug-forged-time.md), and tell homes different decisions. It can reach other programs too:
 it may answer their reads falsely as a leader, and a C++ executor runs the closures that it is sent unchecked, so a forged call reads and writes that process's own memory. The secret cannot be changed, and a removed machine keeps it.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row S1.

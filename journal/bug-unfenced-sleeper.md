@@ -16,12 +16,13 @@ To take away the root's grace would not do: a live program needs that time to fi
 **Fix, for a program whose clock stood still.** Its clock now [counts a suspension](bug-late-fenced-write.md), but a hypervisor can still stop it. So each stamp brings a reading from every replica of the root that confirmed it
 (`Membership::compare_clocks`). Two majorities share a replica. If all the shared ones have gained 4 s on the program since it asked for the earlier stamp, beyond half as much again as its own time, that was a long silence.
 Counting from the ask, a slow link cannot look like that. A node's readings are its machine's uptime, so a restart of its process hides nothing.
+If the shared ones have all rebooted, or none is shared because the root's members were replaced, nobody can tell how long it was. Then the tries that were open at the earlier stamp fail too.
 
-**Still open.** No clock that the program can compare saw the pause. If every machine was stopped, this is to all of them the run in which none was, and no fix can exist. If the root's machines rebooted, or all of its members were replaced,
-only a wall clock could tell, and none is trusted. The try commits. It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
+**Still open.** No clock that the program can compare saw the pause. If every machine was stopped, this is to all of them the run in which none was, and no fix can exist. A machine that has rebooted, and shows within a few seconds the uptime that it showed before,
+looks like one that was stopped. And a try that had no stamp before a reboot looks like the first of a program that was merely idle meanwhile, which has done nothing to be fenced for. The try commits. It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
 
 **Test.** `fences::a_try_that_was_open_through_a_long_silence_does_not_commit_though_no_fence_came` and `fences::nor_does_one_whose_prepare_was_on_its_way`.
-For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still`. For the rest, `fences::nor_does_one_if_every_clock_stood_still` is expected to fail.
+For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still` and `fences::nor_does_one_if_the_roots_machines_rebooted_meanwhile`. For the rest, `fences::nor_does_one_if_every_clock_stood_still` and `fences::nor_does_one_that_had_read_nothing_by_then` are expected to fail.
 
 **Cost.** A program cannot tell being cut off from an outage of the root. So after an outage of over 4 s, the writing tries that were open through it run again, and a program that was in mid-commit gets a new epoch.
-Each answer to an ask for a stamp has a reading (wire version 38). If the clocks of a majority of the root jump ahead together, open writing tries run again.
+Each answer to an ask for a stamp has a reading (wire version 38). If the clocks of a majority of the root jump ahead together, open writing tries run again. So does one that is open between two stamps whose only common replicas have rebooted.

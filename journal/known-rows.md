@@ -32,7 +32,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | L20 | A last segment vanished unnoticed | fixed | [vanished-last-segment](bug-vanished-last-segment.md) | [`a_last_segment_that_has_vanished_is_missed_though_the_frame_before_it_has_bad_bits`](../crates/io/storage/tests/storage/ends.rs) |
 | L21 | A full disk deleted before its base was safe | fixed | [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md) | [`a_base_on_a_full_disk_that_goes_bad_has_not_cost_what_it_replaces`](../crates/io/storage/tests/storage/ends.rs) |
 | L22 | A torn frame's stale manifest | fixed | [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md) | [`nothing_is_logged_until_what_a_torn_frame_has_left_is_erased`](../crates/io/storage/tests/storage/ends.rs) |
-| L23 | A spoilt entry outvoted the right replica | fixed, but changes of members have no checksum | [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md) | [`an_entry_that_was_spoilt_on_its_way_does_not_outvote_the_replica_that_is_right`](../testing/sim/tests/suite/disks/mod.rs) |
+| L23 | A spoilt entry outvoted the right replica | fixed | [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md) | [`an_entry_that_was_spoilt_on_its_way_does_not_outvote_the_replica_that_is_right`](../testing/sim/tests/suite/disks/mod.rs) |
 | L24 | Loose entries of a term used again | fixed | [loose-entries-term-reused](bug-loose-entries-term-reused.md) | [`a_vote_is_remembered_though_its_frame_is_gone`](../crates/io/storage/tests/storage/ends.rs) |
 | L25 | Discarded disks served | refused, as L32 | [discarded-serve](bug-discarded-serve.md) | [`a_write_that_disks_acknowledge_after_a_salvage_without_them_stays`](../testing/sim/tests/suite/salvage.rs) |
 | L26 | A forced root forgot an order | refused, as L32 | [forgotten-order](bug-forgotten-order.md) | [`no_order_is_there_for_the_root_to_forget`](../testing/sim/tests/suite/salvage.rs) |
@@ -50,7 +50,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | A2 | Copies drew the same ids | fixed; impossible for an id from before the snapshot | [copies-share-ids](bug-copies-share-ids.md), [id-before-snapshot](bug-id-before-snapshot.md) | [`nobody_is_told_of_one_copys_try_by_the_name_of_the_others`](../testing/sim/tests/suite/copies.rs), [`nor_is_a_third_program_that_has_the_name_from_that_copy`](../testing/sim/tests/suite/copies.rs) † |
 | A3 | Tags of 32 bits | fixed, with 64 | [tag-collision](bug-tag-collision.md) | [`half_a_million_copies_that_agree_in_all_but_chance_have_as_many_tags`](../crates/core/wire/src/copies.rs) |
 | A4 | A leader that differs answers | fixed in a dispute; known issue before it | [disputed-reads](bug-disputed-reads.md), [differing-leader-answers](bug-differing-leader-answers.md) | [`a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decides`](../testing/sim/tests/suite/disks/mod.rs), [`a_leader_that_differs_answers_rightly_before_it_is_compared`](../testing/sim/tests/suite/disks/mod.rs) † |
-| A5 | A program invents a time | known issue, with a fix left to try | [forged-time](bug-forged-time.md) | [`a_plausible_time_that_was_never_issued_hides_no_commit`](../testing/sim/tests/suite/confused.rs) † |
+| A5 | A program invents a time | fixed; one that lies on purpose is [one-key-no-roles](bug-one-key-no-roles.md) | [forged-time](bug-forged-time.md) | [`a_plausible_time_that_was_never_issued_hides_no_commit`](../testing/sim/tests/suite/confused.rs) † |
 | A6 | A failed try took effect after `force` | refused, as L32 | [forced-failed-try](bug-forced-failed-try.md) | [`a_try_that_failed_takes_no_effect_though_only_a_deposed_leader_is_left`](../testing/sim/tests/suite/salvage.rs) |
 | A7 | Half a section after `force` | refused, as L32 | [forced-half-section](bug-forced-half-section.md) | [`only_a_salvage_has_half_a_section`](../testing/sim/tests/suite/salvage.rs) |
 | A8 | A write after its fence | fixed; impossible if the home's clock stands still | [late-fenced-write](bug-late-fenced-write.md) | [`a_live_programs_prepare_is_refused_from_the_moment_of_its_fence`](../testing/sim/tests/suite/fences.rs), [`a_prepare_is_refused_from_the_moment_of_its_fence`](../testing/sim/tests/suite/fences.rs) † |

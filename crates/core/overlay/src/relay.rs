@@ -15,6 +15,7 @@ use holdfast_wire::message::{Address, Gathered, Grant, Mandate, Pulse, RootReply
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::Timers;
 use holdfast_wire::view::{RecentChanges, View, ViewUpdate};
+use holdfast_wire::voucher::Voucher;
 
 use crate::stamps::Tally;
 use crate::timetable::Departures;
@@ -216,7 +217,12 @@ impl Relay {
             let latest = pulse.latest;
             let view = self.recent.update_after(view, view_version);
             let reply = match peer {
-                Peer::Compute(_) => RootReply::Beaten { latest, view, usual_delay: pulse.usual_delay },
+                Peer::Compute(_) => RootReply::Beaten {
+                    latest,
+                    voucher: Voucher::of(latest.time()),
+                    view,
+                    usual_delay: pulse.usual_delay,
+                },
                 Peer::Node(_) => {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();

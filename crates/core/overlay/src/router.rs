@@ -82,7 +82,7 @@ fn goes_by_envelope(message: &Message) -> bool {
         Message::Replica(_)
             | Message::Nodes(_)
             | Message::Probe(_)
-            | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. })
+            | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. }, _)
     )
 }
 

@@ -61,6 +61,7 @@ mod tests {
     fn a_repeated_ask_does_not_wait_for_a_voter_that_has_left() {
         let grant = |voters: &[NodeId]| Grant {
             stamp: Default::default(),
+            voucher: Default::default(),
             lease: Default::default(),
             voters: voters.iter().map(|&voter| (voter, Some(Position::default()))).collect(),
             view_version: 1,

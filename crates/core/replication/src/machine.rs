@@ -10,6 +10,7 @@ use holdfast_wire::space::{PageNo, Place};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::Now;
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::host::Host;
 
@@ -128,22 +129,42 @@ const ENTRY_BYTES: usize = 256 << 10;
 #[derive(Debug, Default)]
 pub struct CommandBatch {
     open: Vec<u8>,
+    /// The length and the checksum of each command in that, in order. They may wait there for several rounds.
+    sums: Vec<(usize, u64)>,
     closed: Vec<Bytes>,
 }
 
 impl CommandBatch {
     /// Returns whether the command has filled its entry.
     pub fn push(&mut self, command: &impl Serialize) -> bool {
+        let start = self.open.len();
         encode(command, &mut self.open);
+        self.sums.push(sum_of(&self.open[start..]));
         let is_full = self.open.len() >= ENTRY_BYTES;
         is_full && self.close_entry()
     }
 
     /// The next command begins a new entry. Returns false if it would have anyway.
     pub fn close_entry(&mut self) -> bool {
-        let open = std::mem::take(&mut self.open);
-        self.closed.extend((!open.is_empty()).then(|| Entry::seal(&open)));
-        !open.is_empty()
+        let is_sealed = self.seal();
+        self.open = Vec::new();
+        is_sealed
+    }
+
+    /// The commands are checked in the sealed copy, so that they are never without a checksum.
+    fn seal(&mut self) -> bool {
+        if self.open.is_empty() {
+            return false;
+        }
+        let entry = Entry::seal(&self.open);
+        let mut rest = &entry[..];
+        assert!(
+            self.sums.drain(..).all(|sum| rest.split_off(..sum.0).map(sum_of) == Some(sum)),
+            "an entry has changed in memory, so this node stops. Test this machine's memory"
+        );
+        self.closed.push(entry);
+        self.open.clear();
+        true
     }
 
     /// Makes sure that the entry which the next command joins begins with `marker`.
@@ -151,6 +172,7 @@ impl CommandBatch {
         let mut prefix = Vec::new();
         encode(marker, &mut prefix);
         if !self.open.starts_with(&prefix) {
+            self.sums.insert(0, sum_of(&prefix));
             self.open.splice(..0, prefix);
         }
     }
@@ -160,12 +182,13 @@ impl CommandBatch {
         if leadership.holds_entries() {
             return Vec::new();
         }
-        if !self.open.is_empty() {
-            self.closed.push(Entry::seal(&self.open));
-            self.open.clear();
-        }
+        self.seal();
         std::mem::take(&mut self.closed)
     }
+}
+
+fn sum_of(command: &[u8]) -> (usize, u64) {
+    (command.len(), xxh3_64(command))
 }
 
 /// What a leader needs to know of its group.
@@ -210,4 +233,21 @@ pub enum Streamed {
     Last(Vec<Bytes>),
     /// The stream fell too far behind the writes, and is closed.
     Overrun,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn a_command_that_has_changed_while_it_waited_for_its_entry_is_not_sealed() {
+        let mut batch = CommandBatch::default();
+        batch.push(&"first");
+        batch.begin_with(&0u8);
+        assert!(batch.take(&Leadership { handing_over: true, ..Leadership::default() }).is_empty());
+        batch.open[3] ^= 1;
+        batch.push(&"second");
+        batch.take(&Leadership::default());
+    }
 }

@@ -92,7 +92,7 @@ pub struct Entry {
     pub at: Position,
     /// Whether it changes the configuration rather than the state.
     pub reconfigures: bool,
-    /// The encoded commands and their checksum, or the new configuration. Storage never looks inside.
+    /// The encoded commands or the new configuration, and their checksum. Storage never looks inside.
     pub data: Bytes,
 }
 
@@ -114,11 +114,14 @@ impl Entry {
         self.data.slice(..self.data.len().saturating_sub(COMMANDS_SUM_BYTES))
     }
 
-    /// Whether it has commands that are not those that its leader made.
+    /// Whether it is not as its leader made it.
     pub fn is_spoilt(&self) -> bool {
         let is_whole =
             |(commands, sum): (&[u8], &[u8; COMMANDS_SUM_BYTES])| xxh3_64(commands).to_le_bytes() == *sum;
-        !(self.reconfigures || self.data.is_empty() || self.data.split_last_chunk().is_some_and(is_whole))
+        // In a log of format 18, a configuration has no checksum behind it.
+        let is_unsealed =
+            || self.reconfigures && matches!(postcard::take_from_bytes::<Members>(&self.data), Ok((_, [])));
+        !(self.data.is_empty() || self.data.split_last_chunk().is_some_and(is_whole) || is_unsealed())
     }
 }
 

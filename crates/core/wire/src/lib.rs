@@ -2,8 +2,8 @@
 //!
 //! The types come with the rules that every reader must apply alike, and with no role's state. Each line uses only those above:
 //!
-//! - [`time`], [`timers`], [`ids`], [`space`], [`serials`], [`outcome`], [`activity`], [`links`], [`prefetch`]: the basics
-//! - [`ceiling`] and [`lease`]: why a deposed leader and a fenced program can do no harm
+//! - [`time`], [`timers`], [`ids`], [`space`], [`serials`], [`outcome`], [`activity`], [`links`], [`kept`], [`prefetch`]: the basics
+//! - [`ceiling`], [`lease`] and [`voucher`]: why a deposed leader, a fenced program and an invented time can do no harm
 //! - [`ops`]: what a try did at one home
 //! - [`identity`] and [`copies`]: telling processes and histories apart
 //! - [`layout`] and [`note`]: the cluster as it was created, and what each node remembers of it
@@ -26,6 +26,7 @@ pub mod copies;
 pub mod disk;
 pub mod identity;
 pub mod ids;
+pub mod kept;
 pub mod layout;
 pub mod lease;
 pub mod links;
@@ -42,6 +43,7 @@ pub mod status;
 pub mod time;
 pub mod timers;
 pub mod view;
+pub mod voucher;
 
 pub use ids::{Epoch, GroupId, HomeId, NodeId, Peer, Term};
 pub use layout::Layout;

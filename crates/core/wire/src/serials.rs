@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// All serials below a bound, with exceptions. Tries end nearly in order, so there are about as many of those as
 /// tries that are open or in doubt, however long ago those began.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Serials {
     below: u64,
     /// Ascending, and all below the bound.

@@ -41,7 +41,7 @@ impl Mover {
 
 impl World {
     pub(super) fn consider_a_move(&mut self, envelope: &Envelope) {
-        let Message::ToHome(_, request) = &envelope.message else { return };
+        let Message::ToHome(_, request, _) = &envelope.message else { return };
         if matches!(request, HomeRequest::Loaded { .. }) {
             self.coverage.note(Seen::SlotShipped);
         }
@@ -73,7 +73,7 @@ impl World {
     /// One that a prepare among the echoes touches.
     pub fn busy_slot(&mut self) -> Option<SlotId> {
         let prepares = self.echoes.iter().flatten().filter_map(|envelope| match &envelope.message {
-            Message::ToHome(_, HomeRequest::Prepare(prepare)) => Some(prepare),
+            Message::ToHome(_, HomeRequest::Prepare(prepare), _) => Some(prepare),
             _ => None,
         });
         let op = prepares.flat_map(|prepare| prepare.ops.iter()).choose(&mut self.rng)?;

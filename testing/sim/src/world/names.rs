@@ -39,7 +39,7 @@ impl Names {
 
     /// None if the message is for a connection that the node does not have.
     pub fn address(&self, node: NodeId, (to, message): (Peer, Message)) -> Option<(Peer, Message)> {
-        let is_report = matches!(message, Message::FromHome(_, HomeReply::Held { .. }));
+        let is_report = matches!(message, Message::FromHome(_, HomeReply::Held { .. }, _));
         (is_report || self.at(node, behind(to)) == to).then_some((behind(to), message))
     }
 }

@@ -91,7 +91,7 @@ impl fmt::Display for Brief<GroupId> {
 impl fmt::Display for Brief<&Message> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
-            Message::ToHome(home, HomeRequest::Prepare(prepare)) => {
+            Message::ToHome(home, HomeRequest::Prepare(prepare), _) => {
                 write!(f, "h{home} Prepare({:?}) after {:?}, with", prepare.key, prepare.after)?;
                 prepare
                     .participants
@@ -103,8 +103,8 @@ impl fmt::Display for Brief<&Message> {
                     .try_for_each(|witness| write!(f, ", witness of {}", witness.serial))?;
                 prepare.ops.iter().try_for_each(|op| write!(f, "; {}", Brief(op)))
             }
-            Message::ToHome(home, request) => write!(f, "h{home} {request:?}"),
-            Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor, .. }) => {
+            Message::ToHome(home, request, _) => write!(f, "h{home} {request:?}"),
+            Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor, .. }, _) => {
                 let first = &bytes[..bytes.len().min(8)];
                 write!(
                     f,
@@ -115,7 +115,7 @@ impl fmt::Display for Brief<&Message> {
                 )?;
                 cursor.iter().try_for_each(|cursor| write!(f, ", {cursor:?}"))
             }
-            Message::FromHome(home, reply) => write!(f, "h{home} {reply:?}"),
+            Message::FromHome(home, reply, _) => write!(f, "h{home} {reply:?}"),
             Message::ToRoot(request) => write!(f, "root {request:?}"),
             Message::FromRoot(reply) => write!(f, "root {reply:?}"),
             Message::Replica(message) => {

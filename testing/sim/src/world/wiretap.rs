@@ -59,8 +59,8 @@ impl Wiretap {
     ) -> Result<(), String> {
         coverage.note(Seen::Message);
         match message {
-            Message::ToHome(home, request) => self.hear_request(from, *home, request, coverage),
-            Message::FromHome(home, reply) => {
+            Message::ToHome(home, request, _) => self.hear_request(from, *home, request, coverage),
+            Message::FromHome(home, reply, _) => {
                 if self.newest_leaders.get(&GroupId::Home(*home)).is_some_and(|&(_, leader)| leader != from)
                     && matches!(reply, HomeReply::Data { .. })
                 {
@@ -127,7 +127,7 @@ impl Wiretap {
         {
             self.see_arrive(from, to, &whole, view);
         }
-        if let Message::ToHome(home, HomeRequest::Prepare(prepare)) = message {
+        if let Message::ToHome(home, HomeRequest::Prepare(prepare), _) = message {
             self.came_fenced.entry((prepare.key, *home)).or_insert(view.is_fenced(prepare.key.epoch));
         }
     }

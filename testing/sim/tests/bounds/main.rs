@@ -241,7 +241,7 @@ fn while_a_reader_stays_open_and_a_program_is_cut_off_in_mid_commit() {
         let writer = joined(world);
         world.spawn(writer, async |program| add_to(&program, &[line(ONE, 0), line(OTHER, 0)]).await);
         let is_prepare = move |it: &Envelope| {
-            it.from == writer && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_)))
+            it.from == writer && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_), _))
         };
         assert!(world.run_until_sent(SECOND, is_prepare).is_some());
         world.isolate(&[writer]);

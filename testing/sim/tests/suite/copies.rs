@@ -82,7 +82,7 @@ fn two_copies_prepares() -> (World, u64, [[Envelope; 2]; 2]) {
 }
 
 fn prepare_in(envelope: &mut Envelope) -> &mut Prepare {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut envelope.message else { unreachable!() };
+    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &mut envelope.message else { unreachable!() };
     prepare
 }
 
@@ -127,7 +127,7 @@ pub fn an_id_that_was_said_to_have_aborted_is_closed_to_a_copy() {
 /// The one that committed may not have learnt so yet.
 #[test]
 fn a_copy_that_lost_does_not_let_the_witness_forget_the_others_commit() {
-    let acknowledges = |envelope: &Envelope| matches!(&envelope.message, Message::ToHome(0, HomeRequest::Acknowledge(acks)) if acks.ended.contains(0));
+    let acknowledges = |envelope: &Envelope| matches!(&envelope.message, Message::ToHome(0, HomeRequest::Acknowledge(acks), _) if acks.ended.contains(0));
     let (mut world, _, snapshot, results) = about_to_commit();
     world.intercept(acknowledges);
     world.run_for(30 * MILLI);
@@ -143,7 +143,7 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
     for (later, is_told) in [(30 * MILLI, true), (2 * SECOND, false)] {
         let (mut world, _, snapshot, results) = about_to_commit();
         world.intercept(move |envelope| {
-            is_told && matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_)))
+            is_told && matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_), _))
         });
         world.run_for(later);
         assert_eq!(results.borrow()[&0], Ok(()));
@@ -180,7 +180,7 @@ fn a_copy_in_doubt_gets_its_answer_however_long_it_was_away() {
 #[test]
 fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
     fn answer_in(envelope: &Envelope) -> Option<(u128, Outcome)> {
-        let Message::FromHome(_, HomeReply::Outcome(request, outcome, ..)) = envelope.message else {
+        let Message::FromHome(_, HomeReply::Outcome(request, outcome, ..), _) = envelope.message else {
             return None;
         };
         Some((request, outcome))
@@ -277,7 +277,7 @@ fn a_copy_that_asks_long_after_its_lost_try_is_not_told_of_the_others_commit() {
     world.run_for(30 * MILLI);
     world.kill(original, Death::PowerLoss);
     world.intercept(|envelope| {
-        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(acks)) if acks.expired.bound() > 0)
+        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(acks), _) if acks.expired.bound() > 0)
     });
     let copy = world.resume_copy(snapshot, MILLI);
     world.run_for(320 * SECOND);
@@ -352,8 +352,8 @@ fn a_program_that_asks_while_its_commit_is_under_way_is_told_how_that_ends() {
 fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
     let (mut world, original, snapshot, results) = about_to_commit();
     world.intercept(move |envelope| match envelope.message {
-        Message::ToHome(_, HomeRequest::Acknowledge(_)) => true,
-        Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::AskOutcome(..)) => {
+        Message::ToHome(_, HomeRequest::Acknowledge(_), _) => true,
+        Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::AskOutcome(..), _) => {
             envelope.from != original
         }
         // Or the fence might come before the copy's prepares.
@@ -364,7 +364,7 @@ fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
     assert_eq!(results.borrow()[&0], Ok(()));
     let copy = world.resume_copy(snapshot, MILLI);
     let question_in = |envelope: &Envelope| match envelope.message {
-        Message::ToHome(_, HomeRequest::AskOutcome(request, id)) => Some((request, id)),
+        Message::ToHome(_, HomeRequest::AskOutcome(request, id), _) => Some((request, id)),
         _ => None,
     };
     assert!(world.run_until(SECOND, |world| world.intercepted().iter().any(|it| question_in(it).is_some())));
@@ -475,7 +475,8 @@ fn a_name_that_was_taken_in_doubt_still_serves_others_once_the_doubt_is_over() {
                     envelope.message,
                     Message::FromHome(
                         _,
-                        HomeReply::Vote(..) | HomeReply::Held { .. } | HomeReply::Outcome(..)
+                        HomeReply::Vote(..) | HomeReply::Held { .. } | HomeReply::Outcome(..),
+                        _
                     )
                 )
         });
@@ -519,7 +520,7 @@ fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
         let is_answer = |envelope: &Envelope| {
             matches!(
                 envelope.message,
-                Message::FromHome(_, HomeReply::Data { .. }) | Message::FromRoot(RootReply::Stamp { .. })
+                Message::FromHome(_, HomeReply::Data { .. }, _) | Message::FromRoot(RootReply::Stamp { .. })
             )
         };
         let answers = Rc::new(RefCell::new(Vec::new()));
@@ -543,7 +544,7 @@ fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
             // It has asked, and its own answer is late.
             world.intercept(move |envelope| {
                 envelope.to == copy
-                    && matches!(envelope.message, Message::FromHome(_, HomeReply::Data { .. }))
+                    && matches!(envelope.message, Message::FromHome(_, HomeReply::Data { .. }, _))
             });
             assert!(world.run_until(5 * SECOND, |world| !world.intercepted().is_empty()));
             world.stop_intercepting();

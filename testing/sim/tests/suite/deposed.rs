@@ -36,7 +36,7 @@ fn increment_y(world: &mut World, peer: Peer) {
 }
 
 fn is_loaded(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }, _))
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn a_slot_that_was_never_given_cannot_poison_a_cache() {
     world.run_for(20 * MILLI);
     let job = world.spawn(a, async move |_| get(&mut old_reader, Y).await);
     let lists_a_page = |envelope: &Envelope| match &envelope.message {
-        Message::FromHome(1, HomeReply::Notice(_, notice)) => notice.changed.iter().flatten().count() > 0,
+        Message::FromHome(1, HomeReply::Notice(_, notice), _) => notice.changed.iter().flatten().count() > 0,
         _ => false,
     };
     assert!(world.run_until_sent(SECOND, lists_a_page).is_some());
@@ -204,14 +204,15 @@ pub fn a_deposed_leader_cannot_displace_a_later_move() {
 pub fn a_home_takes_a_slot_only_from_the_home_that_the_move_names() {
     let (mut world, a, _) = stage_with(Setup::new(9, 3, 3));
     write_all(&mut world, a, 2);
-    let is_load = |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_)));
+    let is_load =
+        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_), _));
     world.intercept(is_load);
     order_move(&mut world, a, SLOT, 0);
     world.run_for(500 * MILLI);
     let by_move = world.view().unwrap().moves[&SLOT].number;
     let send_part = |world: &mut World, shipment| {
         let part = SlotPart { slot: SLOT, shipment, part: 0, bytes: Vec::new().into() };
-        let message = Message::ToHome(0, HomeRequest::Load(part));
+        let message = Message::between_homes(0, HomeRequest::Load(part));
         world.deliver(&Envelope { from: Peer::Node(3), to: Peer::Node(0), message });
     };
     // Had either been logged, the true shipment would not be let in.

@@ -62,7 +62,7 @@ fn is_entry_of_root(envelope: &Envelope) -> bool {
 }
 
 fn is_first_epochs_prepare(envelope: &Envelope) -> bool {
-    matches!(&envelope.message, Message::ToHome(2, HomeRequest::Prepare(prepare)) if prepare.key.epoch == EPOCH)
+    matches!(&envelope.message, Message::ToHome(2, HomeRequest::Prepare(prepare), _) if prepare.key.epoch == EPOCH)
 }
 
 pub fn is_fenced(world: &World) -> bool {
@@ -330,7 +330,7 @@ fn a_word_that_was_cached_before_a_fence_is_not_read_after_it_without_closing_it
     look_beside(&mut world, b, near, W);
     assert_eq!(look_beside(&mut world, b, near, W), (5, true));
     let open = open_with_a_stamp(&mut world, b);
-    world.intercept(|it| matches!(it.message, Message::FromHome(2, HomeReply::Notice(..))));
+    world.intercept(|it| matches!(it.message, Message::FromHome(2, HomeReply::Notice(..), _)));
     look_beside(&mut world, b, near, W);
     world.detach(a);
     assert!(world.run_until(100 * MILLI, is_fenced));
@@ -339,7 +339,7 @@ fn a_word_that_was_cached_before_a_fence_is_not_read_after_it_without_closing_it
     assert!(!notices.is_empty());
     notices.iter().for_each(|notice| world.deliver(notice));
     // The try does not wait for the notice that it asks for.
-    world.intercept(|it| matches!(it.message, Message::ToHome(2, HomeRequest::AskChanges { .. })));
+    world.intercept(|it| matches!(it.message, Message::ToHome(2, HomeRequest::AskChanges { .. }, _)));
     world.run_for(MILLI);
     assert_eq!(get_and_drop(&mut world, b, open, W), 5);
     assert_too_late(&mut world, &prepare);
@@ -1000,6 +1000,42 @@ fn nor_does_one_whose_programs_clock_stood_still() {
         assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
         write(&mut world, a, X, 2);
     }
+}
+
+/// The nodes' clocks begin anew, and the program wakes before the root has got round to its fence.
+fn assert_no_commit_after_a_reboot(open: fn(&mut World, Peer) -> Try<Program>) {
+    let (mut world, a, b) = stage();
+    world.nodes().for_each(|node| world.jump_clock(Peer::Node(node), 3_600 * SECOND));
+    world.run_for(5 * SECOND);
+    write(&mut world, a, Z, 1);
+    let attempt = open(&mut world, a);
+    let paused_at = world.now();
+    world.pause(a);
+    lose_all_power(&mut world);
+    world.run_for(10 * SECOND);
+    start_all(&mut world, 0..5);
+    await_whole(&mut world);
+    world.thaw(a, paused_at);
+    world.run_for(1_500 * MILLI);
+    assert!(!is_fenced(&world), "the scenario needs a root that has not got round to the fence");
+    _ = commit(&mut world, a, attempt);
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
+    write(&mut world, a, X, 2);
+}
+
+#[test]
+fn nor_does_one_if_the_roots_machines_rebooted_meanwhile() {
+    assert_no_commit_after_a_reboot(|world, peer| {
+        let (mut attempt, _) = open_and_get(world, peer, Mode::Writing, X);
+        [X, Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
+        attempt
+    });
+}
+
+/// It has no stamp yet, so it looks like the first try of a program that was idle during the reboot.
+#[test]
+fn nor_does_one_that_had_read_nothing_by_then() {
+    known_issue("unfenced-sleeper", "the try has committed", || assert_no_commit_after_a_reboot(write_both));
 }
 
 /// To every process, this is the run in which nothing was paused.

@@ -147,7 +147,7 @@ fn a_slot_is_not_given_by_a_leader_whose_log_was_given_up() {
 
     // The survivor ships the slot again, which takes a while.
     world.intercept(|envelope| match &envelope.message {
-        Message::ToHome(_, HomeRequest::Load(part)) => part.part > 0,
+        Message::ToHome(_, HomeRequest::Load(part), _) => part.part > 0,
         _ => is_between(envelope, &[3, 4], &[5]),
     });
     force_home_from(&mut world, 1, 5);
@@ -194,7 +194,7 @@ fn a_forced_root_finds_a_slot_where_its_pages_are() {
     world.kill(Peer::Node(2), Death::Killed);
     let mut has_shipped = false;
     world.intercept(move |envelope| {
-        has_shipped |= matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_)));
+        has_shipped |= matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_), _));
         has_shipped && matches!((envelope.to, &envelope.message), (Peer::Node(6..), Message::FromRoot(_)))
     });
     order_y_moved(&mut world, a);
@@ -534,7 +534,9 @@ fn a_slot_that_was_on_its_way_back_is_served_once_all_who_had_it_are_forced_on()
     [2, 8].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
     order_y_moved(&mut world, a);
     assert!(world.run_until(2 * SECOND, has_y_moved));
-    world.intercept(|it| matches!(&it.message, Message::ToHome(_, HomeRequest::Load(part)) if part.part > 0));
+    world.intercept(
+        |it| matches!(&it.message, Message::ToHome(_, HomeRequest::Load(part), _) if part.part > 0),
+    );
     tell_root(&mut world, a, RootRequest::MoveSlot { slot: 1, to: 1 });
     world.run_for(SECOND);
     lose_all_power(&mut world);
@@ -665,7 +667,7 @@ fn a_slot_that_is_given_on_above_the_roots_ceiling_outlasts_the_root() {
         at: Time::of_stamp(now.stamp_count() + 50_000),
         subscriber: Subscriber::of(1),
     };
-    world.deliver(&Envelope { from: writer, to: report.from, message: Message::ToHome(1, ask) });
+    world.deliver(&Envelope { from: writer, to: report.from, message: vouched(1, ask) });
     tell_root(&mut world, writer, RootRequest::MoveSlot { slot: 1, to: 0 });
     let show_view = |world: &mut World| {
         let view = RootReply::Hearsay(Box::new(world.view().unwrap().clone()));
@@ -1123,7 +1125,7 @@ fn no_program_reads_at_a_home_that_has_not_been_sealed() {
     force_home_0(&mut world);
     let reader = begin_waiting(&mut world, Mode::Writing, async |attempt| get(attempt, W).await);
     (6..9).for_each(|node| world.resume(Peer::Node(node)));
-    let asks = |it: &Envelope| matches!((it.from, &it.message), (Peer::Compute(_), Message::ToHome(2, _)));
+    let asks = |it: &Envelope| matches!((it.from, &it.message), (Peer::Compute(_), Message::ToHome(2, _, _)));
     assert!(world.run_until_sent(SECOND, asks).is_none());
     assert!(!reader.is_done());
     world.stop_intercepting();
@@ -1433,7 +1435,7 @@ fn nor_is_the_abort_for_a_lost_vote() {
     late.retain(|it| is_decision(it, 0));
     world.stop_intercepting();
     let is_testimony =
-        |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
+        |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Testimony { .. }, _));
     world.intercept(move |it| is_testimony(it) || matches!(it.message, Message::PassOn(..)));
     world.run_for(SECOND);
     let mut answers = world.intercepted().to_vec();

@@ -25,14 +25,14 @@ fn gist(message: &Message) -> Option<String> {
         Message::ToRoot(RootRequest::AskStamp { .. }) => "root: AskStamp".to_owned(),
         Message::FromRoot(RootReply::Stamp { grant: Some(_), .. }) => "root: Stamp".to_owned(),
         Message::FromRoot(RootReply::Stamp { .. }) => "root: its term".to_owned(),
-        Message::ToHome(home, HomeRequest::Decide(_, decision)) => {
+        Message::ToHome(home, HomeRequest::Decide(_, decision), _) => {
             format!("home {home}: Decide {}", first_word(format!("{decision:?}"))?)
         }
-        Message::ToHome(home, request) => format!("home {home}: {}", first_word(format!("{request:?}"))?),
-        Message::FromHome(home, HomeReply::Vote(_, vote)) => {
+        Message::ToHome(home, request, _) => format!("home {home}: {}", first_word(format!("{request:?}"))?),
+        Message::FromHome(home, HomeReply::Vote(_, vote), _) => {
             format!("home {home}: Vote {}", first_word(format!("{vote:?}"))?)
         }
-        Message::FromHome(home, reply) => format!("home {home}: {}", first_word(format!("{reply:?}"))?),
+        Message::FromHome(home, reply, _) => format!("home {home}: {}", first_word(format!("{reply:?}"))?),
         Message::Replica(message) => match &message.body {
             ReplicaBody::Raft(raft) if raft_kind(raft).starts_with("append") => {
                 format!("{}: {}", message.group, raft_kind(raft))

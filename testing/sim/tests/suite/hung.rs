@@ -95,7 +95,7 @@ fn a_claim_lapses_although_its_try_still_waits_for_an_answer() {
         let mut attempt = world.perform(a, async |program| reach_try(&program, 2).await);
         world.intercept(move |envelope| {
             envelope.to == a
-                && matches!(envelope.message, Message::FromHome(home, HomeReply::Data { .. }) if home == deaf_to)
+                && matches!(envelope.message, Message::FromHome(home, HomeReply::Data { .. }, _) if home == deaf_to)
         });
         world.spawn(a, async move |_| {
             attempt.retry().await.unwrap();

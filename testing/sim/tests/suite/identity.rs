@@ -124,6 +124,7 @@ pub fn a_twin_does_not_stand_in_for_its_successor_in_a_recovery_election() {
 pub fn a_twins_term_backs_no_stamp() {
     let [former, present] = [3, 8].map(|index| Position { term: 1, index });
     let grant = Grant {
+        voucher: Default::default(),
         stamp: Default::default(),
         lease: Default::default(),
         voters: [0, 1, 2].into_iter().map(|voter| (voter, Some(present))).collect(),

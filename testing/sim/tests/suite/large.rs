@@ -119,7 +119,7 @@ fn a_slot_that_moves_meanwhile_does_not_bring_its_bytes_along() {
     let (mut world, a, _) = stage_block();
     let before = status_of(&world, 1).pages;
     // The slot's pages are on their way before they are freed.
-    world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Loaded { parts: 6.., .. })));
+    world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Loaded { parts: 6.., .. }, _)));
     let root = Peer::Node(world.leader(GroupId::Root).unwrap());
     let message = Message::ToRoot(RootRequest::MoveSlot { slot: 62, to: 1 });
     world.deliver(&holdfast_sim::world::Envelope { from: a, to: root, message });

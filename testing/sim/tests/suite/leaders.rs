@@ -26,15 +26,15 @@ fn stage_apart() -> (World, Peer, Peer) {
 }
 
 fn is_inquiry(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Inquire { .. }))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Inquire { .. }, _))
 }
 
 fn is_testimony(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }, _))
 }
 
 fn is_report(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }))
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }, _))
 }
 
 fn is_pulse(envelope: &Envelope) -> bool {
@@ -42,7 +42,7 @@ fn is_pulse(envelope: &Envelope) -> bool {
 }
 
 fn prepare_in(envelope: &mut Envelope) -> &mut Prepare {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut envelope.message else {
+    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &mut envelope.message else {
         panic!("no prepare")
     };
     prepare
@@ -132,7 +132,7 @@ fn a_yes_is_not_followed_by_a_no_once_its_epoch_is_long_gone() {
     world.run_for(10 * SECOND);
     world.deliver(&prepare);
     let is_no = |envelope: &Envelope| {
-        matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(_, Vote::No(_))))
+        matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(_, Vote::No(_)), _))
     };
     assert!(world.run_until_sent(SECOND, is_no).is_none());
 }
@@ -153,7 +153,10 @@ fn a_try_is_settled_at_the_largest_proposal() {
         assert_eq!(commit(&mut world, a, attempt), Ok(()));
         let settled =
             world.run_until_sent(SECOND, |envelope| is_decision(envelope, 1)).expect("the witness settles");
-        assert_eq!(settled.message, world.intercepted().last().unwrap().message);
+        let Message::ToHome(home, decision, _) = world.intercepted().last().unwrap().message.clone() else {
+            unreachable!()
+        };
+        assert_eq!(settled.message, Message::between_homes(home, decision));
     }
 }
 
@@ -163,7 +166,8 @@ fn a_try_is_settled_as_committed_only_when_every_participant_has_said_yes() {
     let mut attempt = write_both(&mut world, a);
     put(&mut attempt, 2 * Y, 1);
     world.intercept(|envelope| {
-        is_prepare(envelope, 2) || matches!(envelope.message, Message::ToHome(2, HomeRequest::Inquire { .. }))
+        is_prepare(envelope, 2)
+            || matches!(envelope.message, Message::ToHome(2, HomeRequest::Inquire { .. }, _))
     });
     let job = world.spawn(a, async move |_| attempt.commit().await);
     world.run_for(2 * SECOND);
@@ -180,7 +184,7 @@ fn only_a_node_may_testify() {
     world.intercept(is_settling);
     world.run_for(SECOND);
     let testimony = HomeRequest::Testimony { key, from: 0, testimony: Testimony::Prepared(Time(1)) };
-    world.deliver(&Envelope { from: b, to: Peer::Node(2), message: Message::ToHome(1, testimony) });
+    world.deliver(&Envelope { from: b, to: Peer::Node(2), message: vouched(1, testimony) });
     world.run_for(10 * MILLI);
     world.stop_intercepting();
     assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
@@ -212,8 +216,8 @@ fn a_decision_below_the_proposal_does_not_change_the_past() {
     world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let mut envelope = world.stop_intercepting().remove(0);
-    let Message::ToHome(_, HomeRequest::Decide(_, decision)) = &mut envelope.message else { unreachable!() };
-    *decision = Decision::Commit(Time(1));
+    let Message::ToHome(_, HomeRequest::Decide(key, _), _) = envelope.message else { unreachable!() };
+    envelope.message = vouched(0, HomeRequest::Decide(key, Decision::Commit(Time(1))));
     world.deliver(&envelope);
     assert_eq!(world.perform(b, async move |_| get(&mut reader, 5 * Z).await), Ok(0));
 }
@@ -238,7 +242,10 @@ fn a_prepare_that_makes_no_sense_is_refused() {
         spoil(prepare_in(&mut envelope));
         world.deliver(&envelope);
         let is_refusal = |envelope: &Envelope| {
-            matches!(envelope.message, Message::FromHome(0, HomeReply::Vote(_, Vote::No(Refusal::Malformed))))
+            matches!(
+                envelope.message,
+                Message::FromHome(0, HomeReply::Vote(_, Vote::No(Refusal::Malformed)), _)
+            )
         };
         assert!(world.run_until_sent(10 * MILLI, is_refusal).is_some());
     }
@@ -328,7 +335,8 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
     world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
-    let is_read = |envelope: &Envelope| matches!(envelope.message, Message::ToHome(0, HomeRequest::Read(..)));
+    let is_read =
+        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(0, HomeRequest::Read(..), _));
     forbid_repeats(&mut world, is_read);
     let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
     world.run_for(10 * MILLI);
@@ -355,11 +363,12 @@ fn a_watch_is_not_kept_for_ever() {
     let (mut world, a, _) = stage();
     let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
     forbid_repeats(&mut world, |envelope| {
-        matches!(envelope.message, Message::ToHome(_, HomeRequest::Watch { .. }))
+        matches!(envelope.message, Message::ToHome(_, HomeRequest::Watch { .. }, _))
     });
     world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_secs(60)).await);
-    let is_answer =
-        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. }));
+    let is_answer = |envelope: &Envelope| {
+        matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. }, _))
+    };
     assert!(world.run_until_sent(2 * SECOND, is_answer).is_some());
 }
 
@@ -476,13 +485,15 @@ fn a_home_that_was_not_forced_on_names_its_proposal_when_it_inquires() {
     half_prepared(&mut world, b);
     world.kill(b, Death::Killed);
     let inquiry = world.run_until_sent(SECOND, is_inquiry).expect("home 1 settles the try");
-    let Message::ToHome(_, HomeRequest::Inquire { proposal, .. }) = inquiry.message else { unreachable!() };
+    let Message::ToHome(_, HomeRequest::Inquire { proposal, .. }, _) = inquiry.message else {
+        unreachable!()
+    };
     assert!(proposal < Time::MAX);
 }
 
 fn ask(world: &mut World, peer: Peer, id: TryId) -> Result<Outcome, Failure> {
     forbid_repeats(world, |envelope| {
-        matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..)))
+        matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..), _))
     });
     world.perform(peer, async move |mut program| client::outcome(&mut program, id).await)
 }
@@ -551,10 +562,10 @@ fn only_the_witness_tells_an_outcome() {
     world.intercept(is_settling);
     world.spawn(b, async move |program| load::outcome(&program, id).await);
     world.run_for(10 * MILLI);
-    let Message::ToHome(0, question) = world.intercepted()[0].message.clone() else { unreachable!() };
-    world.deliver(&Envelope { from: b, to: Peer::Node(2), message: Message::ToHome(1, question) });
+    let Message::ToHome(0, question, _) = world.intercepted()[0].message.clone() else { unreachable!() };
+    world.deliver(&Envelope { from: b, to: Peer::Node(2), message: vouched(1, question) });
     let is_answer =
-        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Outcome(..)));
+        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Outcome(..), _));
     assert!(world.run_until_sent(SECOND, is_answer).is_none());
 }
 

@@ -80,15 +80,15 @@ fn count(world: &mut World, is_counted: impl Fn(&Message) -> bool + 'static) -> 
 
 fn is_about_caching(message: &Message) -> bool {
     match message {
-        Message::ToHome(_, HomeRequest::Read(_, read)) => read.subscriber.is_some(),
-        Message::ToHome(_, HomeRequest::Prepare(prepare)) => prepare.kept.is_some(),
-        Message::ToHome(_, HomeRequest::AskChanges { .. } | HomeRequest::FetchAhead(_)) => true,
+        Message::ToHome(_, HomeRequest::Read(_, read), _) => read.subscriber.is_some(),
+        Message::ToHome(_, HomeRequest::Prepare(prepare), _) => prepare.kept.is_some(),
+        Message::ToHome(_, HomeRequest::AskChanges { .. } | HomeRequest::FetchAhead(_), _) => true,
         _ => false,
     }
 }
 
 fn is_notice(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::FromHome(_, HomeReply::Notice(..)))
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Notice(..), _))
 }
 
 /// Words that lie on both homes, each on a page of its own.
@@ -158,7 +158,7 @@ pub fn a_line_that_a_process_wrote_is_cached_until_another_does() {
 #[test]
 pub fn a_line_that_arrives_after_the_notice_of_its_change_is_not_kept() {
     let (mut world, a, b) = stage();
-    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Ahead(_))));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Ahead(_), _)));
     warm(&mut world, a, X + LINE);
     let late = world.stop_intercepting();
     write(&mut world, b, X, 1);
@@ -232,7 +232,8 @@ fn a_try_moves_up_without_a_round_trip_where_notices_vouch_for_its_reads() {
     world.run_for(SECOND);
     look(&mut world, a, Z);
     warm(&mut world, a, Y);
-    let confirmations = count(&mut world, |it| matches!(it, Message::ToHome(_, HomeRequest::Confirm { .. })));
+    let confirmations =
+        count(&mut world, |it| matches!(it, Message::ToHome(_, HomeRequest::Confirm { .. }, _)));
     assert_eq!(world.perform(a, async move |_| get(&mut old, Y).await), Ok(1));
     assert_eq!(confirmations.get(), 0);
 }

@@ -15,7 +15,7 @@ fn order_the_move(world: &mut World, from: Peer) {
 }
 
 fn is_load(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_)))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_), _))
 }
 
 /// All lose power, nodes 0 and 1 come back empty, and the operator forces on what is lost.
@@ -113,7 +113,7 @@ fn a_cached_page_that_has_moved_is_not_fetched_again_and_again() {
     };
     (1..3).for_each(|nth| read_new_pages(&mut world, nth));
     world.intercept(|envelope| {
-        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Read(_, read)) if read.extents[0].page == 0)
+        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Read(_, read), _) if read.extents[0].page == 0)
     });
     (3..6).for_each(|nth| read_new_pages(&mut world, nth));
     assert_eq!(world.intercepted().len(), 0);
@@ -290,7 +290,7 @@ fn a_read_that_waits_for_a_frozen_slot_leaves_no_claim_behind() {
     let fetched = world.perform(a, async move |_| retry.prefetch(&[(gone, 8), (Z, 8)]).await);
     assert_eq!(fetched, Err(Failure::Conflict(None)));
     let is_thawed =
-        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(0, HomeReply::Data { .. }));
+        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(0, HomeReply::Data { .. }, _));
     assert!(world.run_until_sent(SECOND, is_thawed).is_some());
 
     let written = world.perform(b, async |program| {

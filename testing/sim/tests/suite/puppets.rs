@@ -1351,7 +1351,7 @@ fn a_leader_admits_no_process_that_has_no_replica() {
 fn a_replica_reports_a_yes_only_once_it_is_flushed_and_only_while_it_is_admitted() {
     let is_report = |envelope: &Envelope| {
         envelope.from == Peer::Node(1)
-            && matches!(envelope.message, Message::FromHome(0, HomeReply::Held { .. }))
+            && matches!(envelope.message, Message::FromHome(0, HomeReply::Held { .. }, _))
     };
     for is_admitted in [true, false] {
         let mut it = Puppets::around(0);
@@ -1495,7 +1495,7 @@ fn the_roots_candidate_does_not_win_if_its_own_view_is_beyond_its_log() {
 /// The leader has enacted a try's decision, and has logged it alone. Returns that entry.
 fn stage_an_early_decision(commits: bool) -> (Puppets, Entry) {
     let is_decision =
-        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(0, HomeRequest::Decide(..)));
+        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(0, HomeRequest::Decide(..), _));
     let mut it = Puppets::around(0);
     let writer = it.world.computes()[0];
     let mut attempt = write_both(&mut it.world, writer);
@@ -1506,8 +1506,8 @@ fn stage_an_early_decision(commits: bool) -> (Puppets, Entry) {
     it.follow(30 * MILLI);
     it.last = it.status().last;
     let mut envelope = it.world.intercepted().iter().find(|envelope| is_decision(envelope)).unwrap().clone();
-    if let (Message::ToHome(_, HomeRequest::Decide(_, decision)), false) = (&mut envelope.message, commits) {
-        *decision = Decision::Abort;
+    if let (&Message::ToHome(home, HomeRequest::Decide(key, _), _), false) = (&envelope.message, commits) {
+        envelope.message = vouched(home, HomeRequest::Decide(key, Decision::Abort));
     }
     it.world.tolerate_differences();
     it.world.dismiss_oracle();

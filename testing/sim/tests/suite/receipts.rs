@@ -32,12 +32,12 @@ fn commit_write(world: &mut World, peer: Peer, at: u64) -> TryId {
 }
 
 fn is_acknowledgement(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_)))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_), _))
 }
 
 fn was_acknowledged(world: &World, id: TryId) -> bool {
     world.intercepted().iter().any(|envelope| {
-        matches!(&envelope.message, Message::ToHome(home, HomeRequest::Acknowledge(acks))
+        matches!(&envelope.message, Message::ToHome(home, HomeRequest::Acknowledge(acks), _)
             if *home == id.witness && acks.ended.contains(id.serial))
     })
 }
@@ -79,7 +79,7 @@ fn a_program_that_knows_of_its_fence_lets_no_outcome_of_that_epoch_expire() {
     world.run_for(200 * SECOND);
     assert!(was_acknowledged(&world, id));
     for envelope in world.intercepted() {
-        let Message::ToHome(_, HomeRequest::Acknowledge(acks)) = &envelope.message else { unreachable!() };
+        let Message::ToHome(_, HomeRequest::Acknowledge(acks), _) = &envelope.message else { unreachable!() };
         assert!(acks.epoch != id.epoch || !acks.expired.contains(id.serial));
     }
 }
@@ -115,8 +115,8 @@ fn an_abort_does_not_deny_a_copy_that_commits_under_the_same_id() {
     world.run_for(10 * MILLI);
     world.pause(a);
     world.stop_intercepting();
-    let Message::ToHome(_, HomeRequest::Prepare(mut prepare)) = first.message else { unreachable!() };
-    let to_witness = |request| Envelope { from: a, to: first.to, message: Message::ToHome(0, request) };
+    let Message::ToHome(_, HomeRequest::Prepare(mut prepare), _) = first.message else { unreachable!() };
+    let to_witness = |request| Envelope { from: a, to: first.to, message: vouched(0, request) };
 
     world.intercept(is_settling);
     let asking = world.spawn(b, async move |program| load::outcome(&program, id).await);
@@ -147,13 +147,13 @@ fn a_shipment_that_was_called_off_is_not_taken_for_a_later_move() {
     world.intercept(|envelope| {
         is_prepare(envelope, 1)
             || is_settling(envelope)
-            || matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
+            || matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }, _))
     });
     world.spawn(a, async move |_| attempt.commit().await);
     let mut envelope = world.run_until_sent(SECOND, |envelope| is_prepare(envelope, 1)).unwrap();
     world.order_move(0, 1);
     let is_loaded =
-        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }));
+        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }, _));
     assert!(world.run_until_sent(SECOND, is_loaded).is_some());
 
     let mut view = world.view().unwrap().clone();
@@ -165,7 +165,7 @@ fn a_shipment_that_was_called_off_is_not_taken_for_a_later_move() {
     let message = Message::FromRoot(RootReply::Hearsay(Box::new(view)));
     world.deliver(&Envelope { from: Peer::Node(0), to: envelope.to, message });
     world.run_for(50 * MILLI);
-    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut envelope.message else { unreachable!() };
+    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &mut envelope.message else { unreachable!() };
     let mut ops = OpsBuilder::default();
     ops.push(Op::Add { page: 0, start: 0, delta: 1 });
     prepare.ops = ops.finish();

@@ -665,7 +665,7 @@ fn a_commit_that_a_partner_is_in_doubt_about_outlasts_those_that_follow_it() {
     world
         .intercept(move |envelope| (envelope.from == a && is_decision(envelope, 0)) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
-    let is_mark_of_home_0 = |envelope: &Envelope| matches!(&envelope.message, Message::ToHome(1, HomeRequest::Mark(mark, _)) if mark.home == 0 && !mark.undecided.is_empty());
+    let is_mark_of_home_0 = |envelope: &Envelope| matches!(&envelope.message, Message::ToHome(1, HomeRequest::Mark(mark, _), _) if mark.home == 0 && !mark.undecided.is_empty());
     for _ in 0..2 {
         for _ in 0..5 {
             assert_eq!(perform(&mut world, b, |it| it.add(Z, 1).and(it.add(Y + Z, 1))), Ok(()));

@@ -87,8 +87,9 @@ pub fn a_deposed_leader_does_not_deny_its_successors_yes() {
     assert!(sleeper.iter().any(|it| it.group == GroupId::Home(0) && it.standing == Standing::Leading));
     world.deliver(&inquiry.expect("home 1 settles the try"));
     world.resume(deposed);
-    let is_testimony =
-        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
+    let is_testimony = |envelope: &Envelope| {
+        matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }, _))
+    };
     let testimony = world.run_until_sent(100 * MILLI, is_testimony);
     assert!(testimony.is_none(), "it cannot know: {testimony:?}");
     world.stop_intercepting();

@@ -24,11 +24,11 @@ fn arrives(world: &mut World, slot: SlotId, home: HomeId, within: u64) -> bool {
 }
 
 fn part_in(envelope: &Envelope) -> Option<&SlotPart> {
-    if let Message::ToHome(_, HomeRequest::Load(part)) = &envelope.message { Some(part) } else { None }
+    if let Message::ToHome(_, HomeRequest::Load(part), _) = &envelope.message { Some(part) } else { None }
 }
 
 fn is_loaded(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }, _))
 }
 
 /// Runs one try of `body`.
@@ -161,7 +161,7 @@ fn time_is_cut_after_the_old_homes_last_commit() {
     world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
-    let Message::ToHome(_, HomeRequest::Decide(_, Decision::Commit(time))) = decision.message else {
+    let Message::ToHome(_, HomeRequest::Decide(_, Decision::Commit(time)), _) = decision.message else {
         unreachable!()
     };
     world.deliver(&decision);

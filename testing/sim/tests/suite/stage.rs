@@ -10,6 +10,7 @@ use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootRequest, V
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::view::orders::Duty;
+use holdfast_wire::voucher::Voucher;
 use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
 
 /// How long after it has left, or its copies are found out, a program is fenced.
@@ -172,18 +173,24 @@ pub fn commit(world: &mut World, peer: Peer, mut attempt: Try<Program>) -> Resul
     world.perform(peer, async move |_| attempt.commit().await)
 }
 
+/// A request of the test's own making, with a voucher for whatever time it names.
+pub fn vouched(home: HomeId, request: HomeRequest) -> Message {
+    let voucher = Voucher::of(request.followed_time());
+    Message::ToHome(home, request, voucher)
+}
+
 pub fn is_prepare(envelope: &Envelope, home: HomeId) -> bool {
-    matches!(envelope.message, Message::ToHome(to, HomeRequest::Prepare(_)) if to == home)
+    matches!(envelope.message, Message::ToHome(to, HomeRequest::Prepare(_), _) if to == home)
 }
 
 pub fn is_decision(envelope: &Envelope, home: HomeId) -> bool {
-    matches!(envelope.message, Message::ToHome(to, HomeRequest::Decide(..)) if to == home)
+    matches!(envelope.message, Message::ToHome(to, HomeRequest::Decide(..), _) if to == home)
 }
 
 pub fn is_yes(envelope: &Envelope) -> bool {
     matches!(
         envelope.message,
-        Message::FromHome(_, HomeReply::Vote(_, Vote::Yes(_)) | HomeReply::Held { .. })
+        Message::FromHome(_, HomeReply::Vote(_, Vote::Yes(_)) | HomeReply::Held { .. }, _)
     )
 }
 
@@ -196,7 +203,10 @@ pub fn is_raft(envelope: &Envelope, kind: &str) -> bool {
 
 /// Whether it asks anybody to settle a try.
 pub fn is_settling(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..)))
+    matches!(
+        envelope.message,
+        Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..), _)
+    )
 }
 
 /// Hands copies of old prepares to every node, and fails the test if any is accepted.

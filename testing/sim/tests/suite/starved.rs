@@ -248,7 +248,7 @@ fn stage_an_upload(world: &mut World, peer: Peer, slow_tries: u32) -> Job<Result
     write_much(&mut attempt).unwrap();
     world.intercept(move |it| {
         it.from == peer
-            && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::Barrier(_)))
+            && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::Barrier(_), _))
     });
     let commit = world.spawn(peer, async move |_| attempt.commit().await);
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));

@@ -176,11 +176,13 @@ fn a_try_that_has_lost_is_not_confirmed_and_does_not_wait() {
 fn a_confirmation_that_falls_short_confirms_nothing() {
     let (mut world, a, _) = stage();
     let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
-    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. })));
+    world.intercept(|envelope| {
+        matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. }, _))
+    });
     let job = world.spawn(a, async move |_| attempt.confirm_current().await);
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
     let mut answer = world.stop_intercepting().remove(0);
-    let Message::FromHome(_, HomeReply::Confirmed { until, .. }) = &mut answer.message else {
+    let Message::FromHome(_, HomeReply::Confirmed { until, .. }, _) = &mut answer.message else {
         unreachable!()
     };
     *until = until.at_most(Time::of_stamp(1));

@@ -11,11 +11,11 @@ use holdfast_wire::{GroupId, Message, Peer};
 use crate::stage::*;
 
 fn is_report(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }))
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }, _))
 }
 
 fn asks_witness(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..)))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..), _))
 }
 
 #[test]
@@ -127,12 +127,16 @@ fn a_late_refusal_of_an_earlier_epoch_does_not_end_the_present_one() {
     world.perform(a, async |program| load::join(&program).await);
     let attempt = write_both(&mut world, a);
     let refusal = HomeReply::Vote(TryKey { epoch: 1, order: 1, tag: 0 }, Vote::No(Refusal::Fenced(1)));
-    world.deliver(&Envelope { from: Peer::Node(0), to: a, message: Message::FromHome(0, refusal) });
+    world.deliver(&Envelope { from: Peer::Node(0), to: a, message: Message::from_home(0, refusal) });
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
 }
 
 fn acks_in(envelope: &Envelope) -> Option<&Acks> {
-    if let Message::ToHome(0, HomeRequest::Acknowledge(acks)) = &envelope.message { Some(acks) } else { None }
+    if let Message::ToHome(0, HomeRequest::Acknowledge(acks), _) = &envelope.message {
+        Some(acks)
+    } else {
+        None
+    }
 }
 
 fn next_acks(world: &mut World, from: Peer, within: u64) -> Option<Acks> {
@@ -184,7 +188,7 @@ fn acknowledgements_for_an_epoch_that_has_not_begun_are_ignored() {
     let ended = next_acks(&mut world, a, 30 * SECOND).expect("there is news").ended;
     let acks =
         Acks { epoch: world.view().unwrap().next_epoch, expired: ended.clone(), ended, doubted: [].into() };
-    let message = Message::ToHome(0, HomeRequest::Acknowledge(Box::new(acks)));
+    let message = vouched(0, HomeRequest::Acknowledge(Box::new(acks)));
     world.deliver(&Envelope { from: a, to: Peer::Node(0), message });
     world.run_for(2 * SECOND);
     let newcomer = world.attach();

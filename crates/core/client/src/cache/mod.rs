@@ -16,7 +16,7 @@ mod shard;
 #[cfg(test)]
 mod tests;
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
@@ -25,6 +25,7 @@ use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{FeedCursor, LinesAhead, Notice, Subscriber};
 use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Span, Time};
+use holdfast_wire::voucher::{Vouched, Voucher};
 
 pub(crate) use self::freshness::Freshness;
 use self::lines::LineCache;
@@ -53,6 +54,8 @@ pub struct Cache {
     /// The count of the latest stamp that any of them, or any of their tries, has met.
     pub(super) stamps_seen: AtomicU64,
     pub(super) leaps: Leaps,
+    /// The latest [`Vouched`] that any of them has been given.
+    vouched: AtomicU64,
 }
 
 /// Spreads pages evenly, and keeps a page's lines side by side.
@@ -74,11 +77,26 @@ impl Cache {
             history: AttachedHistory::default(),
             stamps_seen: AtomicU64::new(0),
             leaps: Leaps::default(),
+            vouched: AtomicU64::new(0),
         }
     }
 
     pub(super) fn is_enabled(&self) -> bool {
         self.capacity_bytes > 0
+    }
+
+    #[inline]
+    pub(super) fn voucher_for(&self, time: Time) -> Voucher {
+        Vouched(self.vouched.load(Acquire)).voucher_for(time)
+    }
+
+    /// Call before the time is used. What has changed in memory gives way to any other.
+    #[inline]
+    pub(super) fn keep_voucher(&self, time: Time, voucher: Voucher) {
+        if let Some(Vouched(new)) = voucher.beside(time).filter(|_| time != Time::ZERO) {
+            let replaces = |kept| (new > kept || !Vouched(kept).is_intact()).then_some(new);
+            _ = self.vouched.fetch_update(Release, Acquire, replaces);
+        }
     }
 
     pub(super) fn note_epoch(&self, epoch: Epoch) {

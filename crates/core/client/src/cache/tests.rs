@@ -201,3 +201,17 @@ fn threads_see_only_true_lines_while_notices_come_and_lines_are_evicted() {
         assert!(readers.map(|reader| reader.join().unwrap()).iter().sum::<u64>() > 0);
     });
 }
+
+#[test]
+fn the_latest_voucher_is_kept_unless_it_has_changed() {
+    let (cache, at) = (Cache::new(1, 0), Time::of_stamp);
+    let latest = || (0..10).map(at).rfind(|&time| cache.voucher_for(time).covers(time));
+    for (told, vouched) in [(5, 5), (3, 3), (9, 8)] {
+        cache.keep_voucher(at(told), Voucher::of(at(vouched)));
+    }
+    assert_eq!(latest(), Some(at(5)));
+    cache.vouched.fetch_xor(1 << 50, Relaxed);
+    assert_eq!(latest(), Some(Time::ZERO));
+    cache.keep_voucher(at(6), Voucher::of(at(6)));
+    assert_eq!(latest(), Some(at(6)));
+}

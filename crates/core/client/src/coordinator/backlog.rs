@@ -78,11 +78,12 @@ enum Waiting {
 /// How much of the program's data the message carries, if that is enough to matter.
 fn bulk_bytes(message: &Message) -> usize {
     let bytes = match message {
-        Message::ToHome(_, HomeRequest::Prepare(prepare)) => {
-            let results = prepare.batch.iter().flat_map(|batch| &batch.returns).map(|it| it.result.len());
+        Message::ToHome(_, HomeRequest::Prepare(prepare), _) => {
+            let results =
+                prepare.batch.iter().flat_map(|batch| &batch.returns).map(|it| it.result.peek().len());
             prepare.ops.len_bytes() + results.sum::<usize>()
         }
-        Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { call, .. })) => call.input.len(),
+        Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { call, .. }), _) => call.input.len(),
         _ => 0,
     };
     if bytes < LEAST_PIECE_BYTES { 0 } else { bytes }
@@ -91,7 +92,10 @@ fn bulk_bytes(message: &Message) -> usize {
 /// Beats and stamps, the question whether a leader is still there, and the word that lets a late prepare in. None depends on an earlier
 /// message, and each is worth less the later it comes.
 fn is_sign_of_life(message: &Message) -> bool {
-    matches!(message, Message::ToRoot(_) | Message::WhoLeads(_) | Message::ToHome(_, HomeRequest::Echo(..)))
+    matches!(
+        message,
+        Message::ToRoot(_) | Message::WhoLeads(_) | Message::ToHome(_, HomeRequest::Echo(..), _)
+    )
 }
 
 impl Backlog {
@@ -196,7 +200,7 @@ impl Backlog {
     /// Only the wait until the last receipt counts, and none at a node that has fallen silent. That is no fault of this program's link.
     pub fn held_up(&self, now: Now) -> Option<Duration> {
         let since = |waiting: &Waiting| match waiting {
-            Waiting::Whole(Message::ToHome(_, HomeRequest::Read(..) | HomeRequest::Prepare(_)), since) => {
+            Waiting::Whole(Message::ToHome(_, HomeRequest::Read(..) | HomeRequest::Prepare(_), _), since) => {
                 Some(*since)
             }
             _ => None,

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use holdfast_wire::ids::{Epoch, HomeId, NodeId};
 use holdfast_wire::message::{HomeRequest, Message};
 use holdfast_wire::time::Reading;
+use holdfast_wire::voucher::Voucher;
 
 use super::clock::Clock;
 use super::outbox::Outbox;
@@ -77,7 +78,7 @@ impl Owed {
             && stamper.is_spared_since(first_ask, clock)
         {
             self.0.pop_front();
-            outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, Some(epoch))));
+            outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, Some(epoch)), Voucher::NONE));
         }
     }
 }

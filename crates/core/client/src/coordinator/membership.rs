@@ -57,8 +57,8 @@ pub struct Membership {
     in_touch_at: Now,
     /// A try that began before this was open through a silence that is long enough for a fence.
     stale_before: Now,
-    /// The clocks of those who confirmed the last stamp, and when that was asked for.
-    compared: (Vec<(NodeId, Reading)>, Now),
+    /// The clocks of those who confirmed the last stamp, when that was asked for, and when it came.
+    compared: (Vec<(NodeId, Reading)>, Now, Now),
     /// It has ended `last_epoch` itself, and the root may not know.
     has_resigned: bool,
     /// How many nodes it has asked in its search.
@@ -89,7 +89,7 @@ impl Membership {
             heard_any_node_at: now,
             in_touch_at: now,
             stale_before: Now::ZERO,
-            compared: (Vec::new(), now),
+            compared: (Vec::new(), now, now),
             has_resigned: false,
             searched: 0,
             shared,
@@ -156,17 +156,22 @@ impl Membership {
     /// Like [`Membership::note_touch`], for a silence through which this process's clock stood still. Any two stamps were confirmed by
     /// some of the same nodes, whose clocks have then gained on it. Counting from the earlier ask, no slow message can look like that.
     pub fn compare_clocks(&mut self, readings: Vec<(NodeId, Reading)>, asked_at: Now, clock: &Clock) -> bool {
-        let (earlier, since) = std::mem::replace(&mut self.compared, (readings, asked_at));
+        let (earlier, since, came_at) =
+            std::mem::replace(&mut self.compared, (readings, asked_at, clock.now()));
         let most = clock.since(since) * 3 / 2 + self.fence_after + clock.timers().outage;
         let gone_by = self.compared.0.iter().filter_map(|&(node, reading)| {
             earlier.iter().find(|it| it.0 == node && it.1 <= reading).map(|it| reading.since(it.1))
         });
         // One node's clock may have jumped.
-        let is_long = gone_by.min().is_some_and(|least| least > most) && !self.purpose.is_restore();
-        if is_long {
-            self.stale_before = clock.now();
-        }
-        is_long
+        let stale_before = match gone_by.min() {
+            _ if self.purpose.is_restore() || earlier.is_empty() => return false,
+            Some(least) if least <= most => return false,
+            Some(_) => clock.now(),
+            // Those machines have rebooted or been replaced, so nobody can tell for how long the tries from before have been open.
+            None => came_at,
+        };
+        self.stale_before = self.stale_before.max(stale_before);
+        true
     }
 
     pub fn is_stale(&self, began: Now) -> bool {

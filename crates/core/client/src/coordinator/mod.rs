@@ -56,6 +56,7 @@ use holdfast_wire::message::{
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::time::{Now, Reading};
 use holdfast_wire::view::{View, ViewUpdate};
+use holdfast_wire::voucher::Voucher;
 use rustc_hash::FxBuildHasher;
 
 use self::admission::Admission;
@@ -205,7 +206,10 @@ impl<T> Coordinator<T> {
         self.membership.hear_any_node(&self.clock);
         let is_home = |home: HomeId| (home as usize) < self.view().homes.len();
         match message {
-            Message::FromHome(home, reply) if is_home(home) => self.handle_home(from, home, reply),
+            Message::FromHome(home, reply, voucher) if is_home(home) => {
+                self.shared.cache.keep_voucher(reply.latest_time(), voucher);
+                self.handle_home(from, home, reply)
+            }
             Message::FromRoot(reply) => self.handle_root(from, reply),
             Message::Leads(GroupId::Home(home), term, reading) if is_home(home) => {
                 self.router.handle_leads(from, home, term, reading, &self.stamper, &mut self.clock);
@@ -622,7 +626,10 @@ impl<T> Coordinator<T> {
         }
         match self.membership.epoch_if_root_is_heard(&self.clock) {
             Some(_) => self.owed.add(node, home, reading, &mut self.stamper),
-            None => self.router.outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, None))),
+            None => self
+                .router
+                .outbox
+                .send(node, Message::ToHome(home, HomeRequest::Echo(reading, None), Voucher::NONE)),
         }
     }
 
@@ -654,6 +661,9 @@ impl<T> Coordinator<T> {
     fn handle_root(&mut self, from: NodeId, reply: RootReply) {
         match reply {
             RootReply::Stamp { ask, mandate, grant } => {
+                if let Some(grant) = &grant {
+                    self.shared.cache.keep_voucher(grant.stamp.time(), grant.voucher);
+                }
                 if let Some(answer) = self.stamper.handle_reply(from, ask, mandate, grant) {
                     self.handle_stamp(answer);
                 }
@@ -664,7 +674,8 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.handle_joined(epoch);
             }
-            RootReply::Beaten { latest, view, usual_delay } => {
+            RootReply::Beaten { latest, voucher, view, usual_delay } => {
+                self.shared.cache.keep_voucher(latest.time(), voucher);
                 self.note_touch();
                 self.lateness.usual = usual_delay;
                 self.membership.follow_root(Some(from), &self.clock);

@@ -66,6 +66,12 @@ fn who_leads(home: HomeId) -> Message {
     Message::WhoLeads(GroupId::Home(home))
 }
 
+#[inline]
+fn to_home(home: HomeId, request: HomeRequest, shared: &Shared) -> Message {
+    let voucher = shared.cache.voucher_for(request.followed_time());
+    Message::ToHome(home, request, voucher)
+}
+
 impl Router {
     pub fn new(view: View, outbox: Outbox, shared: Arc<Shared>) -> Router {
         let routes = view.homes.iter().map(|_| Route::default()).collect();
@@ -112,7 +118,7 @@ impl Router {
             route.ask_reading_at = clock.now() + READING_INTERVAL;
             self.outbox.send(leader, who_leads(home));
         }
-        self.outbox.send(leader, Message::ToHome(home, request));
+        self.outbox.send(leader, to_home(home, request, &self.shared));
         Some(route.generation)
     }
 
@@ -283,7 +289,7 @@ impl Router {
             let recent =
                 route.decisions.iter().filter(|(.., at)| clock.now() < *at + keep_decisions_for(clock));
             for &(key, decision, _) in recent {
-                self.outbox.send(leader, Message::ToHome(home, HomeRequest::Decide(key, decision)));
+                self.outbox.send(leader, to_home(home, HomeRequest::Decide(key, decision), &self.shared));
             }
         }
         clock.sweep_now();

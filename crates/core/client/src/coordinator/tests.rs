@@ -87,6 +87,7 @@ impl World {
                 self.readers = beat.readers;
                 self.stamps += 1;
                 Message::FromRoot(RootReply::Beaten {
+                    voucher: Default::default(),
                     usual_delay: None,
                     latest: forged_promise(Time::of_stamp(self.stamps)),
                     view,
@@ -98,6 +99,7 @@ impl World {
                 let lease =
                     Lease { since: Time::ZERO, until: forged_promise(Time::of_stamp(self.stamps + 1000)) };
                 let grant = Grant {
+                    voucher: Default::default(),
                     stamp,
                     lease,
                     voters: [(0, Some(Default::default()))][..].into(),
@@ -109,25 +111,25 @@ impl World {
                 };
                 Message::FromRoot(RootReply::Stamp { ask, mandate: Default::default(), grant: Some(grant) })
             }
-            Message::WhoLeads(GroupId::Home(home)) | Message::ToHome(home, _)
+            Message::WhoLeads(GroupId::Home(home)) | Message::ToHome(home, _, _)
                 if self.silent_home == Some(home) =>
             {
                 return None;
             }
             Message::WhoLeads(group) => Message::Leads(group, 1, Default::default()),
-            Message::ToHome(home, HomeRequest::Prepare(prepare)) => {
+            Message::ToHome(home, HomeRequest::Prepare(prepare), _) => {
                 self.prepares.push(prepare.clone());
                 let yes = Vote::Yes(prepare.after.next().filter(|_| self.votes)?);
-                Message::FromHome(home, HomeReply::Vote(prepare.key, yes))
+                Message::from_home(home, HomeReply::Vote(prepare.key, yes))
             }
-            Message::ToHome(0, HomeRequest::Acknowledge(acks)) => {
+            Message::ToHome(0, HomeRequest::Acknowledge(acks), _) => {
                 self.expired.insert_all(&acks.expired);
                 return None;
             }
-            Message::ToHome(home, HomeRequest::Read(request, read)) => {
+            Message::ToHome(home, HomeRequest::Read(request, read), _) => {
                 let bytes = vec![0; read.extents[0].len.into()].into();
                 let span = Span { from: Time::ZERO, until: forged_promise(Time::of_stamp(self.stamps)) };
-                Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor: None, extras: None })
+                Message::from_home(home, HomeReply::Data { request, bytes, span, cursor: None, extras: None })
             }
             _ => return None,
         })

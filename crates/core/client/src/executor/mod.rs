@@ -36,6 +36,7 @@ use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
+use holdfast_wire::kept::Kept;
 use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
 use holdfast_wire::space::{Lines, MAX_SPACE_BYTES};
 use holdfast_wire::time::{Now, Time};
@@ -548,7 +549,7 @@ impl Executor {
         }
         self.open.result_bytes += result.len();
         self.open.tickets.push(ticket);
-        self.open.returns.push(Return { call: id, succeeded, result });
+        self.open.returns.push(Return { call: id, succeeded, result: Kept::new(result) });
         self.follow_hints();
     }
 

@@ -11,6 +11,7 @@ use std::collections::btree_map::Entry;
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::Epoch;
+use holdfast_wire::kept::Kept;
 use holdfast_wire::message::Return;
 use holdfast_wire::serials::Serials;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ use super::outcomes::{Bounds, STEPS_TO_FORGET, Weight};
 const RECORD_BYTES: usize = 32;
 
 /// How a call ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Record {
     /// A batch has committed with the run of the call that has this tag.
     Returned {
@@ -33,7 +34,7 @@ pub enum Record {
 }
 
 /// Why a call never commits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Closure {
     /// It is to run in its caller's process.
     Declined,
@@ -53,7 +54,7 @@ pub enum Known<'a> {
 struct Account {
     acknowledged: Serials,
     /// By serial. None of these is acknowledged.
-    records: BTreeMap<u64, Record>,
+    records: BTreeMap<u64, Kept<Record>>,
     steps_since_end: u32,
 }
 
@@ -90,7 +91,7 @@ impl CallLedger {
         if account.acknowledged.contains(serial) && !planted(Bug::CallForgottenWithItsRecord) {
             return Some(Known::Acknowledged);
         }
-        account.records.get(&serial).map(Known::Record)
+        account.records.get(&serial).map(|record| Known::Record(record.get()))
     }
 
     pub fn has_account(&self, epoch: Epoch) -> bool {
@@ -105,7 +106,11 @@ impl CallLedger {
     }
 
     pub fn commit(&mut self, Return { call, succeeded, result }: Return) {
-        self.record(call.id.epoch, call.id.serial, Record::Returned { tag: call.tag, succeeded, result });
+        self.record(
+            call.id.epoch,
+            call.id.serial,
+            Record::Returned { tag: call.tag, succeeded, result: result.get().clone() },
+        );
     }
 
     pub fn close(&mut self, epoch: Epoch, serial: u64, closure: Closure) {
@@ -118,7 +123,7 @@ impl CallLedger {
         if !account.acknowledged.contains(serial)
             && let Entry::Vacant(place) = account.records.entry(serial)
         {
-            self.record_bytes += place.insert(record).bytes();
+            self.record_bytes += place.insert(Kept::new(record)).peek().bytes();
         }
     }
 
@@ -127,7 +132,8 @@ impl CallLedger {
         acknowledged.insert_all(ended);
         let mut kept = records.split_off(&acknowledged.bound());
         kept.extend(acknowledged.gaps().iter().filter_map(|serial| records.remove_entry(serial)));
-        self.record_bytes -= std::mem::replace(records, kept).values().map(Record::bytes).sum::<usize>();
+        self.record_bytes -=
+            std::mem::replace(records, kept).values().map(|it| it.peek().bytes()).sum::<usize>();
     }
 
     pub fn has_acknowledged(&self, epoch: Epoch, ended: &Serials) -> bool {
@@ -148,7 +154,7 @@ impl CallLedger {
                 return true;
             }
             let count = account.records.len();
-            account.records.retain(|_, record| matches!(record, Record::Returned { .. }));
+            account.records.retain(|_, record| matches!(record.get(), Record::Returned { .. }));
             self.record_bytes -= (count - account.records.len()) * RECORD_BYTES;
             let is_spent = account.records.is_empty() && account.acknowledged.gaps().is_empty();
             if is_spent {
@@ -173,11 +179,31 @@ mod tests {
 
     fn commit(ledger: &mut CallLedger, epoch: Epoch, serial: u64) {
         let call = CallId { id: TryId { epoch, witness: 0, serial }, tag: 7 };
-        ledger.commit(Return { call, succeeded: true, result: Bytes::from_static(b"result") });
+        ledger.commit(Return { call, succeeded: true, result: Kept::new(Bytes::from_static(b"result")) });
     }
 
     fn has_record(ledger: &CallLedger, epoch: Epoch, serial: u64) -> bool {
         matches!(ledger.find(epoch, serial), Some(Known::Record(_)))
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn a_result_that_has_changed_in_memory_is_not_told() {
+        let mut ledger = CallLedger::default();
+        commit(&mut ledger, 1, 0);
+        ledger.account(1).records.get_mut(&0).unwrap().spoil(|record| {
+            *record = Record::Returned { tag: 7, succeeded: true, result: Bytes::from_static(b"sesult") }
+        });
+        ledger.find(1, 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn nor_is_one_recorded_that_has_changed_while_its_batch_was_prepared() {
+        let mut result = Kept::new(Bytes::from_static(b"result"));
+        result.spoil(|result| *result = Bytes::from_static(b"sesult"));
+        let call = CallId { id: TryId { epoch: 1, witness: 0, serial: 0 }, tag: 7 };
+        CallLedger::default().commit(Return { call, succeeded: true, result });
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::Evidence;
 use holdfast_wire::ids::{Epoch, HomeId, Salt, Tag, TryKey};
+use holdfast_wire::kept::Kept;
 use holdfast_wire::message::{Acks, Mark, Participant, Participants, Settled, Witness, decode, encode};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::serials::Serials;
@@ -55,15 +56,18 @@ impl std::ops::Add for Weight {
 struct Ledger {
     /// [`Acks::ended`]. No other try is ever forgotten.
     acknowledged: Serials,
-    forgotten: Serials,
+    forgotten: Kept<Serials>,
     /// One bit for each serial that is not forgotten, in blocks. No block is all zeros.
-    committed: BTreeMap<u64, [u64; 8]>,
+    committed: BTreeMap<u64, Kept<[u64; 8]>>,
     /// Of the commits that are not acknowledged, by serial. A [copy](holdfast_wire::copies) may be in doubt about the same id.
-    tags: BTreeMap<u64, (Tag, Salt)>,
+    tags: BTreeMap<u64, Kept<(Tag, Salt)>>,
     /// Somebody has been told that they did not commit, so no try may be prepared under them.
     closed: BTreeSet<u64>,
     steps_since_end: u32,
 }
+
+/// A [`Ledger`], encoded.
+type Packed = Kept<Box<[u8]>>;
 
 fn bit(serial: u64) -> (u64, usize, u64) {
     (serial / BLOCK_BITS, (serial % BLOCK_BITS / 64) as usize, 1 << (serial % 64))
@@ -72,29 +76,29 @@ fn bit(serial: u64) -> (u64, usize, u64) {
 impl Ledger {
     fn has_committed(&self, serial: u64) -> bool {
         let (block, word, mask) = bit(serial);
-        self.committed.get(&block).is_some_and(|block| block[word] & mask != 0)
+        self.committed.get(&block).is_some_and(|block| block.get()[word] & mask != 0)
     }
 
     fn commit(&mut self, serial: u64) {
-        if !self.forgotten.contains(serial) {
+        if !self.forgotten.peek().contains(serial) {
             let (block, word, mask) = bit(serial);
-            self.committed.entry(block).or_default()[word] |= mask;
+            self.committed.entry(block).or_default().change(|block| block[word] |= mask);
         }
     }
 
     fn forget(&mut self, serials: &Serials) {
-        self.forgotten.insert_all(serials);
-        let gaps = self.forgotten.gaps().iter().copied();
-        let bound = self.forgotten.bound();
+        self.forgotten.change(|forgotten| forgotten.insert_all(serials));
+        let gaps = self.forgotten.peek().gaps().iter().copied();
+        let bound = self.forgotten.peek().bound();
         let rest_of_block = bound..bound.saturating_add(BLOCK_BITS - bound % BLOCK_BITS);
         let kept: Vec<u64> = gaps.chain(rest_of_block).filter(|&serial| self.has_committed(serial)).collect();
         self.committed = self.committed.split_off(&(bound / BLOCK_BITS + 1));
         kept.into_iter().for_each(|serial| self.commit(serial));
-        self.closed.retain(|&serial| !self.forgotten.contains(serial));
+        self.closed.retain(|&serial| !self.forgotten.peek().contains(serial));
     }
 
     fn outcome(&self, serial: u64) -> Option<Outcome> {
-        if self.forgotten.contains(serial) {
+        if self.forgotten.get().contains(serial) {
             Some(Outcome::Forgotten)
         } else if self.has_committed(serial) {
             Some(Outcome::Committed)
@@ -105,17 +109,17 @@ impl Ledger {
 
     /// Whether it knows of a try that may be in doubt. If not once its day is over, it is spent.
     fn has_doubts(&self) -> bool {
-        !(self.committed.is_empty() && self.closed.is_empty() && self.forgotten.gaps().is_empty())
+        !(self.committed.is_empty() && self.closed.is_empty() && self.forgotten.get().gaps().is_empty())
     }
 
-    fn pack(&self) -> Box<[u8]> {
+    fn pack(&self) -> Packed {
         let mut packed = Vec::new();
         encode(self, &mut packed);
-        packed[..].into()
+        Kept::new(packed[..].into())
     }
 
-    fn unpack(packed: &[u8]) -> Ledger {
-        decode(packed).expect("it was encoded here").0
+    fn unpack(packed: &Packed) -> Ledger {
+        decode(packed.get()).expect("it was encoded here").0
     }
 }
 
@@ -124,7 +128,7 @@ impl Ledger {
 /// None may ever be dropped. A program that is cut off may still ask about a try that never got here, and only the bound tells
 /// that one from its forgotten commits. So they are packed, in two or three bytes each.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Bounds(BTreeMap<u64, Vec<u8>>);
+pub struct Bounds(BTreeMap<u64, Kept<Vec<u8>>>);
 
 impl Bounds {
     /// As if every block were full.
@@ -138,7 +142,10 @@ impl Bounds {
     }
 
     fn unpack(&self, block: u64) -> BTreeMap<u8, u64> {
-        self.0.get(&block).map(|packed| decode(packed).expect("it was encoded here").0).unwrap_or_default()
+        self.0
+            .get(&block)
+            .map(|packed| decode(packed.get()).expect("it was encoded here").0)
+            .unwrap_or_default()
     }
 
     pub fn get(&self, epoch: Epoch) -> u64 {
@@ -153,7 +160,7 @@ impl Bounds {
         let mut packed = Vec::new();
         encode(&bounds, &mut packed);
         packed.shrink_to_fit();
-        self.0.insert(block, packed);
+        self.0.insert(block, Kept::new(packed));
     }
 }
 
@@ -161,14 +168,14 @@ impl Bounds {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Salts {
     /// By epoch and block, each with its place in the block, in order. None is empty.
-    blocks: BTreeMap<(Epoch, u64), Vec<(u16, Salt)>>,
+    blocks: BTreeMap<(Epoch, u64), Vec<Kept<(u16, Salt)>>>,
     count: usize,
 }
 
 impl Salts {
     /// A list has up to twice the room that it needs.
     fn weight(&self) -> Weight {
-        Weight::of(self.blocks.len(), 100, 12) + Weight::of(self.count, 20, 10)
+        Weight::of(self.blocks.len(), 100, 12) + Weight::of(self.count, 32, 10)
     }
 
     fn locate(epoch: Epoch, serial: u64) -> ((Epoch, u64), u16) {
@@ -178,14 +185,14 @@ impl Salts {
     fn get(&self, epoch: Epoch, serial: u64) -> Option<Salt> {
         let (block, place) = Salts::locate(epoch, serial);
         let block = self.blocks.get(&block)?;
-        block.binary_search_by_key(&place, |&(place, _)| place).ok().map(|at| block[at].1)
+        block.binary_search_by_key(&place, |it| it.get().0).ok().map(|at| block[at].get().1)
     }
 
     fn insert(&mut self, epoch: Epoch, serial: u64, salt: Salt) {
         let (block, place) = Salts::locate(epoch, serial);
         let block = self.blocks.entry(block).or_default();
-        if let Err(at) = block.binary_search_by_key(&place, |&(place, _)| place) {
-            block.insert(at, (place, salt));
+        if let Err(at) = block.binary_search_by_key(&place, |it| it.peek().0) {
+            block.insert(at, Kept::new((place, salt)));
             self.count += 1;
         }
     }
@@ -194,7 +201,7 @@ impl Salts {
         let mut emptied = Vec::new();
         for (&key, block) in self.blocks.range_mut((epoch, 0)..=(epoch, forgotten.bound() / BLOCK_BITS)) {
             self.count -= block.len();
-            block.retain(|&(place, _)| !forgotten.contains(key.1 * BLOCK_BITS + u64::from(place)));
+            block.retain(|it| !forgotten.contains(key.1 * BLOCK_BITS + u64::from(it.get().0)));
             block.shrink_to_fit();
             self.count += block.len();
             emptied.extend(block.is_empty().then_some(key));
@@ -209,9 +216,9 @@ impl Salts {
 pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
     /// Those of ended epochs whose day is not over, each with its steps. They are seldom asked about, and a tenth as large encoded.
-    resting: BTreeMap<Epoch, (u32, Box<[u8]>)>,
+    resting: BTreeMap<Epoch, (u32, Packed)>,
     /// Those whose day is over, but which have tries in doubt. A crash leaves one for good, so they are kept encoded.
-    dormant: BTreeMap<Epoch, Box<[u8]>>,
+    dormant: BTreeMap<Epoch, Packed>,
     spent: Bounds,
     /// Apart from the ledgers, since there may be too many to unpack for each question.
     salts: Salts,
@@ -240,6 +247,7 @@ impl Ledgers {
             .blocks
             .values()
             .flatten()
+            .map(Kept::peek)
             .map(|&(place, salt)| u64::from_le_bytes(salt.0) ^ u64::from(place));
         hash_of(&(
             &self.by_epoch,
@@ -276,7 +284,7 @@ impl Ledgers {
                 return Ledger::unpack(&packed);
             }
             let forgotten = Serials::below(self.spent.get(epoch));
-            Ledger { acknowledged: forgotten.clone(), forgotten, ..Ledger::default() }
+            Ledger { acknowledged: forgotten.clone(), forgotten: Kept::new(forgotten), ..Ledger::default() }
         })
     }
 
@@ -287,15 +295,16 @@ impl Ledgers {
     pub fn keep_evidence(&mut self, key: TryKey, Witness { serial, salt, is_named }: Witness) {
         let ledger = self.ledger(key.epoch);
         if !ledger.acknowledged.contains(serial) {
-            ledger.tags.insert(serial, (key.tag, salt));
+            ledger.tags.insert(serial, Kept::new((key.tag, salt)));
         }
-        if is_named && !ledger.forgotten.contains(serial) {
+        if is_named && !ledger.forgotten.peek().contains(serial) {
             self.salts.insert(key.epoch, serial, salt);
         }
     }
 
     pub fn evidence(&self, epoch: Epoch, serial: u64) -> Evidence {
-        let (tag, salt) = self.find(epoch).and_then(|ledger| ledger.tags.get(&serial).copied()).unzip();
+        let (tag, salt) =
+            self.find(epoch).and_then(|ledger| ledger.tags.get(&serial).map(|it| *it.get())).unzip();
         Evidence { tag, salt: salt.or_else(|| self.salts.get(epoch, serial)) }
     }
 
@@ -306,14 +315,15 @@ impl Ledgers {
     pub fn acknowledge(&mut self, acks: &Acks) {
         let ledger = self.ledger(acks.epoch);
         let before = ledger.acknowledged.clone();
-        let doubted = acks.doubted.iter().filter_map(|&serial| Some((serial, ledger.tags.get(&serial)?.1)));
+        let doubted =
+            acks.doubted.iter().filter_map(|&serial| Some((serial, ledger.tags.get(&serial)?.get().1)));
         let doubted: Vec<(u64, Salt)> = doubted.collect();
         ledger.acknowledged.insert_all(&acks.ended);
         if ledger.acknowledged != before {
             ledger.tags.retain(|&serial, _| !ledger.acknowledged.contains(serial));
             ledger.steps_since_end = ledger.steps_since_end.min(STEPS_TO_FORGET - STEPS_OF_GRACE);
         }
-        let forgets = acks.expired != ledger.forgotten;
+        let forgets = acks.expired != *ledger.forgotten.get();
         if forgets {
             ledger.forget(&acks.expired);
         }
@@ -341,24 +351,26 @@ impl Ledgers {
             ledger.steps_since_end = ledger.steps_since_end.saturating_add(1);
             if ledger.steps_since_end == STEPS_TO_FORGET + 1 {
                 ledger.forget(&ledger.acknowledged.clone());
-                self.salts.forget(epoch, &ledger.forgotten);
+                self.salts.forget(epoch, ledger.forgotten.get());
             }
             if ledger.steps_since_end <= STEPS_TO_FORGET {
                 self.resting.insert(epoch, (ledger.steps_since_end, ledger.pack()));
             } else if ledger.has_doubts() {
                 self.dormant.insert(epoch, ledger.pack());
             } else {
-                self.spent.set(epoch, ledger.forgotten.bound());
+                self.spent.set(epoch, ledger.forgotten.get().bound());
             }
             false
         });
     }
 }
 
+type CommitRecord = Kept<(TryKey, Time, Participants)>;
+
 /// The commits that another participant may still ask about.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commits {
-    recent: Vec<(TryKey, Time, Participants)>,
+    recent: Vec<CommitRecord>,
     /// The first so many of `recent`, by key. Built only when somebody asks, as thousands do after a failover.
     #[serde(skip)]
     index: (usize, FxHashMap<TryKey, Time>),
@@ -369,7 +381,7 @@ pub struct Commits {
 }
 
 impl Commits {
-    pub const RECORD_BYTES: usize = size_of::<(TryKey, Time, Participants)>();
+    pub const RECORD_BYTES: usize = size_of::<CommitRecord>();
 
     pub fn weight(&self) -> Weight {
         Weight::of(self.recent.len() + self.undecided.len(), Commits::RECORD_BYTES as u64, 40)
@@ -383,13 +395,13 @@ impl Commits {
     pub fn record(&mut self, key: TryKey, time: Time, participants: Participants) {
         let is_shared = participants.iter().nth(1).is_some();
         if is_shared && !planted(Bug::CommitForgottenEarly) {
-            self.recent.push((key, time, participants));
+            self.recent.push(Kept::new((key, time, participants)));
         }
     }
 
     pub fn time_of(&mut self, key: TryKey) -> Option<Time> {
         let (indexed, index) = &mut self.index;
-        index.extend(self.recent[*indexed..].iter().map(|&(key, time, _)| (key, time)));
+        index.extend(self.recent[*indexed..].iter().map(Kept::get).map(|&(key, time, _)| (key, time)));
         *indexed = self.recent.len();
         index.get(&key).copied()
     }
@@ -406,7 +418,7 @@ impl Commits {
     /// For each home, how many of the commits before `time` wait for its mark. One that it has named as undecided does not count.
     pub fn held_back(&self, time: Time) -> BTreeMap<HomeId, usize> {
         let mut counts = BTreeMap::new();
-        for (_, committed_at, homes) in self.recent.iter().filter(|record| record.1 < time) {
+        for (_, committed_at, homes) in self.recent.iter().map(Kept::peek).filter(|record| record.1 < time) {
             for to in homes.iter().filter(|to| *committed_at >= self.settled_below(to.home)) {
                 *counts.entry(to.home).or_default() += 1;
             }
@@ -415,7 +427,7 @@ impl Commits {
     }
 
     pub fn has_participant(&self, is_it: impl Fn(Participant) -> bool) -> bool {
-        self.recent.iter().any(|(.., homes)| homes.iter().any(&is_it))
+        self.recent.iter().map(Kept::peek).any(|(.., homes)| homes.iter().any(&is_it))
     }
 
     pub fn would_forget(&self, settled: &Settled) -> bool {
@@ -425,7 +437,7 @@ impl Commits {
         let is_past = |time: Time, homes: &Participants| {
             time < settled.below && homes.iter().all(|to| time < mark(to.home))
         };
-        self.recent.iter().any(|(_, time, homes)| is_past(*time, homes))
+        self.recent.iter().map(Kept::peek).any(|(_, time, homes)| is_past(*time, homes))
     }
 
     pub fn forget(&mut self, settled: &Settled, homes: u32) {
@@ -459,7 +471,11 @@ impl Commits {
 
     fn drop_settled(&mut self) {
         let mut recent = std::mem::take(&mut self.recent);
-        recent.retain(|(key, time, homes)| homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time)));
+        let is_needed = |(key, time, homes): &(TryKey, Time, Participants)| {
+            homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time))
+        };
+        // Only one that is about to go is checked.
+        recent.retain(|record| is_needed(record.peek()) || is_needed(record.get()));
         recent.shrink_to(4 * recent.len() + LEAST_RECORDS);
         self.recent = recent;
         self.index = Default::default();
@@ -488,6 +504,53 @@ mod tests {
         ledgers.close(2, 7);
         assert_eq!(ledgers.outcome(2, 7), Some(Outcome::Forgotten));
         assert_eq!(ledgers.outcome(1, 0), None, "the older epoch is still live");
+    }
+
+    #[test]
+    fn an_outcome_that_has_changed_in_memory_is_not_told() {
+        let flip = |packed: &mut Packed| packed.spoil(|bytes| bytes[6] ^= 1);
+        // How many steps after its epoch has ended, and what goes wrong then.
+        type Spoiler<'a> = &'a dyn Fn(&mut Ledgers);
+        let cases: [(u32, Spoiler); 6] = [
+            (0, &|it| it.ledger(1).committed.values_mut().for_each(|it| it.spoil(|block| block[0] ^= 2))),
+            (0, &|it| it.ledger(1).forgotten.spoil(|it| *it = Serials::default())),
+            (0, &|it| it.ledger(1).tags.values_mut().for_each(|it| it.spoil(|(tag, _)| *tag ^= 1))),
+            (0, &|it| it.salts.blocks.values_mut().flatten().for_each(|it| it.spoil(|it| it.1.0[0] ^= 1))),
+            (1, &|it| flip(&mut it.resting.get_mut(&1).unwrap().1)),
+            (STEPS_TO_FORGET + 1, &|it| flip(it.dormant.get_mut(&1).unwrap())),
+        ];
+        for (steps, spoil) in cases {
+            let mut ledgers = Ledgers::default();
+            for serial in [0, 1] {
+                ledgers.commit(1, serial);
+                ledgers.keep_evidence(TryKey { epoch: 1, order: serial, tag: 7 }, witness(serial, true));
+            }
+            acknowledge_first(&mut ledgers, 1);
+            (0..steps).for_each(|_| ledgers.age(&[], 2));
+            let ask = |it: &Ledgers| _ = [0, 1].map(|serial| (it.outcome(1, serial), it.evidence(1, serial)));
+            ask(&ledgers);
+            spoil(&mut ledgers);
+            let message = std::panic::catch_unwind(|| ask(&ledgers)).expect_err("it was told");
+            assert!(message.downcast_ref::<&str>().is_some_and(|it| it.contains("has changed in memory")));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn nor_is_the_bound_of_a_spent_ledger() {
+        let mut bounds = Bounds::default();
+        bounds.set(1, 5);
+        bounds.0.values_mut().for_each(|packed| packed.spoil(|bytes| bytes[2] ^= 1));
+        bounds.get(1);
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn nor_is_a_commit_denied_to_another_participant() {
+        let (mut commits, key) = (Commits::default(), TryKey { epoch: 1, order: 1, tag: 7 });
+        commits.record(key, Time(50), [0, 1].map(|home| Participant { home, term: 1 }).into_iter().collect());
+        commits.recent[0].spoil(|(key, ..)| key.order ^= 2);
+        commits.time_of(key);
     }
 
     fn witness(serial: u64, is_named: bool) -> Witness {
@@ -584,7 +647,7 @@ mod tests {
             doubted: [].into(),
         });
         pass_a_day(&mut ledgers, 2);
-        assert!(ledgers.by_epoch.is_empty() && ledgers.dormant[&1].len() < 32 + 13);
+        assert!(ledgers.by_epoch.is_empty() && ledgers.dormant[&1].get().len() < 32 + 13);
         let answers =
             |ledgers: &Ledgers| ([3, 4, 5].map(|it| ledgers.outcome(1, it)), ledgers.evidence(1, 4).tag);
         let [yes, no, forgotten] = [Outcome::Committed, Outcome::Aborted, Outcome::Forgotten].map(Some);
@@ -652,7 +715,8 @@ mod tests {
             let mut commits = Commits::default();
             let homes = Participants::from_iter([0, 1].map(|home| Participant { home, term: 1 }));
             (1..=6).for_each(|nth| commits.record(key(10 * nth), Time(10 * nth), homes.clone()));
-            let kept = |commits: &Commits| Vec::from_iter(commits.recent.iter().map(|record| record.0.order));
+            let kept =
+                |commits: &Commits| Vec::from_iter(commits.recent.iter().map(|record| record.get().0.order));
             commits.forget(&Settled { below: Time(99), stragglers: vec![(1, Time(10))] }, 2);
             commits.forget_with(&marks[first]);
             commits.forget_with(&marks[second]);

@@ -119,7 +119,7 @@ impl Yes {
 
 /// The part of a yes that can be large.
 pub fn payload_bytes(ops: &Ops, returns: &[Return]) -> usize {
-    ops.packed().len() + returns.iter().map(|returned| returned.result.len()).sum::<usize>()
+    ops.packed().len() + returns.iter().map(|returned| returned.result.peek().len()).sum::<usize>()
 }
 
 /// Asks the voters to tell the coordinator when they have flushed a yes.

@@ -10,6 +10,7 @@ use holdfast_wire::lease::Lease;
 use holdfast_wire::message::Grant;
 use holdfast_wire::time::Time;
 use holdfast_wire::view::Change;
+use holdfast_wire::voucher::Voucher;
 
 use super::leases::Leases;
 use super::{Command, State};
@@ -82,6 +83,7 @@ impl Issuer {
         assert!(stamp.time() > above, "a stamp is above what its asker has seen");
         Some(Grant {
             stamp,
+            voucher: Voucher::of(stamp.time()),
             lease: self.lease(state),
             voters: leadership.voters.to_vec(),
             view_version: state.view.version,
@@ -134,7 +136,7 @@ impl Issuer {
         time.stamp_count() <= state.ceiling_count()
     }
 
-    /// Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.
+    /// Only a false voucher puts a home's clock ahead. New stamps must not miss what commits there.
     pub fn catch_up_with(&mut self, settled_below: Time, state: &State) {
         if settled_below.stamp_count() > self.latest().stamp_count() {
             self.start = self.start.max(settled_below.stamp_count());

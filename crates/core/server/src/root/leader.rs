@@ -11,6 +11,7 @@ use holdfast_wire::ids::{GroupId, NodeId, Peer};
 use holdfast_wire::message::{Beat, Gathered, Led, Message, Pulse, Report, RootReply, RootRequest};
 use holdfast_wire::view::Change;
 use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::voucher::Voucher;
 
 use super::balance::Balancer;
 use super::census::Census;
@@ -100,6 +101,7 @@ impl Leader {
                 self.handle_beat(beat, state, cx);
                 Some(RootReply::Beaten {
                     latest: self.issuer.promised(state),
+                    voucher: Voucher::of(self.issuer.promised(state).time()),
                     view,
                     usual_delay: self.members.usual_delay,
                 })
@@ -146,6 +148,7 @@ impl Leader {
         if !state.view.admits(purpose) || !has_room {
             return Some(RootReply::Beaten {
                 latest: self.issuer.promised(state),
+                voucher: Voucher::of(self.issuer.promised(state).time()),
                 view: state.update_after(view_version),
                 usual_delay: None,
             });

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::ceiling::Promised;
 use crate::channel::Segment;
 use crate::ids::{Age, Epoch, Tag, Term, TryId};
+use crate::kept::Kept;
 use crate::lease::Lease;
 use crate::serials::Serials;
 use crate::space::{Lines, OFFSET_LIMIT};
@@ -159,7 +160,7 @@ pub struct Return {
     /// False for a run that failed or was cancelled, and wrote nothing.
     pub succeeded: bool,
     /// The output, or the failure. Only the library knows what the bytes mean.
-    pub result: Bytes,
+    pub result: Kept<Bytes>,
 }
 
 /// What a batch's prepare has besides that of an ordinary try.
@@ -212,6 +213,14 @@ pub enum FromExecutor {
     Close(SessionId),
 }
 
+impl FromExecutor {
+    pub(super) fn followed_time(&self) -> Time {
+        let FromExecutor::Orders(_, orders) = self else { return Time::ZERO };
+        let time_of = |order: &Order| if let Order::Sync { at, .. } = order { *at } else { Time::ZERO };
+        orders.items().iter().map(time_of).max().unwrap_or_default()
+    }
+}
+
 /// From a home's leader to an executor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToExecutor {
@@ -226,6 +235,18 @@ pub enum ToExecutor {
     Events(SessionId, Segment<Event>),
     /// The sender has no such session with this connection, and never will.
     Closed(SessionId),
+}
+
+impl ToExecutor {
+    pub(super) fn latest_time(&self) -> Time {
+        let ToExecutor::Events(_, events) = self else { return Time::ZERO };
+        let time_of = |event: &Event| match event {
+            Event::Lines { since, .. } => *since,
+            Event::Synced { until, .. } => until.time(),
+            _ => Time::ZERO,
+        };
+        events.items().iter().map(time_of).max().unwrap_or_default()
+    }
 }
 
 /// What an executor asks of a home, in order.

@@ -16,6 +16,7 @@ use crate::view::census::Holdings;
 use crate::view::orders::Order;
 use crate::view::restores::Purpose;
 use crate::view::{View, ViewUpdate};
+use crate::voucher::Voucher;
 
 /// How often compute nodes send a [`Beat`], and nodes a [`Report`]. The time to a fence counts on it.
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -90,6 +91,8 @@ pub enum RootReply {
     Beaten {
         /// The last stamp issued. Every later one is greater.
         latest: Promised,
+        /// For `latest`.
+        voucher: Voucher,
         /// What the receiver's copy of the view lacks.
         view: ViewUpdate,
         /// As in the [`Pulse`].
@@ -120,6 +123,8 @@ pub struct Mandate {
 pub struct Grant {
     /// A time later than that of every commit which had returned when it was asked for.
     pub stamp: Promised,
+    /// For the stamp.
+    pub voucher: Voucher,
     /// How long the asker's epoch is sure to last, in logical time.
     pub lease: Lease,
     /// A majority of these, each as admitted by this entry, must report the leader's term before the grant is believed.

@@ -107,10 +107,16 @@ pub struct Label {
     pub sidestepped: bool,
 }
 
+#[inline]
+fn checksum(encoded: &[u8]) -> [u8; 4] {
+    (xxhash_rust::xxh3::xxh3_64(encoded) as u32).to_le_bytes()
+}
+
 /// What an envelope holds.
 #[derive(Clone, Copy, Debug)]
 pub enum Body<'a> {
-    /// A message that begins its way here, and is encoded straight into the message batch.
+    /// A message that begins its way here, and is encoded straight into the message batch, with a checksum. Each link has
+    /// its own, which says nothing of a gateway's memory.
     Message(&'a Message),
     /// A message that is only passing through, and is never decoded on the way.
     Sealed(&'a [u8]),
@@ -137,7 +143,11 @@ impl Label {
         self.to.into_iter().for_each(|to| to.write(envelopes));
         let start = envelopes.len();
         match body {
-            Body::Message(message) => encode(message, envelopes),
+            Body::Message(message) => {
+                encode(message, envelopes);
+                let sum = checksum(&envelopes[start..]);
+                envelopes.extend_from_slice(&sum);
+            }
             Body::Sealed(bytes) => envelopes.extend_from_slice(bytes),
         }
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
@@ -186,13 +196,38 @@ pub enum Contents {
 }
 
 impl Contents {
-    /// None if it is malformed, or is itself a message batch.
+    /// None if it is malformed, has changed on its way, or is itself a message batch.
     #[inline]
     pub fn open(body: &[u8]) -> Option<Contents> {
         if body.is_empty() {
             return Some(Contents::LinkDown);
         }
-        let (message, _) = decode(body).ok()?;
+        let (encoded, _) = body.split_last_chunk().filter(|&(encoded, sum)| checksum(encoded) == *sum)?;
+        let (message, _) = decode(encoded).ok()?;
         (!matches!(message, Message::MessageBatch(_))).then_some(Contents::Message(message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copies::Evidence;
+    use crate::message::HomeReply;
+    use crate::outcome::Outcome;
+    use crate::time::Time;
+
+    #[test]
+    fn a_message_that_has_changed_at_a_gateway_is_dropped() {
+        let sent =
+            Message::from_home(0, HomeReply::Outcome(1, Outcome::Committed, Evidence::default(), Time(1)));
+        let mut envelopes = Vec::new();
+        Label::new(Address::of(0), Some(Address::of(1))).write(Body::Message(&sent), &mut envelopes);
+        let (_, body) = read_envelopes(&envelopes).next().unwrap();
+        assert!(matches!(Contents::open(body), Some(Contents::Message(message)) if message == sent));
+        for bit in 0..8 * body.len() {
+            let mut changed = body.to_vec();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            assert!(Contents::open(&changed).is_none());
+        }
     }
 }

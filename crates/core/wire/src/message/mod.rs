@@ -20,6 +20,7 @@ use crate::status::NodeStatus;
 use crate::time::Reading;
 use crate::view::View;
 use crate::view::forcing::Survivor;
+use crate::voucher::Voucher;
 pub use caching::*;
 pub use calls::*;
 pub use control::*;
@@ -39,10 +40,11 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// All that one process can say to another, once they have greeted each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// To a home's leader, from a compute node or from another home's leader.
-    ToHome(HomeId, HomeRequest),
+    /// To a home's leader, from a compute node or from another home's leader. A compute node's is dropped unless its voucher
+    /// covers the [time that the home would follow](HomeRequest::followed_time).
+    ToHome(HomeId, HomeRequest, Voucher),
     /// From a replica of a home, to a compute node.
-    FromHome(HomeId, HomeReply),
+    FromHome(HomeId, HomeReply, Voucher),
     /// To a replica of the root. Only the leader acts on it, unless the request says otherwise.
     ToRoot(RootRequest),
     /// From a replica of the root, or from the relay that speaks for it.
@@ -82,6 +84,21 @@ pub enum Message {
     Piece(Piece),
     /// The piece with this [number](Piece::number) has arrived.
     PieceReceipt(u64),
+}
+
+impl Message {
+    /// A node's request to a home. It needs no voucher.
+    #[inline]
+    pub fn between_homes(to: HomeId, request: HomeRequest) -> Message {
+        Message::ToHome(to, request, Voucher::NONE)
+    }
+
+    /// A reply, with a voucher for the times in it.
+    #[inline]
+    pub fn from_home(home: HomeId, reply: HomeReply) -> Message {
+        let voucher = Voucher::of(reply.latest_time());
+        Message::FromHome(home, reply, voucher)
+    }
 }
 
 /// Bytes that are not the encoding of the expected type.

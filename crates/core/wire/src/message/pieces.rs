@@ -125,7 +125,7 @@ mod tests {
     const FROM: Peer = Peer::Compute(1);
 
     fn message() -> Message {
-        Message::ToHome(3, HomeRequest::Barrier(TryKey { epoch: 1, order: 2, tag: 3 }))
+        Message::between_homes(3, HomeRequest::Barrier(TryKey { epoch: 1, order: 2, tag: 3 }))
     }
 
     /// One for each byte.

@@ -143,6 +143,31 @@ pub enum HomeRequest {
     Barrier(TryKey),
 }
 
+impl HomeRequest {
+    /// How far a program can raise a home's clock with it.
+    #[inline]
+    pub fn followed_time(&self) -> Time {
+        use HomeRequest::*;
+        match self {
+            Read(_, read) => match read.when {
+                When::Snapshot(time) | When::Latest { at_least: time, .. } => time,
+                When::Peek => Time::ZERO,
+            },
+            Confirm { at, .. } | Watch { at, .. } | AskChanges { at, .. } => *at,
+            List(_, period, _) | Scan { period, .. } => period.stamp,
+            Prepare(prepare) => prepare.after,
+            Decide(_, Decision::Commit(time)) => *time,
+            Executor(message) => message.followed_time(),
+            Decide(_, Decision::Abort) | FetchAhead(_) | Release(_) | Renew(_) | AskOutcome(..) => Time::ZERO,
+            Acknowledge(_) | Echo(..) | Caller(_) | Barrier(_) => Time::ZERO,
+            // A home takes these from nodes only.
+            Inquire { .. } | Testimony { .. } | AskMark { .. } | Mark(..) | Load(_) | Loaded { .. } => {
+                Time::ZERO
+            }
+        }
+    }
+}
+
 /// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Period {
@@ -292,6 +317,28 @@ pub enum HomeReply {
     LastOrder(Epoch, u64),
 }
 
+impl HomeReply {
+    /// No time that a program learns from it lies under a later stamp.
+    #[inline]
+    pub fn latest_time(&self) -> Time {
+        use HomeReply::*;
+        match self {
+            Data { span, extras, .. } => {
+                extras.as_ref().map_or(span.until, |extras| extras.until.max(span.until)).time()
+            }
+            Confirmed { until, .. } | Listing { at: until, .. } | Changes { at: until, .. } => until.time(),
+            Notice(_, notice) => notice.until.time(),
+            Ahead(ahead) => ahead.lines.until.time(),
+            Vote(_, self::Vote::Yes(time)) | Held { proposal: time, .. } => *time,
+            Outcome(.., time) | Caller(_, time) => *time,
+            Executor(message) => message.latest_time(),
+            Vote(..) | Failed(..) | Queued(_) | Challenge(_) | InLine(_) | Passed(..) | LastOrder(..) => {
+                Time::ZERO
+            }
+        }
+    }
+}
+
 /// A section that still wants its places in line, and whose it is. The thread is for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
@@ -397,7 +444,7 @@ pub struct Participant {
 }
 
 /// A try's participants. Every replica of every one stores the list and few ever look at it, so it stays encoded.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Participants(SmallVec<[u8; 32]>);
 
 impl Participants {

@@ -132,7 +132,7 @@ impl Endpoint {
     /// is harmless: the report says which try it is about.
     pub(super) fn addressee(&self, to: Peer, message: &Message) -> Peer {
         match (to, message) {
-            (Peer::Compute(name), Message::FromHome(_, HomeReply::Held { .. }))
+            (Peer::Compute(name), Message::FromHome(_, HomeReply::Held { .. }, _))
                 if !self.routes.contains_key(&to) =>
             {
                 self.newest_links.get(&process_of(name)).map_or(to, |&name| Peer::Compute(name))

@@ -169,7 +169,7 @@ fn only_a_followers_report_finds_a_process_by_the_name_that_it_has_elsewhere() {
     deliver(&mut compute, &mut follower);
     let held =
         HomeReply::Held { key: TryKey { epoch: 1, order: 1, tag: 1 }, proposal: Time::ZERO, quorum: 2 };
-    let report = Message::FromHome(0, held);
+    let report = Message::from_home(0, held);
     follower.endpoint.send(compute.endpoint.name_at(0), &numbered(1, 1));
     follower.endpoint.send(compute.endpoint.name_at(0), &report);
     run([&mut follower, &mut compute], |[_, compute]| !compute.heard.is_empty());

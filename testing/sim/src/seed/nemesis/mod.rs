@@ -225,10 +225,10 @@ impl Nemesis {
         let moment = world.rng.random_range(0..9);
         let envelope = world.run_until_sent(300 * MILLI, move |Envelope { message, .. }| match message {
             Message::FromRoot(RootReply::Stamp { .. }) => moment == 0,
-            Message::ToHome(_, HomeRequest::Prepare(_)) => moment == 1 || moment == 8,
-            Message::FromHome(_, HomeReply::Vote(..) | HomeReply::Held { .. }) => moment == 2,
-            Message::ToHome(_, HomeRequest::Decide(..)) => moment == 3,
-            Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..)) => moment == 4,
+            Message::ToHome(_, HomeRequest::Prepare(_), _) => moment == 1 || moment == 8,
+            Message::FromHome(_, HomeReply::Vote(..) | HomeReply::Held { .. }, _) => moment == 2,
+            Message::ToHome(_, HomeRequest::Decide(..), _) => moment == 3,
+            Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..), _) => moment == 4,
             Message::Replica(message) => match &message.body {
                 ReplicaBody::Raft(raft) if moment == 5 => raft.entries.iter().any(|entry| entry.reconfigures),
                 ReplicaBody::Raft(raft) => moment == 6 && raft_kind(raft) == "vote",
@@ -393,7 +393,7 @@ impl Nemesis {
             Fault::CallerLeaves if !world.setup.gives_notice => wakers::leave_in_mid_batch(world),
             Fault::CallerLeaves => {
                 let is_a_call = |Envelope { message, .. }: &Envelope| {
-                    matches!(message, Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { .. })))
+                    matches!(message, Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { .. }), _))
                 };
                 let caller = world.run_until_sent(SECOND, is_a_call).map(|envelope| envelope.from);
                 caller.filter(|&caller| world.is_up(caller)).map(|caller| {

@@ -18,14 +18,14 @@ const TOPICS: u32 = 22;
 /// Sorts messages by what they are for.
 fn topic(message: &Message) -> u32 {
     match message {
-        Message::ToHome(_, HomeRequest::Prepare(_)) => 0,
-        Message::ToHome(_, HomeRequest::Decide(..)) => 1,
-        Message::ToHome(_, HomeRequest::Inquire { .. }) => 2,
-        Message::ToHome(_, HomeRequest::Testimony { .. }) => 3,
-        Message::ToHome(_, HomeRequest::AskOutcome(..)) => 4,
+        Message::ToHome(_, HomeRequest::Prepare(_), _) => 0,
+        Message::ToHome(_, HomeRequest::Decide(..), _) => 1,
+        Message::ToHome(_, HomeRequest::Inquire { .. }, _) => 2,
+        Message::ToHome(_, HomeRequest::Testimony { .. }, _) => 3,
+        Message::ToHome(_, HomeRequest::AskOutcome(..), _) => 4,
         Message::ToHome(..) => 5,
-        Message::FromHome(_, HomeReply::Vote(..) | HomeReply::Held { .. } | HomeReply::Outcome(..)) => 6,
-        Message::FromHome(_, HomeReply::Notice(..)) => 7,
+        Message::FromHome(_, HomeReply::Vote(..) | HomeReply::Held { .. } | HomeReply::Outcome(..), _) => 6,
+        Message::FromHome(_, HomeReply::Notice(..), _) => 7,
         Message::FromHome(..) => 8,
         Message::ToRoot(RootRequest::Beat(_)) => 9,
         Message::ToRoot(_) => 10,
@@ -186,7 +186,7 @@ impl Nemesis {
     pub(super) fn stale_writer(&mut self, world: &mut World, compute: Peer) {
         let is_held = move |envelope: &Envelope| {
             envelope.from == compute
-                && matches!(envelope.message, Message::ToHome(_, HomeRequest::Prepare(_)))
+                && matches!(envelope.message, Message::ToHome(_, HomeRequest::Prepare(_), _))
         };
         world.intercept(is_held);
         world.rouse();

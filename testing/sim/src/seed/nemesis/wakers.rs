@@ -22,7 +22,7 @@ fn some_others(world: &mut World, peer: Peer) -> Vec<Peer> {
 /// A caller leaves while a batch with its call is on its way, and that arrives about when the homes hear of the fence.
 pub(super) fn leave_in_mid_batch(world: &mut World) -> Option<Remedy> {
     let callers_in = |envelope: &Envelope| match &envelope.message {
-        Message::ToHome(_, HomeRequest::Prepare(prepare)) => {
+        Message::ToHome(_, HomeRequest::Prepare(prepare), _) => {
             prepare.batch.as_ref().map(|it| it.callers.clone())
         }
         _ => None,
@@ -126,12 +126,13 @@ impl Nemesis {
         self.lift_all(world);
         world.run_until(2 * SECOND, World::is_whole);
         let is_prepare = move |envelope: &Envelope| {
-            envelope.from == victim && matches!(envelope.message, Message::ToHome(_, HomeRequest::Prepare(_)))
+            envelope.from == victim
+                && matches!(envelope.message, Message::ToHome(_, HomeRequest::Prepare(_), _))
         };
         world.intercept(move |envelope| match envelope.message {
             Message::FromRoot(RootReply::Pulse(_)) => true,
             // Asking for the outcome would settle the try.
-            Message::ToHome(_, HomeRequest::AskOutcome(..)) => true,
+            Message::ToHome(_, HomeRequest::AskOutcome(..), _) => true,
             _ => is_prepare(envelope),
         });
         world.rouse();

@@ -32,7 +32,8 @@ pub struct Batch {
 impl Batch {
     /// In order.
     fn runs(&self) -> Vec<usize> {
-        let mut runs = Vec::from_iter(self.returns.values().flatten().map(|it| place_in_books(&it.result)));
+        let mut runs =
+            Vec::from_iter(self.returns.values().flatten().map(|it| place_in_books(it.result.get())));
         runs.sort_unstable();
         runs
     }

@@ -119,14 +119,21 @@ impl Oracle {
 
     pub(super) fn hear(&mut self, &Envelope { from, to, ref message }: &Envelope, at: Micros) {
         match message {
-            Message::ToHome(home, request) => self.hear_request(from, *home, request),
-            Message::FromHome(home, HomeReply::Ahead(ahead)) => {
+            Message::ToHome(home, request, voucher) => {
+                let is_vouched = matches!(from, Peer::Node(_)) || voucher.covers(request.followed_time());
+                assert!(
+                    is_vouched,
+                    "{from:?} names a time that it has no voucher for: {request:?}, {voucher:?}"
+                );
+                self.hear_request(from, *home, request)
+            }
+            Message::FromHome(home, HomeReply::Ahead(ahead), _) => {
                 self.hear_lines_ahead(from, to, *home, ahead, at)
             }
-            Message::FromHome(home, HomeReply::Executor(ToExecutor::Events(session, events))) => {
+            Message::FromHome(home, HomeReply::Executor(ToExecutor::Events(session, events)), _) => {
                 self.sessions.hear_events(from, *home, *session, events, at);
             }
-            Message::FromHome(home, reply) => {
+            Message::FromHome(home, reply, _) => {
                 self.votes.hear(from, *home, reply);
                 self.hear_reply(from, to, *home, reply, at);
             }

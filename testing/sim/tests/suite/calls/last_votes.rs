@@ -9,7 +9,7 @@ use super::lost_homes::{send_raise, spawn_raise};
 use super::*;
 
 fn prepare_in(envelope: &Envelope) -> Option<&Prepare> {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &envelope.message else { return None };
+    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &envelope.message else { return None };
     Some(prepare)
 }
 
@@ -74,7 +74,7 @@ enum Fault {
 fn hold_up(world: &mut World, moment: Moment) -> Vec<Envelope> {
     let is_held = move |it: &Envelope| match moment {
         Moment::FirstIsAsked => is_batch(it, 1),
-        Moment::FirstHasVoted => is_yes(it) && matches!(it.message, Message::FromHome(1, _)),
+        Moment::FirstHasVoted => is_yes(it) && matches!(it.message, Message::FromHome(1, _, _)),
         Moment::LastIsAsked => is_last_prepare(it),
         Moment::LastHasLogged => is_raft(it, "append"),
         Moment::LastHasVoted => is_yes(it) || is_answer(it),
@@ -164,7 +164,7 @@ fn the_last_voter_commits_no_earlier_than_the_first_has_proposed() {
     let (mut early, y) = open_and_get(&mut world, reader, Mode::ReadOnly, Y);
     world.stop_intercepting().iter().for_each(|it| world.deliver(it));
     let proposal_of = |it: &Envelope| match it.message {
-        Message::FromHome(1, HomeReply::Vote(_, Vote::Yes(proposal))) => Some(proposal),
+        Message::FromHome(1, HomeReply::Vote(_, Vote::Yes(proposal)), _) => Some(proposal),
         _ => None,
     };
     world.intercept(move |it| proposal_of(it).is_some() || is_last_prepare(it));

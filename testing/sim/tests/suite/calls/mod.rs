@@ -270,19 +270,19 @@ fn count(world: &mut World) -> u64 {
 }
 
 fn is_send(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { .. })))
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { .. }), _))
 }
 
 fn is_handing_out(envelope: &Envelope) -> bool {
-    matches!(&envelope.message, Message::FromHome(_, HomeReply::Executor(ToExecutor::Events(_, events)))
+    matches!(&envelope.message, Message::FromHome(_, HomeReply::Executor(ToExecutor::Events(_, events)), _)
         if events.items().iter().any(|event| matches!(event, Event::Call(_))))
 }
 
 fn is_batch(envelope: &Envelope, home: HomeId) -> bool {
-    matches!(&envelope.message, Message::ToHome(to, HomeRequest::Prepare(prepare))
+    matches!(&envelope.message, Message::ToHome(to, HomeRequest::Prepare(prepare), _)
         if *to == home && prepare.batch.is_some())
 }
 
 fn is_answer(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(..), _)))
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(..), _), _))
 }

@@ -21,7 +21,7 @@ fn is_batch_or_settling(envelope: &Envelope) -> bool {
 }
 
 fn is_witnesses_stream(envelope: &Envelope, executor: Peer) -> bool {
-    envelope.to == executor && matches!(envelope.message, Message::FromHome(0, HomeReply::Executor(_)))
+    envelope.to == executor && matches!(envelope.message, Message::FromHome(0, HomeReply::Executor(_), _))
 }
 
 fn send_and_hold_its_batch(world: &mut World, caller: Peer) -> Job<Answer> {
@@ -85,7 +85,8 @@ fn a_call_does_not_run_on_its_commit_by_another_executor() {
     world.run_for(20 * MILLI);
     assert_eq!(world.perform(caller, async |program| run_here(&program, false).await), Ok(2));
     let is_order = move |envelope: &Envelope| {
-        envelope.from == executor && matches!(envelope.message, Message::ToHome(0, HomeRequest::Executor(_)))
+        envelope.from == executor
+            && matches!(envelope.message, Message::ToHome(0, HomeRequest::Executor(_), _))
     };
     // The witness stops hearing it well before it stops hearing the witness.
     world.run_for(100 * MILLI);

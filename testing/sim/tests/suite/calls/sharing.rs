@@ -41,7 +41,7 @@ pub fn a_procedure_sees_a_commit_that_its_executor_has_not_heard_of() {
         // That recalls the line, whatever the cache has.
         world.perform(other, async |program| program.begin(Mode::Writing).prefetch(&[(Y, 8)]).await).unwrap();
     }
-    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(1, HomeReply::Executor(_))));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(1, HomeReply::Executor(_), _)));
     let (began, runs) = (world.now(), bumper.runs.get());
     write(&mut world, other, Y, 7);
     let call = send_about_x(&mut world, other, LOOK);
@@ -84,7 +84,7 @@ fn a_section_that_waits_for_a_line_which_an_older_call_keeps_is_queued() {
     let call = send_about_x(&mut world, executor, WALK);
     world.run_for(100 * MILLI);
     write(&mut world, other, Y, 1);
-    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Queued(_))));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Queued(_), _)));
     let section = world.spawn(other, async |program| get(&mut program.begin(Mode::Writing), Z + 8).await);
     // The section's stamp comes first.
     world.run_for(60 * MILLI + 2 * gathering::LATENCY);

@@ -35,7 +35,7 @@ impl Step {
             Step::HandedOut => is_handing_out(envelope),
             Step::PreparedAt(home) => is_batch(envelope, home),
             Step::VotedAt(home) => {
-                is_yes(envelope) && matches!(envelope.message, Message::FromHome(from, _) if from == home)
+                is_yes(envelope) && matches!(envelope.message, Message::FromHome(from, _, _) if from == home)
             }
             Step::Decided => is_decision(envelope, 0),
             Step::Answered => is_answer(envelope),

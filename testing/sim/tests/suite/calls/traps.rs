@@ -52,16 +52,17 @@ fn await_fence(world: &mut World, epoch: Epoch) {
 }
 
 fn await_vote(world: &mut World) -> Vote {
-    let is_vote = |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(..)));
+    let is_vote =
+        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(..), _));
     match world.run_until_sent(SECOND, is_vote).expect("the home votes").message {
-        Message::FromHome(_, HomeReply::Vote(_, vote)) => vote,
+        Message::FromHome(_, HomeReply::Vote(_, vote), _) => vote,
         _ => unreachable!(),
     }
 }
 
 fn await_outcome(world: &mut World) -> CallOutcome {
     match world.run_until_sent(SECOND, is_answer).expect("the witness answers").message {
-        Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, outcome), _)) => outcome,
+        Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, outcome), _), _) => outcome,
         _ => unreachable!(),
     }
 }
@@ -280,7 +281,7 @@ pub fn so_it_does_at_one_that_cannot_hear_the_root() {
     let (mut world, _, caller, _) = warm(stage_with(crate::fences::nine_without_notice().on_machines(3)));
     let (mut prepare, reader) = fence_a_caller_in_mid_batch(&mut world, caller, false);
     assert_eq!(read(&mut world, reader, [Y]), Ok([1]));
-    let Message::ToHome(_, HomeRequest::Prepare(inside)) = &mut prepare.message else { unreachable!() };
+    let Message::ToHome(_, HomeRequest::Prepare(inside), _) = &mut prepare.message else { unreachable!() };
     inside.lease = holdfast_wire::Time::MAX;
     world.deliver(&prepare);
     assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
@@ -528,7 +529,7 @@ fn and_one_that_would_have_lapsed_before_its_caller_heard_of_the_first() {
     let [_, survivor] = [second, third].map(|peer| start_executor(&mut world, peer));
     let job = send(&mut world, caller);
     assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, first);
-    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(0, HomeReply::Caller(..))));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(0, HomeReply::Caller(..), _)));
     world.kill(first, Death::Killed);
     world.run_for(3 * SECOND);
     world.stop_intercepting();
@@ -547,7 +548,7 @@ fn lapse_as_one_dies(place_of_victim: usize) {
     for (place, victim) in [first, second].into_iter().enumerate() {
         assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, victim);
         if place == place_of_victim {
-            world.intercept(|it| matches!(it.message, Message::FromHome(0, HomeReply::Caller(..))));
+            world.intercept(|it| matches!(it.message, Message::FromHome(0, HomeReply::Caller(..), _)));
             world.run_until_sent(P3_BOUND, is_cancelling).expect("the call lapses");
         }
         world.kill(victim, Death::Killed);
@@ -560,7 +561,7 @@ fn lapse_as_one_dies(place_of_victim: usize) {
 }
 
 fn is_cancelling(envelope: &Envelope) -> bool {
-    matches!(&envelope.message, Message::FromHome(_, HomeReply::Executor(ToExecutor::Events(_, events)))
+    matches!(&envelope.message, Message::FromHome(_, HomeReply::Executor(ToExecutor::Events(_, events)), _)
         if events.items().iter().any(|event| matches!(event, Event::Cancel(_))))
 }
 
@@ -601,7 +602,7 @@ fn no_second_executor_gets_a_call_until_its_caller_has_counted_the_first() {
     let job = send(&mut world, caller);
     assert_eq!(world.run_until_sent(SECOND, is_handing_out).unwrap().to, first);
     world.intercept(|envelope| {
-        matches!(envelope.message, Message::FromHome(_, HomeReply::Caller(ToCaller::Outlived(_), _)))
+        matches!(envelope.message, Message::FromHome(_, HomeReply::Caller(ToCaller::Outlived(_), _), _))
     });
     world.kill(first, Death::Killed);
     world.run_for(SECOND);

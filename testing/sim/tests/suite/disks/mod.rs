@@ -1399,6 +1399,19 @@ fn a_leader_that_differs_answers_rightly_before_it_is_compared() {
     });
 }
 
+/// To ask other replicas at each read would not help. All that run hold what they would if a program had written those bytes.
+#[test]
+fn so_does_one_whose_only_right_peer_is_down() {
+    let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.world.run_for(10 * SECOND);
+    let commit = scene.commits.len() - 2;
+    let read = scene.read_the_wrong_commit(commit);
+    holdfast_known::known_issue("differing-leader-answers", "bytes that nobody wrote", || {
+        assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
+    });
+}
+
 #[test]
 fn a_wrong_leader_and_its_copy_do_not_outvote_the_replica_that_is_right() {
     let mut scene = Scene::with_a_copy_of_a_wrong_leader();
@@ -1954,7 +1967,7 @@ fn a_dispute_ends_though_the_third_replica_is_a_commit_ahead_of_the_log() {
     let commit = scene.commits.len() - 1;
     scene.world.run_for(20 * MILLI);
 
-    let is_decision = |it: &Envelope| matches!(it.message, Message::ToHome(0, HomeRequest::Decide(..)));
+    let is_decision = |it: &Envelope| matches!(it.message, Message::ToHome(0, HomeRequest::Decide(..), _));
     scene.world.intercept(move |it| is_decision(it) || is_settling(it));
     scene.world.perform(scene.peer, async move |program| {
         let mut attempt = program.begin(Mode::Writing);

@@ -143,7 +143,8 @@ impl<T> Voting<T> {
     ) -> TryKey {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
         let Commit { id, salt, is_named, read_at, shares, ops, map_version, batch, kept, .. } = commit;
-        let result_bytes: usize = batch.iter().flat_map(|part| &part.returns).map(|it| it.result.len()).sum();
+        let result_bytes: usize =
+            batch.iter().flat_map(|part| &part.returns).map(|it| it.result.peek().len()).sum();
         // An executor has seen to it that its batches are quick, and could not spare the round trip.
         let is_large = ops.len() >= LARGE_BYTES && shares.len() > 1 && batch.is_empty();
         let echoes = !is_large && (!self.is_narrow || self.staged.is_empty());

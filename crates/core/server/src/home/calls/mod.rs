@@ -533,7 +533,7 @@ impl Calls {
                     asked,
                     call.tag,
                     *succeeded,
-                    result,
+                    result.get(),
                     about.is_some_and(|about| is_busy(about, busy)),
                 );
                 self.effects.replies.push((peer, ToCaller::Ended(asked, outcome)));

@@ -56,7 +56,7 @@ impl Forgetting {
             }
             let way = if silent.contains(&home) { Way::AnyWay } else { Way::Straight };
             let ask = HomeRequest::AskMark { asker: self.home, way };
-            cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, ask));
+            cx.send_to_hosts(GroupId::Home(home), &Message::between_homes(home, ask));
             self.unanswered.insert(home);
         }
     }

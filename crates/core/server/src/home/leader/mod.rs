@@ -112,7 +112,7 @@ pub struct Leader {
 
 #[inline]
 fn reply(home: HomeId, to: Peer, reply: HomeReply, cx: &mut Host) {
-    cx.outbox.send(to, Message::FromHome(home, reply));
+    cx.outbox.send(to, Message::from_home(home, reply));
 }
 
 impl Leader {
@@ -242,13 +242,13 @@ impl Leader {
                     self.settler.testify(inquiry, &self.tries, &mut self.orders, &mut self.log, state)
                 {
                     let answer = HomeRequest::Testimony { key, from: self.home, testimony };
-                    let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
+                    let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::between_homes };
                     cx.outbox.send(from, wrap(asker, answer));
                 }
             }
             HomeRequest::AskMark { asker, way } => {
                 let mark = self.tries.mark_for(asker, self.home, self.clock.promised(state), state);
-                let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
+                let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::between_homes };
                 cx.outbox.send(from, wrap(asker, HomeRequest::Mark(Box::new(mark), self.term)));
             }
             HomeRequest::Mark(mark, term) => {

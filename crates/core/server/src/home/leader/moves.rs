@@ -314,8 +314,8 @@ impl Moves {
                 bytes: bytes.clone(),
             });
             match it.receiver {
-                Some(receiver) => cx.outbox.send(receiver, Message::ToHome(it.to, load)),
-                None => cx.send_to_hosts(GroupId::Home(it.to), &Message::ToHome(it.to, load)),
+                Some(receiver) => cx.outbox.send(receiver, Message::between_homes(it.to, load)),
+                None => cx.send_to_hosts(GroupId::Home(it.to), &Message::between_homes(it.to, load)),
             }
             it.sent += 1;
         }
@@ -394,7 +394,7 @@ impl Moves {
             let from = shipment.from;
             cx.send_to_hosts(
                 GroupId::Home(from),
-                &Message::ToHome(from, HomeRequest::Loaded { shipment, parts }),
+                &Message::between_homes(from, HomeRequest::Loaded { shipment, parts }),
             );
         }
     }

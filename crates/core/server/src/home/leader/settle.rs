@@ -107,7 +107,7 @@ impl Settler {
         let proposal = if may_be_lost { Time::MAX } else { yes.proposal };
         for &Participant { home, term } in &settling.unheard {
             let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal, way };
-            cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, inquiry));
+            cx.send_to_hosts(GroupId::Home(home), &Message::between_homes(home, inquiry));
         }
         settling.verdict()
     }
@@ -180,7 +180,10 @@ impl Settler {
         let witnessed = state.prepared.get(&key).filter(|prepared| prepared.yes.witness.is_some());
         let participants = witnessed.into_iter().flat_map(|prepared| prepared.yes.participants.iter());
         for Participant { home, .. } in participants.filter(|other| other.home != self.home) {
-            cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, HomeRequest::Decide(key, decision)));
+            cx.send_to_hosts(
+                GroupId::Home(home),
+                &Message::between_homes(home, HomeRequest::Decide(key, decision)),
+            );
         }
         Some(decision)
     }

@@ -247,6 +247,7 @@ fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
         panic!("it asks its own node for a stamp");
     };
     let grant = Grant {
+        voucher: Default::default(),
         stamp: Default::default(),
         lease: Default::default(),
         voters: vec![(0, Some(Default::default()))],

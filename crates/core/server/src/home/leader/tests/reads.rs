@@ -69,7 +69,7 @@ impl Bench {
     fn answer_after(&mut self, pause: Duration) -> Option<HomeReply> {
         self.advance_and_apply(pause);
         self.cx.outbox.messages.drain(..).find_map(|envelope| match envelope {
-            (READER, Message::FromHome(_, reply)) => Some(reply),
+            (READER, Message::FromHome(_, reply, _)) => Some(reply),
             _ => None,
         })
     }
