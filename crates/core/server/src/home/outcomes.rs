@@ -164,11 +164,13 @@ impl Bounds {
     }
 }
 
+type PlacedSalt = Kept<(u16, Salt)>;
+
 /// The salts of the commits that a program may have a name for. Only they tell those from a [copy](holdfast_wire::copies)'s tries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Salts {
     /// By epoch and block, each with its place in the block, in order. None is empty.
-    blocks: BTreeMap<(Epoch, u64), Vec<Kept<(u16, Salt)>>>,
+    blocks: BTreeMap<(Epoch, u64), Vec<PlacedSalt>>,
     count: usize,
 }
 
