@@ -1109,8 +1109,8 @@ fn a_reading_of_one_leaders_clock_lets_no_prepare_in_at_the_next() {
     let leader = Peer::Node(world.leader(GroupId::Home(2)).unwrap());
     let former = Peer::Node(world.view().unwrap().homes[2].members[1]);
     part_home_2_from_the_root(&mut world);
-    let is_echo = |it: &Envelope| matches!(it.message, Message::ToHome(2, HomeRequest::Echo(..)));
-    let is_passed = |it: &Envelope| matches!(it.message, Message::FromHome(_, HomeReply::Passed(..)));
+    let is_echo = |it: &Envelope| matches!(it.message, Message::ToHome(2, HomeRequest::Echo(..), _));
+    let is_passed = |it: &Envelope| matches!(it.message, Message::FromHome(_, HomeReply::Passed(..), _));
     world.intercept(move |it| is_echo(it) || is_passed(it) || is_settling(it));
     world.spawn(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);
@@ -1121,10 +1121,10 @@ fn a_reading_of_one_leaders_clock_lets_no_prepare_in_at_the_next() {
     world.run_for(50 * MILLI);
     let (own, others): (Vec<_>, Vec<_>) =
         world.intercepted().iter().filter(|it| is_passed(it)).cloned().partition(|it| it.from == leader);
-    let Message::FromHome(_, HomeReply::Passed(_, reading)) = own[0].message else { unreachable!() };
+    let Message::FromHome(_, HomeReply::Passed(_, reading), _) = own[0].message else { unreachable!() };
     let ahead = Reading::of(reading.since(Reading::default()) + Duration::from_secs(2));
     let challenge =
-        Envelope { from: former, to: a, message: Message::FromHome(2, HomeReply::Challenge(ahead)) };
+        Envelope { from: former, to: a, message: Message::from_home(2, HomeReply::Challenge(ahead)) };
     for envelope in [&own[0], &challenge].into_iter().chain(&others) {
         world.deliver(envelope);
     }
