@@ -423,7 +423,7 @@ fn a_large_answer_crosses_a_narrow_link_once() {
 fn a_large_read_that_is_lost_is_asked_again() {
     for (lost_for, limit) in [(100 * MILLI, 400 * MILLI), (500 * MILLI, 450 * MILLI)] {
         let (mut world, a, _) = roomy(3, 6, 0);
-        world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Read(..))));
+        world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Read(..), _)));
         let body = async |it: &mut Try<Program>| it.read(0, &mut vec![0; 768 << 10]).await;
         let read = world.spawn(a, async move |program| run(&program, Mode::ReadOnly, body).await);
         world.run_for(lost_for);
