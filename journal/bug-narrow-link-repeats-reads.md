@@ -14,8 +14,8 @@
 **Fix.** A read of a page or more, or a backup's scan, is repeated only once its home has answered a later request. A peek at one byte serves as that. A section that has been losing for a minute is starved whether or not its process limps.
 A starved section's claims last until their bound without further word, as a large commit's do. No format changed.
 
-**Test.** In the simulator's `starved.rs`: `a_large_answer_crosses_a_narrow_link_once` for the first, `a_large_section_that_has_lost_commits_over_a_narrow_link` and `a_section_that_reads_much_over_a_narrow_link_gets_past_a_quick_one` for the second.
-The third has only the run below. `a_large_read_that_is_lost_is_asked_again` guards the cost.
+**Test.** In the simulator's `starved.rs`: `a_large_answer_crosses_a_narrow_link_once` for the first, `a_large_section_that_has_lost_commits_over_a_narrow_link` and `a_section_that_reads_much_over_a_narrow_link_gets_past_a_quick_one` for the second,
+and `a_starved_section_keeps_its_claims_while_its_renewals_are_held_up` for the third. `a_large_read_that_is_lost_is_asked_again` and `but_a_starved_section_loses_them_with_its_fence` guard the cost.
 
 On real processes: three nodes and six homes, each node and the program in its own network namespace, and `tc tbf` on the program's link. The machine was crowded, and each cell is one run.
 

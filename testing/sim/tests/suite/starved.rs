@@ -228,23 +228,25 @@ fn but_not_if_they_wait_for_a_node_that_hangs() {
 }
 
 /// A section loses so many slow tries. Returns its next, which has counted [`X`] up.
-fn lose_slow_tries(world: &mut World, peer: Peer, slow_tries: u32) -> Try<Program> {
-    world.perform(peer, async move |program| {
+fn lose_slow_tries(world: &mut World, peer: Peer, slow_tries: u32, each: Micros) -> Try<Program> {
+    let tries = world.spawn(peer, async move |program| {
         let mut attempt = program.begin(Mode::Writing);
         for _ in 0..slow_tries {
             count_up(&mut attempt).await.unwrap();
-            program.sleep(9 * SECOND).await;
+            program.sleep(each).await;
             assert!(attempt.commit().await.is_err());
             attempt.retry().await.unwrap();
         }
         count_up(&mut attempt).await.unwrap();
         attempt
-    })
+    });
+    assert!(world.run_until(120 * SECOND, |_| tries.is_done()));
+    world.finish(tries)
 }
 
 /// Then it commits a large one. Its prepares and barriers are held back.
 fn stage_an_upload(world: &mut World, peer: Peer, slow_tries: u32) -> Job<Result<(), Failure>> {
-    let mut attempt = lose_slow_tries(world, peer, slow_tries);
+    let mut attempt = lose_slow_tries(world, peer, slow_tries, 9 * SECOND);
     write_much(&mut attempt).unwrap();
     world.intercept(move |it| {
         it.from == peer
@@ -445,4 +447,27 @@ fn a_section_that_reads_much_over_a_narrow_link_gets_past_a_quick_one() {
             attempt.read(Y, &mut vec![0; kibibytes << 10]).await
         });
     }
+}
+
+/// Over a real link with a long queue, a program's connection sends nothing for as long as a large answer takes to arrive.
+#[test]
+fn a_starved_section_keeps_its_claims_while_its_renewals_are_held_up() {
+    let (mut world, a, _) = beside_a_quick_one();
+    let mut attempt = lose_slow_tries(&mut world, a, 6, 11 * SECOND);
+    world.run_for(200 * MILLI);
+    world
+        .intercept(move |it| it.from == a && matches!(it.message, Message::ToHome(_, HomeRequest::Renew(_))));
+    world.run_for(2 * SECOND);
+    assert!(!world.stop_intercepting().is_empty());
+    assert_eq!(world.perform(a, async move |_| attempt.commit().await), Ok(()));
+}
+
+/// Its claims were to last for 16 s.
+#[test]
+fn but_a_starved_section_loses_them_with_its_fence() {
+    let (mut world, a, b) = beside_a_quick_one();
+    let _attempt = lose_slow_tries(&mut world, a, 6, 11 * SECOND);
+    world.run_for(200 * MILLI);
+    world.pause(a);
+    demand_commit(&mut world, b, 4 * SECOND, async |attempt| attempt.write(X, &[1]));
 }
