@@ -383,7 +383,7 @@ impl State {
     /// For a replica that does not lead. It keeps old versions from now on.
     pub fn set_readers(&mut self, readers: &Readers, budget_bytes: usize) {
         let begin = || Versions::new(self.pages.latest(), budget_bytes, &self.pages);
-        self.versions.get_or_insert_with(begin).set_readers(readers, budget_bytes, &self.pages);
+        self.versions.get_or_insert_with(begin).set_readers(readers, budget_bytes);
     }
 
     /// The chores of a replica that does not lead.

@@ -2,7 +2,8 @@
 //!
 //! Writing tries need only the times. For read-only tries, every change leaves an undo record, kept until
 //! the root says that no reader can begin before it. The few readers that are still open by then are
-//! *pinned*: for those, a line's image is kept the first time that the line changes, and nothing after that.
+//! *pinned*. They need no single change, only the way back from one of their stamps to the one before. So each record that goes is
+//! folded into one such [`Stride`] of its line, at a cost that does not grow with the records or the readers.
 //!
 //! None of it is stored or copied, and replicas may differ in how far back they reach. Each knows how far, and refuses the rest.
 
@@ -13,12 +14,15 @@ use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, PageNo, each_line};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::pages::{Page, Pages};
 use super::state::add_to;
 
 /// Keeping a page's bytes takes as long as emptying this many.
 const COST_OF_KEEPING: usize = 16;
+/// What an add covers. Adds are aligned to it.
+const WORD_BYTES: usize = 8;
 
 /// A page's part of the versions. It lies in the page's record.
 #[derive(Debug, Default)]
@@ -64,6 +68,7 @@ impl Page {
 
 #[derive(Debug)]
 struct Undo {
+    /// Whole words, so that it can be folded together with adds.
     extent: Extent,
     time: Time,
     change: Change,
@@ -161,13 +166,108 @@ impl Overwritten {
     }
 }
 
-/// What a line held for the pinned readers up to `until` that no earlier image covers.
+/// Undoes the changes to one line from a pinned stamp to the next. Every reader up to `until` must take it, after all later ones.
 #[derive(Debug)]
-struct Image {
-    line: u8,
+struct Stride {
     until: Time,
+    /// A bit for each word that was overwritten. `bytes` has what such a word held before, and of any other how much was added to it.
+    overwritten: u8,
     bytes: [u8; LINE_BYTES],
     sum: u32,
+}
+
+impl Stride {
+    fn new(until: Time) -> Stride {
+        let bytes = [0; LINE_BYTES];
+        Stride { until, overwritten: 0, bytes, sum: checksum(&bytes) }
+    }
+
+    fn checked(&self) -> &[u8] {
+        checked(&self.bytes, self.sum ^ u32::from(self.overwritten))
+    }
+
+    fn words(&self) -> impl Iterator<Item = (usize, Back)> {
+        self.checked().chunks(WORD_BYTES).map(number).enumerate().map(|(word, number)| {
+            (word, if self.overwritten & 1 << word != 0 { Back::To(number) } else { Back::By(number) })
+        })
+    }
+
+    /// Takes in changes that were made after its own.
+    fn extend(&mut self, changes: impl Iterator<Item = (usize, Back)>) {
+        self.checked();
+        for (word, back) in changes {
+            if self.overwritten & 1 << word == 0 {
+                let bytes = &mut self.bytes[word * WORD_BYTES..][..WORD_BYTES];
+                let added = number(bytes);
+                let number = match back {
+                    Back::To(old) => {
+                        self.overwritten |= 1 << word;
+                        old.wrapping_sub(added)
+                    }
+                    Back::By(delta) => added.wrapping_add(delta),
+                };
+                bytes.copy_from_slice(&number.to_le_bytes());
+            }
+        }
+        self.sum = checksum(&self.bytes) ^ u32::from(self.overwritten);
+    }
+
+    fn undo(&self, line: &mut [u8]) {
+        for (word, back) in self.words() {
+            let bytes = &mut line[word * WORD_BYTES..][..WORD_BYTES];
+            match back {
+                Back::To(old) => bytes.copy_from_slice(&old.to_le_bytes()),
+                Back::By(delta) => add_to(bytes, delta.wrapping_neg()),
+            }
+        }
+    }
+}
+
+/// How one word is taken back: to what a write replaced, or by what was added.
+#[derive(Clone, Copy)]
+enum Back {
+    To(i64),
+    By(i64),
+}
+
+fn number(word: &[u8]) -> i64 {
+    i64::from_le_bytes(word.try_into().expect("it is one word"))
+}
+
+/// One line's past, as far as the undo records no longer have it.
+#[derive(Debug)]
+struct Trail {
+    line: u8,
+    /// Ascending by `until`. No stamp that is pinned lies between a stride's `until` and the time of one of its changes.
+    strides: SmallVec<[Stride; 1]>,
+}
+
+impl Trail {
+    /// The stride for a change at `time`, where `until` is the last pinned stamp before that. Also returns whether it is new.
+    ///
+    /// An add that was in doubt for long can belong to an earlier one than the last. Only adds can have overtaken it, and they commute.
+    fn stride_for(&mut self, time: Time, until: Time) -> (&mut Stride, bool) {
+        let end = self.strides.partition_point(|stride| stride.until < time);
+        let is_new = self.strides[..end].last().is_none_or(|stride| stride.until < until);
+        if is_new {
+            self.strides.insert(end, Stride::new(until));
+        }
+        (&mut self.strides[end - usize::from(!is_new)], is_new)
+    }
+
+    /// Drops the strides that no reader takes, and joins those between which none stops.
+    fn purge(&mut self, pinned: &[Time]) {
+        let last_reader = |stride: &Stride| {
+            pinned[..pinned.partition_point(|&stamp| stamp <= stride.until)].last().copied()
+        };
+        for stride in std::mem::take(&mut self.strides) {
+            let Some(until) = last_reader(&stride) else { continue };
+            match self.strides.last_mut() {
+                Some(earlier) if earlier.until == until => earlier.extend(stride.words()),
+                _ => self.strides.push(Stride { until, ..stride }),
+            }
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -182,11 +282,10 @@ pub struct Versions {
     horizon: Time,
     /// Ascending.
     pinned: Vec<Time>,
-    /// Each page's, oldest first.
-    images: FxHashMap<PageNo, Vec<Image>>,
-    image_count: usize,
-    /// How many images were left after the last search for unneeded ones.
-    image_count_at_purge: usize,
+    trails: FxHashMap<PageNo, Vec<Trail>>,
+    stride_count: usize,
+    /// How many strides were left after the last search for unneeded ones.
+    stride_count_at_purge: usize,
     budget_bytes: usize,
 }
 
@@ -205,9 +304,9 @@ impl Versions {
             complete_from: start,
             horizon: Time::ZERO,
             pinned: Vec::new(),
-            images: FxHashMap::default(),
-            image_count: 0,
-            image_count_at_purge: 0,
+            trails: FxHashMap::default(),
+            stride_count: 0,
+            stride_count_at_purge: 0,
             budget_bytes,
         }
     }
@@ -218,7 +317,7 @@ impl Versions {
 
     /// What counts against the budget.
     pub fn size_bytes(&self) -> usize {
-        self.image_count * size_of::<Image>() + self.undo_bytes
+        self.stride_count * size_of::<Stride>() + self.undo_bytes
     }
 
     /// No reader with an earlier stamp is told of the past any more.
@@ -241,7 +340,7 @@ impl Versions {
 
     #[inline]
     fn change(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
-        self.trim(pages);
+        self.trim();
         pages.write_after(extent.page, extent.start, bytes, time, |page| {
             self.record(page, extent, added, time)
         });
@@ -279,6 +378,10 @@ impl Versions {
 
     #[inline]
     fn record(&mut self, page: &mut Page, extent: Extent, added: Option<i64>, time: Time) {
+        // A write has its lines to itself, so no change to the rest of these words can be out of order with it.
+        let start = extent.start - extent.start % WORD_BYTES as u16;
+        let extent =
+            Extent { start, len: extent.bytes().end.next_multiple_of(WORD_BYTES) as u16 - start, ..extent };
         let previous_time = page.written_at;
         let history = &mut page.history;
         if extent.lines() == u64::MAX {
@@ -293,21 +396,6 @@ impl Versions {
         let undo = Undo { extent, time, change, previous, previous_time };
         self.undo_bytes += undo.size_bytes();
         self.undos.push_back(undo);
-
-        if let Some(delta) = added
-            && let Some(images) = self.images.get_mut(&extent.page)
-        {
-            // An add that was in doubt for long can fall before a reader that is already pinned.
-            let line = extent.bytes().start / LINE_BYTES;
-            let at = extent.bytes().start % LINE_BYTES;
-            let later =
-                images.iter_mut().filter(|image| usize::from(image.line) == line && image.until >= time);
-            for image in later {
-                checked(&image.bytes, image.sum);
-                add_to(&mut image.bytes[at..], delta);
-                image.sum = checksum(&image.bytes);
-            }
-        }
     }
 
     /// Appends what `extent` held at `stamp`. Returns false if that is no longer known.
@@ -320,12 +408,10 @@ impl Versions {
         let count = extent.lines().count_ones() as usize;
         let lines = Extent { len: (count * LINE_BYTES) as u16, ..line_extent(extent.page, first) };
         let mut bytes = self.rewind(lines, stamp, pages);
-        // Newest first, so that each line ends up with the earliest image that covers the stamp.
-        for image in self.images.get(&extent.page).into_iter().flatten().rev() {
-            if image.until >= stamp && extent.lines() & (1 << image.line) != 0 {
-                bytes[(usize::from(image.line) - first) * LINE_BYTES..][..LINE_BYTES]
-                    .copy_from_slice(checked(&image.bytes, image.sum));
-            }
+        let trails = self.trails.get(&extent.page).into_iter().flatten();
+        for trail in trails.filter(|trail| extent.lines() & (1 << trail.line) != 0) {
+            let line = &mut bytes[(usize::from(trail.line) - first) * LINE_BYTES..][..LINE_BYTES];
+            trail.strides.iter().rev().take_while(|it| it.until >= stamp).for_each(|it| it.undo(line));
         }
         out.extend_from_slice(&bytes[usize::from(extent.start - lines.start)..][..usize::from(extent.len)]);
         true
@@ -337,6 +423,7 @@ impl Versions {
         let mut number = pages.stored(lines.page).history.last_undo;
         while let Some(undo) = number.checked_sub(self.first_undo).and_then(|at| self.undos.get(at as usize))
         {
+            count_visit();
             if undo.time > stamp {
                 undo.undo(lines, &mut bytes, &self.overwritten);
             }
@@ -345,7 +432,7 @@ impl Versions {
         bytes
     }
 
-    pub fn set_readers(&mut self, readers: &Readers, budget_bytes: usize, pages: &Pages) {
+    pub fn set_readers(&mut self, readers: &Readers, budget_bytes: usize) {
         self.budget_bytes = budget_bytes;
         if readers.horizon < self.horizon {
             return;
@@ -354,26 +441,24 @@ impl Versions {
         let can_serve =
             |stamp: &Time| *stamp >= self.complete_from || self.pinned.binary_search(stamp).is_ok();
         self.pinned = readers.older.iter().copied().filter(can_serve).collect();
-        if self.pinned.is_empty() || self.image_count > 2 * self.image_count_at_purge {
-            self.purge_images();
+        if self.pinned.is_empty() || self.stride_count > 2 * self.stride_count_at_purge {
+            self.purge_strides();
         }
-        self.trim(pages);
+        self.trim();
         // A leader's share is larger, and it may have been one.
         if self.undos.capacity() * size_of::<Undo>() > budget_bytes {
             self.undos.shrink_to_fit();
         }
     }
 
-    fn trim(&mut self, pages: &Pages) {
-        while let Some(&Undo { extent, time, ref change, .. }) = self.undos.front()
+    fn trim(&mut self) {
+        while let Some(&Undo { time, .. }) = self.undos.front()
             && (time <= self.horizon || self.undo_bytes > self.budget_bytes / 2)
         {
-            if self.pinned.first().is_some_and(|&stamp| stamp < time) {
-                let is_add = matches!(change, Change::Added(_));
-                each_line(extent.lines())
-                    .for_each(|line| self.keep_images(extent.page, line, time, is_add, pages));
-            }
             let Some(undo) = self.undos.pop_front() else { break };
+            if let Some(&until) = self.pinned[..self.pinned.partition_point(|&stamp| stamp < time)].last() {
+                self.fold(&undo, until);
+            }
             if let Change::Overwrote(place, _) = undo.change {
                 self.overwritten.drop_before(place);
             }
@@ -381,60 +466,182 @@ impl Versions {
             self.first_undo += 1;
             self.complete_from = self.complete_from.max(time);
         }
-        while self.size_bytes() > self.budget_bytes && self.image_count > 0 {
+        while self.size_bytes() > self.budget_bytes && self.stride_count > 0 {
             // Out of room: the oldest readers lose.
             self.pinned.drain(..self.pinned.len().div_ceil(2));
-            self.purge_images();
+            self.purge_strides();
         }
     }
 
-    /// The record of a change to this line at `time` is about to go: keeps what pinned readers need of it.
-    fn keep_images(&mut self, page: PageNo, line: usize, time: Time, is_add: bool, pages: &Pages) {
-        let images = self.images.get(&page).into_iter().flatten();
-        let covered =
-            images.filter(|image| usize::from(image.line) == line).map(|image| image.until).next_back();
-        let from = self.pinned.partition_point(|&stamp| Some(stamp) <= covered);
-        let to = self.pinned.partition_point(|&stamp| stamp < time);
-        // Before a write, all of them saw the same. Among adds, each may have seen another sum.
-        let from = if is_add { from } else { from.max(to.saturating_sub(1)) };
-        for &until in self.pinned.get(from..to).unwrap_or_default() {
-            let bytes: [u8; LINE_BYTES] =
-                self.rewind(line_extent(page, line), until, pages).try_into().expect("it is one line");
-            self.images.entry(page).or_default().push(Image {
-                line: line as u8,
-                until,
-                bytes,
-                sum: checksum(&bytes),
+    /// The record is about to go: keeps what the pinned readers up to `until` need of it.
+    fn fold(&mut self, undo: &Undo, until: Time) {
+        let changed = undo.extent.bytes();
+        let old = match undo.change {
+            Change::Overwrote(place, sum) => checked(self.overwritten.get(place, changed.len()), sum),
+            Change::Added(_) => &[],
+        };
+        let back = |at: usize| match undo.change {
+            Change::Overwrote(..) => Back::To(number(&old[at - changed.start..][..WORD_BYTES])),
+            Change::Added(delta) => Back::By(delta),
+        };
+        let trails = self.trails.entry(undo.extent.page).or_default();
+        for line in each_line(undo.extent.lines()) {
+            count_visit();
+            let at = trails.binary_search_by_key(&(line as u8), |trail| trail.line).unwrap_or_else(|at| {
+                trails.insert(at, Trail { line: line as u8, strides: SmallVec::new() });
+                at
             });
-            self.image_count += 1;
+            let (stride, is_new) = trails[at].stride_for(undo.time, until);
+            self.stride_count += usize::from(is_new);
+            let bytes = changed.start.max(line * LINE_BYTES)..changed.end.min((line + 1) * LINE_BYTES);
+            stride.extend(bytes.step_by(WORD_BYTES).map(|at| (at % LINE_BYTES / WORD_BYTES, back(at))));
         }
     }
 
-    fn purge_images(&mut self) {
-        let pinned = &self.pinned;
-        self.images.retain(|_, images| {
-            let mut covered = [None; 64];
-            images.retain(|image| {
-                let after = covered[usize::from(image.line)].replace(image.until);
-                pinned
-                    .get(pinned.partition_point(|&stamp| Some(stamp) <= after))
-                    .is_some_and(|&s| s <= image.until)
-            });
-            !images.is_empty()
+    fn purge_strides(&mut self) {
+        self.trails.retain(|_, trails| {
+            trails.iter_mut().for_each(|trail| trail.purge(&self.pinned));
+            trails.retain(|trail| !trail.strides.is_empty());
+            !trails.is_empty()
         });
-        self.images.shrink_to_fit();
-        self.image_count = self.images.values().map(Vec::len).sum();
-        self.image_count_at_purge = self.image_count;
+        self.trails.shrink_to_fit();
+        self.stride_count = self.trails.values().flatten().map(|trail| trail.strides.len()).sum();
+        self.stride_count_at_purge = self.stride_count;
     }
+}
+
+/// Tests count how often a record is looked at.
+#[inline]
+fn count_visit() {
+    #[cfg(test)]
+    tests::VISITS.set(tests::VISITS.get() + 1);
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use rand::rngs::SmallRng;
     use rand::seq::SliceRandom;
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    thread_local! {
+        pub static VISITS: Cell<u64> = const { Cell::new(0) };
+    }
+
+    /// Readers keep opening while eight counters are busy, and the horizon lags far behind, as it does when a program has many open.
+    #[test]
+    fn the_work_for_a_change_does_not_grow_with_the_open_readers() {
+        const STEPS: u64 = 4_000;
+        const LAG: u64 = 1_000;
+        for (is_one_page, is_add) in [(false, true), (true, true), (false, false), (true, false)] {
+            let counter = |nth: u64| match is_one_page {
+                true => Extent { page: 0, start: nth as u16 * 64, len: 8 },
+                false => Extent { page: nth, start: 0, len: 8 },
+            };
+            let mut pages = Pages::new(1);
+            let mut versions = Versions::new(Time::ZERO, usize::MAX, &pages);
+            VISITS.set(0);
+            let mut older = Vec::new();
+            for step in 1..=STEPS {
+                for nth in 0..8 {
+                    let added = is_add.then_some(1);
+                    versions.write(&mut pages, counter(nth), &step.to_le_bytes(), added, Time(step));
+                }
+                let horizon = step.saturating_sub(LAG);
+                older = (horizon.saturating_sub(LAG)..horizon).filter(|it| it % 5 == 0).map(Time).collect();
+                versions.set_readers(&Readers { horizon: Time(horizon), older: older.clone() }, usize::MAX);
+            }
+            assert!(VISITS.get() <= 8 * STEPS, "{} visits for {} changes", VISITS.get(), 8 * STEPS);
+            for stamp in older {
+                let mut got = Vec::new();
+                assert!(versions.read_past(counter(7), stamp, &pages, &mut got));
+                assert_eq!(got, stamp.0.to_le_bytes());
+            }
+        }
+    }
+
+    /// Writes of any bytes, adds that overtake each other by far, and readers that end in any order, against a replay in time order.
+    #[test]
+    fn a_pinned_reader_sees_its_stamp_through_any_mix_of_writes_and_late_adds() {
+        const BYTES: u16 = 192;
+        let mut answers = 0;
+        for seed in 0..300 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let budget_bytes = [usize::MAX, 4_000][seed as usize % 2];
+            let mut pages = Pages::new(1);
+            let mut versions = Versions::new(Time::ZERO, budget_bytes, &pages);
+            // By time, what there is once every add has been enacted.
+            let mut past = vec![[0; BYTES as usize]];
+            let mut in_doubt = Vec::<(Time, Extent, i64)>::new();
+            let mut open = Vec::<Time>::new();
+            let mut horizon = Time::ZERO;
+            for time in (1..400).map(Time) {
+                let mut now = *past.last().unwrap();
+                let is_add = rng.random_bool(0.8);
+                let start = rng.random_range(0..BYTES);
+                let len = rng.random_range(1..=(BYTES - start).min([4, 100][time.0 as usize % 2]));
+                let written = Extent { page: 1, start, len };
+                if is_add {
+                    let (word, delta) = (Extent { page: 1, start: start / 8 * 8, len: 8 }, rng.random());
+                    add_to(&mut now[word.bytes()], delta);
+                    in_doubt.push((time, word, delta));
+                }
+                in_doubt.shuffle(&mut rng);
+                in_doubt.retain(|&(time, word, delta)| {
+                    let is_due = rng.random_bool(0.1) || !is_add && word.lines() & written.lines() != 0;
+                    if is_due {
+                        let mut sum = pages.read(word).to_vec();
+                        add_to(&mut sum, delta);
+                        versions.write(&mut pages, word, &sum, Some(delta), time);
+                    }
+                    !is_due
+                });
+                if !is_add {
+                    rng.fill(&mut now[written.bytes()]);
+                    versions.write(&mut pages, written, &now[written.bytes()], None, time);
+                }
+                past.push(now);
+                open.retain(|_| rng.random_bool(0.98));
+                open.extend(rng.random_bool(0.2).then_some(time));
+                if rng.random_bool(0.3) {
+                    horizon = Time(rng.random_range(horizon.0..=time.0));
+                    let older = open.iter().copied().filter(|&stamp| stamp < horizon).collect();
+                    versions.set_readers(&Readers { horizon, older }, budget_bytes);
+                }
+                // A read waits for the adds that may fall before it.
+                let is_free = |stamp: &&Time| {
+                    in_doubt
+                        .iter()
+                        .all(|&(time, word, _)| time > **stamp || word.lines() & written.lines() == 0)
+                };
+                for &stamp in open.iter().filter(is_free) {
+                    let mut got = Vec::new();
+                    if versions.read_past(written, stamp, &pages, &mut got) {
+                        assert_eq!(got, past[stamp.0 as usize][written.bytes()], "seed {seed}, {time:?}");
+                        answers += 1;
+                    } else {
+                        assert_ne!(budget_bytes, usize::MAX, "seed {seed}, {time:?}");
+                    }
+                }
+            }
+        }
+        assert!(answers > 500_000, "{answers}");
+    }
+
+    #[test]
+    #[should_panic(expected = "has changed in memory")]
+    fn a_stride_that_has_changed_in_memory_is_not_served() {
+        let mut pages = Pages::new(1);
+        let mut versions = Versions::new(Time::ZERO, 1 << 20, &pages);
+        let extent = Extent { page: 0, start: 0, len: 1 };
+        versions.write(&mut pages, extent, &[1], None, Time(2));
+        versions.set_readers(&Readers { horizon: Time(3), older: vec![Time(1)] }, 1 << 20);
+        versions.trails.get_mut(&0).unwrap()[0].strides[0].overwritten ^= 1;
+        versions.read_past(extent, Time(1), &pages, &mut Vec::new());
+    }
 
     /// Writes and shuffled adds on two lines, against a replay of the changes in time order.
     #[test]
@@ -464,7 +671,7 @@ mod tests {
                     open.retain(|_| rng.random_bool(0.97));
                     let horizon = Time(step * 10 + rng.random_range(0..9));
                     let older = open.iter().copied().filter(|&stamp| stamp < horizon).collect();
-                    versions.set_readers(&Readers { horizon, older }, usize::MAX, &pages);
+                    versions.set_readers(&Readers { horizon, older }, usize::MAX);
                 }
                 changes.sort_by_key(|change| change.0);
                 for &stamp in &open {
@@ -514,7 +721,7 @@ mod tests {
                     (22..26, Some(versions)) => {
                         horizon = Time(rng.random_range(horizon.0..=time.0));
                         let older = open.iter().copied().filter(|&stamp| stamp < horizon).collect();
-                        versions.set_readers(&Readers { horizon, older }, budget_bytes, &pages);
+                        versions.set_readers(&Readers { horizon, older }, budget_bytes);
                     }
                     (_, leader) => {
                         let extent = Extent { page, start: rng.random_range(0..4) * 32, len: 32 };
@@ -563,11 +770,11 @@ mod tests {
                 Time(time),
             );
         }
-        versions.set_readers(&Readers { horizon: Time(20_000), older: vec![Time::ZERO] }, 16 << 20, &pages);
-        assert_eq!(versions.images.len(), 2_000);
-        versions.set_readers(&Readers { horizon: Time(20_000), older: Vec::new() }, FOLLOWER_BYTES, &pages);
+        versions.set_readers(&Readers { horizon: Time(20_000), older: vec![Time::ZERO] }, 16 << 20);
+        assert_eq!(versions.trails.len(), 2_000);
+        versions.set_readers(&Readers { horizon: Time(20_000), older: Vec::new() }, FOLLOWER_BYTES);
         let bytes = versions.undos.capacity() * size_of::<Undo>()
-            + versions.images.capacity() * size_of::<Vec<Image>>();
+            + versions.trails.capacity() * size_of::<Vec<Trail>>();
         assert!(bytes <= FOLLOWER_BYTES, "it keeps {bytes} bytes");
     }
 

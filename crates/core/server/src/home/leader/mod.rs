@@ -302,7 +302,7 @@ impl Leader {
         // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
         self.clock.raise(pulse.latest.time());
         self.moves.purge_given(&pulse.readers, &mut self.log, state, cx);
-        self.retention.set_readers(&pulse.readers, state, cx);
+        self.retention.set_readers(&pulse.readers, cx);
         if !self.leadership.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.log
                 .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });

@@ -42,8 +42,8 @@ impl Retention {
         }
     }
 
-    pub fn set_readers(&mut self, readers: &Readers, state: &State, cx: &Host) {
-        self.versions.set_readers(readers, cx.shared.version_budgets.leader_bytes, &state.pages);
+    pub fn set_readers(&mut self, readers: &Readers, cx: &Host) {
+        self.versions.set_readers(readers, cx.shared.version_budgets.leader_bytes);
     }
 
     /// Since when some read-only try that this leader can serve may have been open.

@@ -226,7 +226,7 @@ fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
         Time(START.0 + 1),
     );
     bench.leader.clock.raise(NO_READERS.horizon);
-    bench.leader.retention.versions.set_readers(&NO_READERS, usize::MAX, &bench.state.pages);
+    bench.leader.retention.versions.set_readers(&NO_READERS, usize::MAX);
     (0..2).for_each(|_| bench.advance_and_apply(bench.cx.shared.config.age_step));
     assert_eq!((bench.leader.orders.epoch_count(), bench.state.pages.known(0).count()), (0, 0));
 }
