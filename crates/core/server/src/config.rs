@@ -8,7 +8,7 @@ use holdfast_wire::message::MAX_ECHO_AGE;
 use holdfast_wire::note::Note;
 use holdfast_wire::time::Now;
 
-/// Ended epochs grow older in logged steps, so that a failover delays their forgetting by one step at most.
+/// Ended epochs grow older in logged steps. It counts the time that a home's leaders have served, however often they change.
 pub(crate) const AGE_STEP: Duration = Duration::from_secs(600);
 
 const USUAL_BUDGET_BYTES: usize = 256 << 20;

@@ -117,6 +117,38 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
     assert!(joins(&mut world, doubter));
 }
 
+/// No leader lasts for a step, and no node does either.
+#[test]
+fn ended_epochs_are_packed_although_all_nodes_keep_restarting() {
+    let setup = Setup {
+        memory_budget_bytes: BUDGET_BYTES as usize,
+        memory_limit_bytes: BUDGET_BYTES + (64 << 10) + HOMES * PAGE_BYTES as u64 * 13 / 10,
+        age_step: Some(Duration::from_secs(60)),
+        ..Setup::new(3, HOMES as u32, 3)
+    };
+    let (mut world, a, b) = stage_with(setup);
+    world.oracle = None;
+    [a, b].into_iter().for_each(|peer| world.detach(peer));
+    let is_served = |world: &mut World| {
+        let peer = world.attach();
+        let has_joined = joins(world, peer);
+        if has_joined {
+            write_at_every_home(world, peer);
+        }
+        world.detach(peer);
+        world.run_for(SECOND / 4);
+        has_joined
+    };
+    assert!((0..50).any(|_| !is_served(&mut world)));
+    for _ in 0..3 {
+        lose_all_power(&mut world);
+        start_all(&mut world, 0..3);
+        await_whole(&mut world);
+        world.run_for(25 * SECOND);
+    }
+    assert!(is_served(&mut world));
+}
+
 /// Programs crash until one is refused. Node 2 is small, and the others have plenty. Nobody is attached afterwards.
 fn with_one_node_full_of_outcomes() -> World {
     let setup = Setup {

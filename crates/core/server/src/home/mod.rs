@@ -6,6 +6,7 @@
 //! bytes, and [`shared_state`] lets another thread do that.
 
 mod busy;
+mod calendar;
 mod call_ledger;
 mod calls;
 mod claims;

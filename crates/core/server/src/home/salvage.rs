@@ -113,10 +113,8 @@ impl State {
             self.prepared.values().map(|prepared| hash_of(&(prepared.yes.key, prepared.yes.proposal)));
         let ownership_table = self.books.ownership_table.changed().map(|ownership| hash_of(&ownership));
         let calls = self.books.calls.summary().map(|account| hash_of(&account));
-        tries
-            .chain(ownership_table)
-            .chain(calls)
-            .fold(hash_of(&(&self.books.ceiling, self.books.sealed_in)), u64::wrapping_add)
+        let rest = (&self.books.ceiling, self.books.sealed_in, &self.books.calendar);
+        tries.chain(ownership_table).chain(calls).fold(hash_of(&rest), u64::wrapping_add)
     }
 }
 

@@ -21,6 +21,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::calendar::{Calendar, Progress};
 use super::call_ledger::{CallLedger, Closure};
 use super::outcomes::{Commits, Ledgers, Weight};
 use super::ownership::{Ownership, OwnershipTable};
@@ -83,6 +84,7 @@ pub enum Command<O = Ops> {
     RuleOut(TryKey),
     /// Alone in its entry, so that a follower can tell.
     Step(Step),
+    Progress(Progress),
 }
 
 /// A wide try has committed at `time`. Its first so many ops are enacted, and it stays prepared with the rest.
@@ -236,6 +238,9 @@ pub struct Books {
     pub sealed_in: u64,
     /// Tries whose prepares named a term that this home had not reached. No leader gives them a yes. Kept while their epochs live.
     pub ruled_out: BTreeSet<TryKey>,
+    /// A checkpoint has it at its very end, since those of format 18 have none.
+    #[serde(skip)]
+    pub calendar: Calendar,
 }
 
 impl Books {
@@ -278,6 +283,7 @@ impl State {
             ownership_table: OwnershipTable::new(home, homes),
             sealed_in: 0,
             ruled_out: BTreeSet::new(),
+            calendar: Calendar::default(),
         };
         State {
             pages: Pages::new(books.ownership_table.slot_count()),
@@ -327,6 +333,7 @@ impl State {
                 self.books.ruled_out.retain(|key| key.epoch >= next_epoch || live.contains(&key.epoch));
                 self.pages.sweep(sweep_below);
             }
+            Command::Progress(progress) => self.books.calendar.note(progress),
             Command::Load(part) => {
                 let mut versions = self.versions.take();
                 self.load_part(&part, versions.as_mut());
@@ -454,7 +461,7 @@ impl State {
         self.pages.close_stream(stream);
         self.prepared.values().for_each(Prepared::check);
         let mut rest = Vec::new();
-        encode(&(self.pages.notes(), &self.books, &self.prepared), &mut rest);
+        encode(&(self.pages.notes(), &self.books, &self.prepared, &self.books.calendar), &mut rest);
         // An empty part marks the end.
         for part in rest.chunks(chunk_bytes).chain([&[][..]]) {
             chunks.push(Bytes::from(vital_chunk(part)));
@@ -509,8 +516,11 @@ impl State {
                 }
                 Piece::Rest([]) => {
                     let rest = std::mem::take(&mut self.loading);
-                    let notes;
-                    (notes, self.books, self.prepared) = decode(&rest)?.0;
+                    let (notes, calendar);
+                    ((notes, self.books, self.prepared), calendar) = decode(&rest)?;
+                    if !calendar.is_empty() {
+                        self.books.calendar = decode(calendar)?.0;
+                    }
                     self.pages.take_notes(notes);
                     self.prepared.values_mut().for_each(|it| it.yes.checksum = Some(it.yes.ops.checksum()));
                 }
@@ -730,6 +740,17 @@ mod tests {
             }
         }
         assert!(answered > 100_000 && refused > 100_000, "{answered} answered, {refused} refused");
+    }
+
+    #[test]
+    fn a_checkpoint_of_format_18_is_read_without_a_calendar() {
+        let mut former = State::new(0, 1);
+        former.books.sealed_in = 7;
+        let mut rest = Vec::new();
+        encode(&(former.pages.notes(), &former.books, &former.prepared), &mut rest);
+        let mut state = State::new(0, 1);
+        [&rest[..], &[]].into_iter().for_each(|part| state.load(&vital_chunk(part)).unwrap());
+        assert_eq!(state.digest(0, None), former.digest(0, None));
     }
 
     #[test]

@@ -417,8 +417,7 @@ impl Leader {
             self.settle(key, state, cx);
         }
         self.growth.tick(&self.tries);
-        if let Some(step) = self.retention.age(self.witness.undecided(), self.clock.time(), cx) {
-            self.log.push(step);
+        if self.retention.age(self.witness.undecided(), self.clock.time(), &mut self.log, cx) {
             self.orders.prune(cx);
         }
         self.witness.acks.take_due(cx).into_iter().for_each(|command| self.log.push(command));

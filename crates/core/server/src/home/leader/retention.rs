@@ -1,32 +1,33 @@
 //! How long a leader keeps the past: old versions for snapshots, and the records of epochs and of emptied pages.
 //!
 //! Versions go by the oldest open read-only try, of which the root tells every home. The records go by the wall clock, in steps that
-//! are logged, so that all replicas forget the same things.
+//! are logged, so that all replicas forget the same things. The [`Calendar`] carries the way to the next step from leader to leader.
 //!
 //! Once an emptied page is forgotten, no page without a record can be shown to have stayed empty since before that. A try that read one
 //! so long ago loses, and would lose again each time. So when such a try turns up, nothing is forgotten for twice as long as it took.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::message::Readers;
 use holdfast_wire::time::{Now, Time};
+use holdfast_wire::timers::CHORE_INTERVAL;
 
+use super::unapplied::Unapplied;
+use crate::home::calendar::{Calendar, Progress};
 use crate::home::state::{Command, State};
 use crate::home::versions::Versions;
 use crate::host::Host;
 
-/// A week of steps. A try that is slower still counts as that slow.
-const MAX_STEPS_REMEMBERED: usize = 1024;
-
 pub(super) struct Retention {
     pub versions: Versions,
-    /// When the last [`Command::Age`] was logged.
-    aged_at: Now,
-    /// The logical times of this leader's last steps, ascending.
-    steps: VecDeque<Time>,
-    /// So many of the next steps forget no page.
-    steps_without_sweep: usize,
+    /// The home's, with what this leader has yet to apply. Its time served is as of `logged_at`.
+    calendar: Calendar,
+    led_from: Now,
+    logged_at: Now,
+    /// A slow try has put the sweeps off since then.
+    has_news: bool,
 }
 
 impl Retention {
@@ -36,9 +37,10 @@ impl Retention {
         let begin = || Versions::new(stamp, cx.shared.version_budgets.leader_bytes, &state.pages);
         Retention {
             versions: kept.unwrap_or_else(begin),
-            aged_at: cx.clock.now,
-            steps: VecDeque::new(),
-            steps_without_sweep: 0,
+            calendar: state.books.calendar.clone(),
+            led_from: cx.clock.now,
+            logged_at: cx.clock.now,
+            has_news: false,
         }
     }
 
@@ -55,25 +57,49 @@ impl Retention {
     #[inline]
     pub fn note_validation(&mut self, read_at: Time, state: &State) {
         if read_at < state.pages.absent_since() {
-            let steps_taken = self.steps.len() - self.steps.partition_point(|&step| step < read_at);
-            self.steps_without_sweep = self.steps_without_sweep.max(2 * (steps_taken + 1));
+            let Calendar { steps, steps_without_sweep, .. } = &mut self.calendar;
+            let steps_taken = steps.len() - steps.partition_point(|&step| step < read_at);
+            let needed = 2 * (steps_taken + 1);
+            self.has_news |= needed > *steps_without_sweep;
+            *steps_without_sweep = needed.max(*steps_without_sweep);
         }
     }
 
-    /// The next step of ageing, if it is due. An epoch's day does not run while one of its tries is `undecided`.
-    pub fn age(&mut self, undecided: impl Iterator<Item = Epoch>, time: Time, cx: &Host) -> Option<Command> {
-        if cx.clock.now < self.aged_at + cx.shared.config.age_step {
-            return None;
+    /// Logs the next step of ageing or the progress towards it, if either is due. Returns whether it was a step.
+    ///
+    /// An epoch's day does not run while one of its tries is `undecided`.
+    pub fn age(
+        &mut self,
+        undecided: impl Iterator<Item = Epoch>,
+        time: Time,
+        log: &mut Unapplied,
+        cx: &Host,
+    ) -> bool {
+        let unlogged = cx.clock.now - self.logged_at;
+        let served = self.calendar.served + unlogged;
+        let steps_without_sweep = self.calendar.steps_without_sweep;
+        if served < cx.shared.config.age_step {
+            // A failover loses no more than this, and a leader that has lasted logs nothing but the steps.
+            let most_unlogged = (CHORE_INTERVAL * 10).max((self.logged_at - self.led_from) / 8);
+            if self.has_news || unlogged >= most_unlogged {
+                log.push(self.note(Progress { served, step: None, steps_without_sweep }, cx));
+            }
+            return false;
         }
         let live: BTreeSet<Epoch> = cx.view.computes.keys().copied().chain(undecided).collect();
         let sweep_below =
-            self.steps.back().copied().filter(|_| self.steps_without_sweep == 0).unwrap_or_default();
-        self.steps_without_sweep = self.steps_without_sweep.saturating_sub(1);
-        self.aged_at = cx.clock.now;
-        if self.steps.len() == MAX_STEPS_REMEMBERED {
-            self.steps.pop_front();
-        }
-        self.steps.push_back(time);
-        Some(Command::Age { live: Vec::from_iter(live), next_epoch: cx.view.next_epoch, sweep_below })
+            self.calendar.steps.back().copied().filter(|_| steps_without_sweep == 0).unwrap_or_default();
+        let age = Command::Age { live: Vec::from_iter(live), next_epoch: cx.view.next_epoch, sweep_below };
+        let steps_without_sweep = steps_without_sweep.saturating_sub(1);
+        let progress = Progress { served: Duration::ZERO, step: Some(time), steps_without_sweep };
+        log.push_together(age, self.note(progress, cx));
+        true
+    }
+
+    fn note(&mut self, progress: Progress, cx: &Host) -> Command {
+        self.calendar.note(progress);
+        self.logged_at = cx.clock.now;
+        self.has_news = false;
+        Command::Progress(progress)
     }
 }

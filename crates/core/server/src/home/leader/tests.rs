@@ -4,6 +4,7 @@ mod reads;
 
 use std::time::Duration;
 
+use holdfast_replication::Streamed;
 use holdfast_wire::ids::{SlotId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::message::{Participant, Readers, RootRequest};
@@ -49,6 +50,32 @@ impl Bench {
             self.leader.apply_entry(&entry, &mut self.state, &mut self.cx);
         }
         self.leader.do_chores(&mut self.state.pages, &mut { usize::MAX });
+    }
+
+    /// The next leader starts from a checkpoint.
+    fn fail_over(&mut self) {
+        let mut copy = State::new(0, 2);
+        self.state.pages.open_stream(7, None);
+        loop {
+            let streamed = self.state.stream(7, 1 << 16);
+            let (Streamed::More(chunks) | Streamed::Last(chunks)) = &streamed else { panic!("it overran") };
+            chunks.iter().for_each(|chunk| copy.load(chunk).unwrap());
+            if matches!(streamed, Streamed::Last(_)) {
+                break;
+            }
+        }
+        self.state = copy;
+        let stamp =
+            Time::of_stamp(self.state.books.ceiling.time().max(self.leader.clock.time()).stamp_count() + 1);
+        self.leader = Leader::new(0, self.leader.term + 1, stamp, &mut self.state, &self.cx);
+    }
+
+    /// Each leader lasts a minute and a second.
+    fn serve_in_short_terms(&mut self, count: usize) {
+        for _ in 0..count {
+            self.fail_over();
+            (0..61).for_each(|_| self.advance_and_apply(Duration::from_secs(1)));
+        }
     }
 
     fn round(&mut self) {
@@ -229,6 +256,34 @@ fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     bench.leader.retention.versions.set_readers(&NO_READERS, usize::MAX);
     (0..2).for_each(|_| bench.advance_and_apply(bench.cx.shared.config.age_step));
     assert_eq!((bench.leader.orders.epoch_count(), bench.state.pages.known(0).count()), (0, 0));
+}
+
+#[test]
+fn an_emptied_page_is_forgotten_on_time_however_often_the_leader_changes() {
+    let mut bench = Bench::new(1);
+    for (page, terms) in [(0, 20), (1, 70)] {
+        let emptied_at = bench.leader.clock.time();
+        bench.state.pages.write(page, 0, &[1], emptied_at);
+        bench.state.pages.write(page, 0, &[], emptied_at);
+        bench.leader.clock.raise(Time::of_stamp(emptied_at.stamp_count() + 1));
+        if page == 1 {
+            // A try turns up that has taken both steps so far. Six steps forget nothing then.
+            bench.leader.retention.note_validation(Time::ZERO, &bench.state);
+            bench.round();
+        }
+        bench.serve_in_short_terms(terms - 1);
+        assert_eq!(bench.state.pages.emptied_count(), 1, "page {page} is forgotten early");
+        bench.serve_in_short_terms(1);
+        assert_eq!(bench.state.pages.emptied_count(), 0, "page {page} is still there");
+    }
+}
+
+#[test]
+fn a_leader_that_has_lasted_logs_nothing_but_the_steps() {
+    let mut bench = Bench::new(1);
+    (0..2 * 3600).for_each(|_| bench.advance_and_apply(Duration::from_secs(1)));
+    let entries: usize = (0..3600).map(|_| bench.advance(Duration::from_secs(1)).len()).sum();
+    assert_eq!(entries, 6);
 }
 
 /// By a former root's map it might drop pages that the census has counted on.
