@@ -144,7 +144,7 @@ hf_status hf_run(hf_space *space, unsigned flags,
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
 /* For a binding that keeps copies of a section's bytes, as holdfast.hpp does. From now until the
  * section ends, the observer hears of these, and may read and write meanwhile (and hears of that
- * too). If it returns anything but HF_OK, the try fails so. A section has one observer.
+ * too). A section has one observer.
  * *space_bytes is hf_space_bytes, which a procedure has no other way to ask. */
 typedef enum hf_event {
   HF_BEFORE_ACCESS, /* hf_read, hf_write or hf_add of this range */
@@ -153,7 +153,7 @@ typedef enum hf_event {
   HF_BEFORE_COMMIT, /* by hf_commit or hf_finish; no range */
   HF_AFTER_RETRY    /* by hf_retry or hf_finish; no range */
 } hf_event;
-typedef hf_status (*hf_observer)(hf_event event, hf_addr addr, size_t len, void *arg);
+typedef void (*hf_observer)(hf_event event, hf_addr addr, size_t len, void *arg);
 hf_status hf_observe(hf_section *section, hf_observer observer, void *arg, uint64_t *space_bytes);
 /* Nonzero while this thread is in a body of hf_run or in a procedure. A section that begins there is
  * no part of that one, so interfaces whose sections nest refuse to begin. */

@@ -3,8 +3,6 @@
 #ifndef HOLDFAST_HPP
 #define HOLDFAST_HPP
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <chrono>
 #include <cmath>
@@ -24,6 +22,7 @@
 #include <vector>
 
 #include "holdfast.h"
+#include "holdfast/mirror.hpp"
 #include "holdfast/procedures.hpp"
 
 namespace holdfast {
@@ -138,34 +137,31 @@ union Copy {
 // other's changes. A change is written to the section at the end of its expression, and one through a kept reference before
 // anything else touches those bytes, or else before the commit. The library itself says when that is, so nothing gets past.
 //
-// A copy cannot grow or move, since the program may have references into it. So if a try follows a Ptr to a part of an object
-// and then one to the whole, it is given up. The next keeps its copies in a *mirror*: a range of addresses as long as the space,
-// in which each byte has its place beforehand. That takes system calls and page faults, so other sections go without.
+// A copy cannot grow or move, since the program may have references into it. Yet a try may follow a Ptr to a part of an object
+// and then one to the whole. So each byte has its *place* beforehand: in a Mirror of the space, or, if none is to be had, in a
+// mirror of its page. A copy lies *apart* only if its place is not aligned for its type, if it crosses such pages, or in a
+// read-only try, where copies cannot differ.
 class Copies {
  public:
-  Copies(hf_section *section, Mode mode)
-      : section_(section), is_read_only_(mode == Mode::read_only), wants_mirror_(std::exchange(next_wants_mirror_, false)) {}
+  Copies(hf_section *section, Mode mode) : section_(section), is_read_only_(mode == Mode::read_only) {}
   Copies(const Copies &) = delete;
-  ~Copies() {
-    if (is_given_up_) next_wants_mirror_ = true;
-    if (mirror_) munmap(mirror_, space_bytes_);
-  }
 
   hf_section *section() const noexcept { return section_; }
-  // Then the try has lost, whatever the body has made of the exception.
-  bool is_given_up() const noexcept { return is_given_up_; }
 
   // Where the program finds these bytes, up to date.
   unsigned char *lend(hf_addr addr, std::size_t len, std::size_t alignment) {
     if (space_bytes_ == 0) check(hf_observe(section_, observe, this, &space_bytes_));
-    if (wants_mirror_ && !mirror_) map_mirror();
+    if (!is_read_only_ && !mirror_ && pages_.empty() && by_addr_.empty()) mirror_ = Mirror::borrow(space_bytes_);
     unsigned char *bytes = nullptr;
     each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) {
       write_back(object, from, to);
       check(refresh(object, from, to));
       if (to - from == len && is_aligned(object.now(addr), alignment)) bytes = object.now(addr);
     });
-    if (!bytes) bytes = fits_mirror(addr, len, alignment) ? fill_mirror(addr, len) : copy_apart(addr, len, alignment);
+    if (!bytes) {
+      bytes = place_of(addr, len);
+      bytes = bytes && is_aligned(bytes, alignment) && is_in_place(addr, len, bytes) ? fill(addr, len, bytes) : copy_apart(addr, len, alignment);
+    }
     ++loans_;
     return bytes;
   }
@@ -174,15 +170,12 @@ class Copies {
     write_back(addr, len);
   }
 
-  // HF_CONFLICT if the try must not commit.
-  hf_status before_commit() noexcept {
-    if (is_given_up_) return HF_CONFLICT;
+  void before_commit() noexcept {
     for (const auto &[addr, object] : by_addr_) write_back(*object, addr, object->end());
     // So that a change to one is refused, like any other.
     if (is_read_only_) {
       for (const auto &[addr, object] : retired_) write_back(*object, addr, object->end());
     }
-    return HF_OK;
   }
 
  private:
@@ -191,13 +184,13 @@ class Copies {
     std::size_t len, alignment;
     // What the section had when it and the program last agreed.
     unsigned char *agreed;
-    // What the program sees: in the mirror, or else after `agreed`.
+    // What the program sees: in its place, or else after `agreed`.
     unsigned char *seen;
 
-    Object(hf_addr addr, std::size_t len, std::size_t alignment, unsigned char *in_mirror) : addr(addr), len(len), alignment(alignment) {
-      const std::size_t padded = (len + alignment - 1) / alignment * alignment, bytes = in_mirror ? len : padded + len;
+    Object(hf_addr addr, std::size_t len, std::size_t alignment, unsigned char *place) : addr(addr), len(len), alignment(alignment) {
+      const std::size_t padded = (len + alignment - 1) / alignment * alignment, bytes = place ? len : padded + len;
       agreed = static_cast<unsigned char *>(::operator new(bytes, std::align_val_t{alignment}));
-      seen = in_mirror ? in_mirror : agreed + padded;
+      seen = place ? place : agreed + padded;
     }
     Object(const Object &) = delete;
     ~Object() { ::operator delete(agreed, std::align_val_t{alignment}); }
@@ -208,22 +201,25 @@ class Copies {
     void forget_changes(hf_addr from, hf_addr to) { std::memcpy(before(from), now(from), to - from); }
   };
 
+  struct alignas(HF_PAGE_SIZE) Page {
+    unsigned char bytes[HF_PAGE_SIZE];
+  };
+
   static bool is_aligned(const void *at, std::size_t alignment) { return reinterpret_cast<std::uintptr_t>(at) % alignment == 0; }
 
   // ---- What the library tells ----
 
   // A read or a write that fails here also fails the try, and so is not lost by being ignored.
-  static hf_status observe(hf_event event, hf_addr addr, std::size_t len, void *self) noexcept {
+  static void observe(hf_event event, hf_addr addr, std::size_t len, void *self) noexcept {
     Copies &copies = *static_cast<Copies *>(self);
-    if (copies.is_own_access_) return HF_OK;
+    if (copies.is_own_access_) return;
     switch (event) {
       case HF_BEFORE_ACCESS: copies.write_back(addr, len); break;
       case HF_AFTER_CHANGE: copies.each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) { copies.refresh(object, from, to); }); break;
       case HF_AFTER_FREE: copies.after_free(addr, len); break;
-      case HF_BEFORE_COMMIT: return copies.before_commit();
+      case HF_BEFORE_COMMIT: copies.before_commit(); break;
       case HF_AFTER_RETRY: copies.after_retry(); break;
     }
-    return HF_OK;
   }
 
   // Changes that are still to be written would land in whatever is allocated there next.
@@ -235,7 +231,6 @@ class Copies {
   }
 
   void after_retry() noexcept {
-    if (std::exchange(is_given_up_, false)) wants_mirror_ = true;
     // An expression that is not over yet needs its memory, but must not bring the last try's changes into this one.
     if (loans_ > 0) {
       for (const auto &[addr, object] : by_addr_) object->forget_changes(addr, object->end());
@@ -243,6 +238,7 @@ class Copies {
     } else {
       by_addr_.clear();
       retired_.clear();
+      pages_.clear();
     }
   }
 
@@ -252,50 +248,51 @@ class Copies {
     each_within(addr, len, [&](Object &object, hf_addr, hf_addr) {
       // Copies of what cannot change cannot differ.
       if (is_read_only_) return retire(object);
-      if (mirror_) {
+      if (mirror_ || is_in_one_page(addr, len)) {
         throw Invalid("a try followed holdfast::Ptrs to overlapping objects, and the address of one is not aligned for its type; "
                       "align it, or use `*` for that one");
       }
-      is_given_up_ = true;
-      throw Retry(HF_CONFLICT, "a try followed a holdfast::Ptr to a part of an object, and then one to the whole; the next try can do so");
+      throw Invalid("a try that follows a holdfast::Ptr to a part of an object, and then one to a whole that crosses pages, needs as many "
+                    "addresses as the space has bytes, and too few are free; follow the pointer to the whole first, or lift `ulimit -v`");
     });
     return add(addr, len, std::max(alignment, alignof(std::max_align_t)), nullptr).seen;
   }
 
-  void map_mirror() {
-    void *const mapped = mmap(nullptr, space_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (mapped == MAP_FAILED) {
-      throw Invalid("a try that follows a holdfast::Ptr to a part of an object and then one to the whole needs as many free addresses as "
-                    "the space has bytes, and the system refused them; follow the pointer to the whole first, or lift `ulimit -v`");
-    }
-    mirror_ = static_cast<unsigned char *>(mapped);
-    madvise(mirror_, space_bytes_, MADV_NOHUGEPAGE);
+  static bool is_in_one_page(hf_addr addr, std::size_t len) { return addr % HF_PAGE_SIZE + len <= HF_PAGE_SIZE; }
+
+  // Null if the range has none.
+  unsigned char *place_of(hf_addr addr, std::size_t len) {
+    if (is_read_only_ || len > space_bytes_ || addr - HF_SPACE_BASE > space_bytes_ - len) return nullptr;
+    if (mirror_) return mirror_->use(addr - HF_SPACE_BASE, len);
+    if (!is_in_one_page(addr, len)) return nullptr;
+    std::unique_ptr<Page> &page = pages_[addr / HF_PAGE_SIZE];
+    if (!page) page.reset(new Page);
+    return page->bytes + addr % HF_PAGE_SIZE;
   }
 
-  unsigned char *in_mirror(hf_addr addr) const { return mirror_ + (addr - HF_SPACE_BASE); }
-
-  bool fits_mirror(hf_addr addr, std::size_t len, std::size_t alignment) {
-    bool fits = mirror_ && len <= space_bytes_ && addr - HF_SPACE_BASE <= space_bytes_ - len && is_aligned(in_mirror(addr), alignment);
-    if (fits) each_within(addr, len, [&](Object &object, hf_addr from, hf_addr) { fits &= object.now(from) == in_mirror(from); });
-    return fits;
+  // Whether none of the range has a copy apart.
+  bool is_in_place(hf_addr addr, std::size_t len, unsigned char *place) {
+    bool is_so = true;
+    each_within(addr, len, [&](Object &object, hf_addr from, hf_addr) { is_so &= object.now(from) == place + (from - addr); });
+    return is_so;
   }
 
   // Adds what the copies so far lack.
-  unsigned char *fill_mirror(hf_addr addr, std::size_t len) {
+  unsigned char *fill(hf_addr addr, std::size_t len, unsigned char *place) {
     hf_addr filled = addr;
     const auto fill_to = [&](hf_addr end) {
-      if (filled < end) add(filled, end - filled, alignof(std::max_align_t), in_mirror(filled));
+      if (filled < end) add(filled, end - filled, alignof(std::max_align_t), place + (filled - addr));
     };
     each_within(addr, len, [&](Object &, hf_addr from, hf_addr to) {
       fill_to(from);
       filled = to;
     });
     fill_to(addr + len);
-    return in_mirror(addr);
+    return place;
   }
 
-  Object &add(hf_addr addr, std::size_t len, std::size_t alignment, unsigned char *in_mirror) {
-    auto made = std::make_unique<Object>(addr, len, alignment, in_mirror);
+  Object &add(hf_addr addr, std::size_t len, std::size_t alignment, unsigned char *place) {
+    auto made = std::make_unique<Object>(addr, len, alignment, place);
     check(refresh(*made, addr, addr + len));
     return *by_addr_.emplace(addr, std::move(made)).first->second;
   }
@@ -341,15 +338,14 @@ class Copies {
     object.forget_changes(from, to);
   }
 
-  // A call has a new Section for each try, and a program may have too.
-  static inline thread_local bool next_wants_mirror_ = false;
-
   hf_section *const section_;
   const bool is_read_only_;
-  bool wants_mirror_, is_given_up_ = false, is_own_access_ = false;
+  bool is_own_access_ = false;
   // Known from the first `->` on, when the observing begins.
   std::uint64_t space_bytes_ = 0;
-  unsigned char *mirror_ = nullptr;
+  Mirror::Borrowed mirror_;
+  // By their numbers. Empty if there is a mirror.
+  std::map<hf_addr, std::unique_ptr<Page>> pages_;
   // How many expressions are using a copy.
   std::size_t loans_ = 0;
   // No two of these overlap.
@@ -541,11 +537,17 @@ class Section {
   // Adds never conflict with each other.
   void add(Ptr<std::int64_t> to, std::int64_t delta) { check(hf_add(handle_, to.addr(), delta)); }
 
-  // `count` objects whose bytes are zero, on the home of `near` if they are small.
+  // `count` objects whose bytes are zero, on the home of `near` if they are small. They are aligned for T, up to a page.
   template <class T>
   Ptr<T> alloc(std::size_t count = 1, hf_addr near = 0) {
+    const std::size_t len = count > SIZE_MAX / sizeof(T) ? SIZE_MAX : count * sizeof(T);
     hf_addr addr;
-    check(hf_alloc(handle_, count > SIZE_MAX / sizeof(T) ? SIZE_MAX : count * sizeof(T), near, &addr));
+    check(hf_alloc(handle_, len, near, &addr));
+    // The heap promises more than 16 bytes of alignment only from one page up.
+    if (addr % alignof(T) != 0 && len < HF_PAGE_SIZE) {
+      check(hf_free(handle_, addr));
+      check(hf_alloc(handle_, HF_PAGE_SIZE, near, &addr));
+    }
     return Ptr<T>(addr);
   }
   // A new copy of `value`.
@@ -647,7 +649,6 @@ auto Space::run(Body &&body, Mode mode) const {
         thrown = std::current_exception();
         if (!thrown) throw;  // Not a C++ exception: the thread is being cancelled.
       }
-      if (section.copies_ && section.copies_->is_given_up()) ended = HF_CONFLICT;
       const hf_status status = hf_finish(section.handle(), ended, &again);
       if (!again && thrown && status == ended) std::rethrow_exception(thrown);
       check(status, section.handle());
@@ -698,9 +699,8 @@ class Call {
   hf_status run(hf_section *handle) {
     ended_ = HF_OK;
     thrown_ = nullptr;
-    std::optional<Section> lent;
     try {
-      Section &section = lent.emplace(Section(handle));
+      Section section(handle);
       Using scope(section);
       if constexpr (std::is_void_v<Value>) {
         body_(section);
@@ -708,7 +708,7 @@ class Call {
       } else {
         ::new (static_cast<void *>(result_.bytes)) Value(body_(section));
       }
-      ended_ = section.copies().before_commit();
+      section.copies().before_commit();
     } catch (const Error &error) {
       // An Unknown that the body threw is not about this call.
       const bool is_ours = error.status() != HF_OK && error.status() != HF_UNKNOWN;
@@ -718,7 +718,6 @@ class Call {
       ended_ = HF_CANCELLED;
       thrown_ = std::current_exception();
     }
-    if (lent && lent->copies_ && lent->copies_->is_given_up()) ended_ = HF_CONFLICT;
     return ended_;
   }
 

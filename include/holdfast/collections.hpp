@@ -28,6 +28,12 @@ class Array {
   static Array create(Section& section, uint64_t size) {
     Array array;
     check(hf_array_create(section.handle(), sizeof(T), size, &array.handle_));
+    // As in Section::alloc: a block of a page or more is aligned for T.
+    if (array.handle_.addr % alignof(T) != 0 && size * sizeof(T) < HF_PAGE_SIZE) {
+      array.destroy(section);
+      check(hf_array_create(section.handle(), sizeof(T), (HF_PAGE_SIZE + sizeof(T) - 1) / sizeof(T), &array.handle_));
+      array.handle_.count = size;
+    }
     return array;
   }
 

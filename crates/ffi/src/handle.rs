@@ -46,7 +46,7 @@ pub enum Event {
 }
 
 /// `hf_observer`.
-pub type ObserverFunction = unsafe extern "C" fn(Event, Addr, usize, *mut c_void) -> Status;
+pub type ObserverFunction = unsafe extern "C" fn(Event, Addr, usize, *mut c_void);
 
 #[derive(Clone, Copy)]
 pub struct Observer {

@@ -5,7 +5,6 @@ use std::ffi::c_void;
 
 use holdfast::{Addr, Section};
 
-use crate::cancellation::uncancellable;
 use crate::handle::{
     Event, Handle, Observer, ObserverFunction, Out, SectionHandle, cleared, null, with_section_briefly,
 };
@@ -29,8 +28,8 @@ pub unsafe extern "C" fn hf_observe(
     unsafe { with_section_briefly(section, observe) }
 }
 
-/// Tells the section's observer, if it has one, and fails the try if that objects. The observer uses the section, so
-/// this must not be called inside `with_section`. `section` must be null or live.
+/// Tells the section's observer, if it has one. The observer uses the section, so this must not be called inside
+/// `with_section`. `section` must be null or live.
 #[inline]
 pub unsafe fn tell(section: *const SectionHandle, event: Event, addr: Addr, len: usize) {
     // SAFETY: the caller's promise.
@@ -39,11 +38,7 @@ pub unsafe fn tell(section: *const SectionHandle, event: Event, addr: Addr, len:
         return;
     };
     // SAFETY: the header asks that an observer last as long as its section.
-    let status = unsafe { function(event, addr, len, arg) };
-    if status != Status::OK {
-        // SAFETY: the caller's promise.
-        uncancellable(|| unsafe { with_section_briefly(section, |_| status.meaning()) });
-    }
+    unsafe { function(event, addr, len, arg) }
 }
 
 /// Like [`tell`], for what has happened only if `status` says so. Returns `status`.

@@ -1,5 +1,6 @@
 // holdfast.hpp.
 #include <array>
+#include <holdfast/collections.hpp>
 #include <memory>
 #include <numeric>
 
@@ -243,45 +244,76 @@ static void a_reference_to_a_part_sees_writes_to_the_whole() {
   };
   check_with([&] { ours().run([&](Section &) { fill(van); }); });
   check_with([&] { ours().call(van, [fill, van](Section &) { fill(van); }); });
-  const auto swallows = [fill](Ptr<Van> van) {
-    try {
-      fill(van);
-    } catch (const holdfast::Error &) {
-    }
-  };
-  const auto renames = [fill](Ptr<Van> van) {
-    try {
-      fill(van);
-    } catch (const holdfast::Error &) {
-      throw std::out_of_range("mine");
-    }
-  };
-  check_with([&] { ours().run([&](Section &) { swallows(van); }); });
-  check_with([&] { ours().run([&](Section &) { renames(van); }); });
-  check_with([&] { ours().call(van, [swallows, van](Section &) { swallows(van); }); });
-  check_with([&] { ours().call(van, [renames, van](Section &) { renames(van); }); });
   const auto try_in = [&](Section &section) {
     const holdfast::Using scope(section);
-    swallows(van);
-    section.commit();
+    fill(van);
   };
   check_with([&] {
     Section section(ours());
-    THROWS(holdfast::Retry, try_in(section));
+    try_in(section);
     section.retry();
     try_in(section);
+    section.commit();
   });
+  // The first try commits, whatever other sections the thread has.
   check_with([&] {
-    for (const bool is_first : {true, false}) {
-      Section section(ours());
-      if (is_first) THROWS(holdfast::Retry, try_in(section));
-      else try_in(section);
-    }
+    Section section(ours());
+    ours().run_read_only([&](Section &) { return van->parcels; });
+    try_in(section);
+    ours().run([&](Section &inner) { inner.alloc<Van>()->parcels = 9; });
+    section.commit();
   });
 }
 
-// The second try has other addresses than the first, and its objects cross pages.
-static void parts_before_wholes_cost_one_try_in_all() {
+static void a_whole_may_follow_its_part_where_nothing_may_throw() {
+  struct Delivery {
+    Ptr<Van> van;
+    ~Delivery() { van->parcels += 1; }
+  };
+  const Ptr<Van> van(fresh(sizeof(Van)));
+  ours().run([&](Section &) {
+    const Delivery delivery{van};
+    van.field(&Van::load)->weight += 10;
+  });
+  CHECK(peek(van.addr()) == 1 && peek(van.field(&Van::load).addr()) == 10);
+}
+
+// They are open at once, so they must not share their copies.
+static void each_section_has_copies_of_its_own() {
+  const Ptr<Van> van(fresh(sizeof(Van)));
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Section> sections;
+    std::vector<long *> weights;
+    for (int nth = 0; nth < 100; ++nth) {
+      const holdfast::Using scope(sections.emplace_back(ours()));
+      weights.push_back(&van.field(&Van::load)->weight);
+      van->load.weight += nth;
+    }
+    for (int nth = 0; nth < 100; ++nth) CHECK(*weights[nth] == nth);
+  }
+}
+
+static void a_type_of_any_alignment_may_follow_its_part() {
+  struct alignas(256) Wide {
+    long trips;
+    Load load;
+  };
+  for (int nth = 0; nth < 24; ++nth) {
+    const Ptr<Wide> wide = ours().run([&](Section &section) {
+      section.alloc<char>(320 + 64 * (nth % 3));
+      return nth % 2 ? section.alloc<Wide>() : holdfast::Array<Wide>::create(section, 2).at(section, 1);
+    });
+    ours().run([&](Section &) {
+      const long &weight = wide.field(&Wide::load)->weight;
+      wide->load.weight = 10;
+      wide->trips = weight;
+    });
+    CHECK(wide.addr() % alignof(Wide) == 0 && peek(wide.addr()) == 10);
+  }
+}
+
+// Some of the objects cross pages.
+static void parts_before_wholes_cost_no_try() {
   constexpr int count = 1000;
   int tries = 0;
   const Ptr<Account> accounts = ours().run([&](Section &section) {
@@ -295,12 +327,12 @@ static void parts_before_wholes_cost_one_try_in_all() {
     }
     return made;
   });
-  CHECK(tries == 2);
+  CHECK(tries == 1);
   ours().run_read_only([&](Section &) {
     ++tries;
     for (int nth = 0; nth < count - 1; ++nth) CHECK((accounts + nth).field(&Account::purse)->balance == (accounts + nth)->total + 1);
   });
-  CHECK(tries == 3);
+  CHECK(tries == 2);
   THROWS(holdfast::Invalid, ours().run_read_only([&](Section &) {
     long &balance = accounts.field(&Account::purse)->balance;
     balance = accounts->total + 5;
@@ -363,7 +395,9 @@ static void a_change_to_a_freed_block_does_not_reach_the_next() {
 }
 
 MAIN(CASE(two_pointers_to_one_object_see_each_others_changes), CASE(a_reference_to_a_field_is_good_until_the_try_ends),
-     CASE(a_reference_to_a_part_sees_writes_to_the_whole), CASE(parts_before_wholes_cost_one_try_in_all),
+     CASE(a_reference_to_a_part_sees_writes_to_the_whole), CASE(parts_before_wholes_cost_no_try),
+     CASE(a_whole_may_follow_its_part_where_nothing_may_throw), CASE(each_section_has_copies_of_its_own),
+     CASE(a_type_of_any_alignment_may_follow_its_part),
      CASE(a_block_that_is_freed_and_reused_for_a_larger_type_costs_no_try), CASE(a_whole_that_is_not_aligned_cannot_follow_its_part),
      CASE(a_part_and_then_its_whole_are_one_object), CASE(a_change_to_a_freed_block_does_not_reach_the_next),
      CASE(an_array_is_stored_and_not_its_address), CASE(a_field_may_be_of_an_object_larger_than_the_stack),

@@ -1,0 +1,57 @@
+// holdfast.hpp under `ulimit -v`, with no room for a mirror of the space.
+#include <sys/resource.h>
+
+#include <fstream>
+
+#include "check.hpp"
+
+using holdfast::Ptr;
+using holdfast::Section;
+
+struct Load {
+  long weight;
+};
+
+struct Van {
+  long parcels;
+  Load load;
+};
+
+// Returns two pages.
+static hf_addr limit_addresses() {
+  ours();
+  std::size_t pages_in_use = 0;
+  std::ifstream("/proc/self/statm") >> pages_in_use;
+  const rlim_t bytes = pages_in_use * sysconf(_SC_PAGESIZE) + hf_space_bytes(space) * 3 / 4;
+  const rlimit limit{bytes, bytes};
+  CHECK(setrlimit(RLIMIT_AS, &limit) == 0);
+  return fresh(2 * HF_PAGE_SIZE);
+}
+
+static void follow_the_part_first(Ptr<Van> van) {
+  ours().run([&](Section &) {
+    const long &weight = van.field(&Van::load)->weight;
+    van->load.weight += 10, van->parcels = weight;
+  });
+}
+
+static void most_objects_need_no_mirror() {
+  const hf_addr pages = limit_addresses();
+  const Ptr<Van> within(pages + 64), across(pages + HF_PAGE_SIZE - 8);
+  follow_the_part_first(within);
+  CHECK(peek(within.addr()) == 10);
+  ours().run([&](Section &) {
+    const Load &load = across->load;
+    across.field(&Van::load)->weight = 5;
+    across->parcels = load.weight;
+  });
+  CHECK(peek(across.addr()) == 5);
+}
+
+static void a_whole_across_pages_follows_its_part() {
+  const Ptr<Van> across(limit_addresses() + HF_PAGE_SIZE - 8);
+  follow_the_part_first(across);
+  CHECK(peek(across.addr()) == 10);
+}
+
+MAIN(CASE(most_objects_need_no_mirror), CASE(a_whole_across_pages_follows_its_part))
