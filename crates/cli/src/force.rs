@@ -108,14 +108,14 @@ fn survey_all(args: &Args, cluster: &ClusterFile, surveyor: &mut Surveyor) -> an
     surveyor.patience = PATIENCE;
     let survey = surveyor.reach()?;
     let nodes = Status::new(&cluster.layout, &survey).nodes;
-    let silent =
-        nodes.iter().filter(|node| node.state == NodeState::Down && !cluster.removed.contains(&node.id));
+    // The file's list of removed nodes excuses none: one may have been added again with another copy of the file.
+    let silent = nodes.iter().filter(|node| node.state == NodeState::Down);
     let silent = Vec::from_iter(silent.map(|node| node.id));
     let list = Vec::from_iter(silent.iter().map(NodeId::to_string)).join(",");
     ensure!(
         silent.iter().all(|node| args.without.contains(node)),
         "nodes {silent:?} do not answer, and may have the best copies. Start them with the salvage's file, and wait until they \
-         have copied their directories. If their disks are gone, add --without {list}"
+         have copied their directories. If their disks are gone, or they were removed for good, add --without {list}"
     );
     Ok(survey)
 }

@@ -1,11 +1,17 @@
 //! `holdfast add`, `remove` and `replace`: one order, that some nodes join and some leave.
 
-use anyhow::ensure;
-use holdfast_admin::{Operator, Status, Survey};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use holdfast_admin::{NodeState, Operator, Status, Survey};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
+use rustix::fs::{FlockOperation, flock};
 
 use crate::options::{ClusterOption, describe_nodes};
 use crate::progress::{Watching, hindrance};
@@ -148,7 +154,21 @@ fn resize(
     })
 }
 
+/// Keeps other commands from replacing the file, until the result is dropped.
+fn lock(path: &Path) -> io::Result<File> {
+    loop {
+        // NFS locks only a file that is open for writing. But a read-only file can be replaced too.
+        let file = File::options().read(true).write(true).open(path).or_else(|_| File::open(path))?;
+        rustix::io::retry_on_intr(|| flock(&file, FlockOperation::LockExclusive))?;
+        // Whoever had the lock may have put another file in its place.
+        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+            return Ok(file);
+        }
+    }
+}
+
 fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -> anyhow::Result<()> {
+    let _turn = lock(&cluster.path).with_context(|| format!("cannot lock {}", cluster.path.display()))?;
     // A later command may have written more nodes into the file since this one read it.
     let mut file = cluster.load()?;
     ensure!(
@@ -202,7 +222,7 @@ fn left_to_do(
     let held =
         view.groups().flat_map(|(_, group)| group.hosts()).filter(|node| leaving.contains(node)).count();
     Ok(if leaving.iter().any(|&node| view.duty(node) != Duty::Removed) {
-        Some(format!("{held} replicas left to drain{}", hindrance(status)))
+        Some(format!("{held} replicas left to drain{}{}", hindrance(status), absent_takers(view, status)))
     } else if steps > 0 {
         Some(format!("{steps} moves left{}", hindrance(status)))
     } else if handing_over > 0 {
@@ -210,4 +230,14 @@ fn left_to_do(
     } else {
         (!status.healthy).then(|| format!("waiting for the cluster to be healthy{}", hindrance(status)))
     })
+}
+
+/// A dead node that holds nothing leaves the cluster healthy, and yet it may be the only place for a replica.
+fn absent_takers(view: &View, status: &Status) -> String {
+    let down = status.nodes.iter().filter(|it| it.state == NodeState::Down && view.duty(it.id).stays());
+    let down = Vec::from_iter(down.map(|it| it.id));
+    if down.is_empty() {
+        return String::new();
+    }
+    format!("; nodes {down:?} are down, and can take none. If this lasts, start them or add others")
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use holdfast::SPACE_BASE;
 use holdfast_testbed::{Cluster, GroupState};
+use holdfast_transport::ClusterFile;
 use holdfast_wire::NodeId;
 use holdfast_wire::space::RUN_BYTES;
 
@@ -215,6 +216,28 @@ fn the_only_copy_is_not_passed_over_because_its_node_is_silent() {
     let mut salvage = Salvage::begin(&mut cluster, &[]);
     assert_contains(&exits(1, folder, &salvage.line(Step::Preview)).0, "the root: goes on from node 2");
     salvage.nodes.remove(&2);
+    fails(folder, &salvage.line(Step::Force), "add --without 2");
+    salvage.start(2);
+    salvage.await_nodes();
+    salvage.force();
+    assert_eq!(get(&attach(salvage.restore().folder())), Ok(7));
+}
+
+/// The node was added again by a command that had another copy of the file.
+#[test]
+fn nor_because_an_old_file_lists_its_node_as_removed() {
+    let mut cluster = Cluster::start(3, 1);
+    let folder = &cluster.folder().to_owned();
+    put(&attach(folder), 7);
+    await_quiet(&mut cluster);
+    cluster.kill_all();
+    (0..2).for_each(|node| cluster.wipe(node));
+    let mut old = ClusterFile::load(cluster.cluster_file()).unwrap();
+    old.removed = vec![2];
+    old.update(cluster.cluster_file()).unwrap();
+
+    let mut salvage = Salvage::begin(&mut cluster, &[2]);
+    salvage.without.clear();
     fails(folder, &salvage.line(Step::Force), "add --without 2");
     salvage.start(2);
     salvage.await_nodes();

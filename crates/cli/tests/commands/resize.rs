@@ -9,6 +9,7 @@ use holdfast_admin::local::{LocalNodes, free_addresses};
 use holdfast_testbed::{Cluster, Status};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::view::orders::{Duty, Step};
+use rustix::fs::{FlockOperation, flock};
 
 use crate::load::{audit, under_load};
 use crate::*;
@@ -100,6 +101,44 @@ fn a_command_that_waited_leaves_another_clusters_file_alone() {
     cluster.start_node(3);
     assert!(waiting.0.wait().unwrap().success());
     assert!(fs::read(folder.join("used.toml")).unwrap() == other);
+}
+
+/// The test stands for a command that has read the file, and is about to replace it by one with a further node.
+#[test]
+fn two_commands_take_turns_at_the_cluster_file() {
+    let cluster = Cluster::start(3, 1);
+    let (folder, path) = (cluster.folder(), cluster.cluster_file());
+    let added = || ClusterFile::load(path).unwrap().added.len();
+    let newcomers = addresses(2);
+    let (first, second) = newcomers.split_once(',').unwrap();
+    fs::copy(path, folder.join("draft.toml")).unwrap();
+    let turn = fs::File::open(path).unwrap();
+    flock(&turn, FlockOperation::LockExclusive).unwrap();
+
+    let add = |file, address| format!("add --cluster {file} --nodes {address} --no-wait");
+    let mut earlier = Background(command(folder, &add("cluster.toml", first)).spawn().unwrap());
+    eventually("the cluster has the first order", || cluster.status().nodes.len() == 4);
+    succeeds(folder, &add("draft.toml", second));
+    assert_eq!(added(), 0, "the file was written out of turn");
+    fs::rename(folder.join("draft.toml"), path).unwrap();
+    flock(&turn, FlockOperation::Unlock).unwrap();
+    assert!(earlier.0.wait().unwrap().success());
+    assert_eq!(added(), 2);
+}
+
+#[test]
+fn a_removal_that_needs_a_dead_node_says_so() {
+    let mut cluster = Cluster::start(4, 1);
+    let status = cluster.status();
+    let is_idle = |node: &u32| status.groups().all(|(_, group)| !group.replicas.contains(node));
+    let spare = (0..4).find(is_idle).unwrap();
+    cluster.kill(spare);
+    // Until the root has noticed, it would plan a move there, and the group would show what it waits for.
+    std::thread::sleep(Duration::from_secs(2));
+    let remove = format!("remove --cluster cluster.toml --id {}", (spare + 1) % 4);
+    fails(cluster.folder(), &format!("{remove} --timeout 2"), &format!("nodes [{spare}] are down"));
+    cluster.start_node(spare);
+    succeeds(cluster.folder(), &format!("{remove} --timeout 120"));
 }
 
 #[test]
