@@ -464,3 +464,27 @@ fn two_bodies_under_one_name_never_run_each_others_calls() {
         });
     }
 }
+
+/// Its thread holds the procedures, and a file of its lane, for as long as it lives.
+#[test]
+fn an_idle_executor_ends_though_its_space_is_dropped_with_no_time_to_wait() {
+    let cluster = Cluster::start(1, HOMES);
+    for _ in 0..4 {
+        let space = attach(&cluster);
+        let held = Arc::new(());
+        let remains = Arc::downgrade(&held);
+        let next = [define_next(&space, move |_, _| {
+            let _held = &held;
+            Ok(())
+        })];
+        let numbers = Numbers::default();
+        crowd(&next, || numbers.executed() > 100, |next| numbers.note(next.call(at(COUNTER), &0).unwrap()));
+        space.set_timeout(Duration::ZERO);
+        drop((next, space));
+        let began = Instant::now();
+        while remains.strong_count() > 0 {
+            assert!(began.elapsed() < Duration::from_secs(30), "the executor's thread was left behind");
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}

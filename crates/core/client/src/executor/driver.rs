@@ -64,7 +64,8 @@ pub async fn execute<P: Port>(
             procedures.poll_errands(context);
             let news =
                 (poll(&mut listening, context), poll(&mut task, context), poll(&mut stamping, context));
-            if has_more || !matches!(news, (None, None, None)) { Poll::Ready(news) } else { Poll::Pending }
+            let has_news = !matches!(news, (None, None, None));
+            if has_more || has_news || procedures.is_dismissed() { Poll::Ready(news) } else { Poll::Pending }
         })
         .await;
         executor.set_now(port.now());

@@ -4,12 +4,13 @@
 //! stopped from outside, so a second one watches. If a run lasts too long it leaves that thread behind and starts another,
 //! which sends the call back to its caller.
 
+use std::future::poll_fn;
 use std::os::unix::thread::JoinHandleExt;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::sync::{Arc, Mutex};
-use std::task::Context;
+use std::task::{Context, Poll, Waker};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -85,6 +86,8 @@ struct Watch {
     /// The run that is under way: its number, its call and the place of its procedure.
     running: Mutex<Option<(u64, CallId, usize)>>,
     is_dismissed: AtomicBool,
+    /// Wakes the runner. Its lane may be stopped before it would.
+    waker: Mutex<Option<Waker>>,
     /// The kernel's number for the runner, from before its first run.
     thread: AtomicU32,
 }
@@ -93,6 +96,7 @@ impl Watch {
     /// A runner that is left behind may spin for ever, and must no longer [go first](NICENESS).
     fn leave_behind(&self) {
         self.is_dismissed.store(true, Relaxed);
+        lock(&self.waker).iter().for_each(Waker::wake_by_ref);
         // While it is in a run its thread cannot end, so the number is still its own.
         let running = lock(&self.running);
         if running.is_some() {
@@ -213,7 +217,11 @@ fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>)
         geometry: Box::new(Books::of(&space.0.layout)),
         expect_random_access: prefer_huge_pages,
     };
-    block_on(execute(|| LanePort::new(lane), lane.shared.clone(), config, &mut runner));
+    block_on(async {
+        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        *lock(&runner.watch.waker) = Some(waker);
+        execute(|| LanePort::new(lane), lane.shared.clone(), config, &mut runner).await;
+    });
 }
 
 /// Following pointers through a large structure misses the processor's table of pages at every step otherwise.
