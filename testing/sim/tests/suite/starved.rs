@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Job, Limp, Program};
@@ -470,4 +471,43 @@ fn but_a_starved_section_loses_them_with_its_fence() {
     world.run_for(200 * MILLI);
     world.pause(a);
     demand_commit(&mut world, b, 4 * SECOND, async |attempt| attempt.write(X, &[1]));
+}
+
+/// A try that has read the last line of so many pages that their list takes the link, which is narrow from then on, over 2 s.
+fn wide_reader_on_a_narrow_link() -> (World, Peer, Peer, Try<Program>) {
+    let (mut world, a, b) = stage_with(Setup::new(3, 2, 3));
+    let attempt = world.perform(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for page in 1..=20_000 {
+            get(&mut attempt, (page + 1) * Z - 8).await.unwrap();
+        }
+        attempt
+    });
+    world.limp(&[a], Limp::Narrow(100_000));
+    (world, a, b, attempt)
+}
+
+#[test]
+fn a_large_confirmation_does_not_get_its_own_program_fenced() {
+    let (mut world, a, b, mut attempt) = wide_reader_on_a_narrow_link();
+    let epoch = world.epoch_of(a);
+    write(&mut world, b, X, 1);
+    assert_eq!(world.perform(a, async move |_| get(&mut attempt, X).await), Ok(1));
+    // No heap of its repeats is left for the next section to wait behind.
+    write(&mut world, a, X, 2);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.epoch_of(a), epoch);
+}
+
+#[test]
+fn a_large_watch_does_not_get_its_own_program_fenced() {
+    let (mut world, a, b, mut attempt) = wide_reader_on_a_narrow_link();
+    let epoch = world.epoch_of(a);
+    let wait = world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_secs(60)).await);
+    world.run_for(20 * SECOND);
+    assert!(!wait.is_done(), "{:?}", world.finish(wait));
+    write(&mut world, b, 2 * Z - 8, 1);
+    assert_eq!(world.finish(wait), Ok(true));
+    write(&mut world, a, X, 2);
+    assert_eq!(world.epoch_of(a), epoch);
 }

@@ -70,12 +70,14 @@ enum Waiting {
     Whole(Message, Now),
     Cut {
         name: RequestId,
+        /// The request's id, if the message is a question.
+        question: Option<RequestId>,
         whole_bytes: u32,
         rest: Bytes,
     },
 }
 
-/// How much of the program's data the message carries, if that is enough to matter.
+/// How much of the program's data, or of a list of what it has read, the message carries, if that is enough to matter.
 fn bulk_bytes(message: &Message) -> usize {
     let bytes = match message {
         Message::ToHome(_, HomeRequest::Prepare(prepare), _) => {
@@ -84,9 +86,22 @@ fn bulk_bytes(message: &Message) -> usize {
             prepare.ops.len_bytes() + results.sum::<usize>()
         }
         Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { call, .. }), _) => call.input.len(),
+        Message::ToHome(_, HomeRequest::Confirm { lines, .. } | HomeRequest::Watch { lines, .. }, _) => {
+            size_of_val(&lines[..])
+        }
         _ => 0,
     };
     if bytes < LEAST_PIECE_BYTES { 0 } else { bytes }
+}
+
+/// The id of a question that may be bulk. It is repeated by the clock, which may be far more often than the link can carry it.
+fn question_in(message: &Message) -> Option<RequestId> {
+    match message {
+        Message::ToHome(_, HomeRequest::Confirm { request, .. } | HomeRequest::Watch { request, .. }, _) => {
+            Some(*request)
+        }
+        _ => None,
+    }
 }
 
 /// Beats and stamps, the question whether a leader is still there, and the word that lets a late prepare in. None depends on an earlier
@@ -160,6 +175,9 @@ impl Backlog {
         for (to, message) in std::mem::take(messages) {
             let Peer::Node(node) = to else { continue };
             let is_bulk = bulk_bytes(&message) > 0;
+            if is_bulk && self.flows.get(&node).is_some_and(|flow| flow.has_copy_of(&message)) {
+                continue;
+            }
             let ahead_bytes = self.flows.get(&node).map_or(0, |flow| flow.waiting_bytes);
             if is_sign_of_life(&message) || ahead_bytes == 0 && !is_bulk {
                 messages.push((to, message));
@@ -232,7 +250,12 @@ impl Waiting {
     fn cut(message: &Message, name: RequestId) -> Waiting {
         let mut whole = Vec::with_capacity(bulk_bytes(message) + LEAST_PIECE_BYTES);
         encode(message, &mut whole);
-        Waiting::Cut { name, whole_bytes: whole.len() as u32, rest: whole.into() }
+        Waiting::Cut {
+            name,
+            question: question_in(message),
+            whole_bytes: whole.len() as u32,
+            rest: whole.into(),
+        }
     }
 
     /// Never 0.
@@ -245,6 +268,14 @@ impl Waiting {
 }
 
 impl Flow {
+    /// Whether the message is a question that still waits here.
+    fn has_copy_of(&self, message: &Message) -> bool {
+        let Some(request) = question_in(message) else { return false };
+        self.waiting
+            .iter()
+            .any(|it| matches!(it, Waiting::Cut { question, .. } if *question == Some(request)))
+    }
+
     fn close_window(&mut self) {
         self.window_bytes = 0;
         self.least_round_trip = None;
@@ -263,7 +294,7 @@ impl Flow {
 
     /// The next message that may leave.
     fn next(&mut self, allowance: usize, last_piece: &mut u64, timers: &Timers, now: Now) -> Option<Message> {
-        let Waiting::Cut { name, whole_bytes, rest } = self.waiting.front_mut()? else {
+        let Waiting::Cut { name, whole_bytes, rest, .. } = self.waiting.front_mut()? else {
             let waiting = self.waiting.pop_front()?;
             self.waiting_bytes -= waiting.len_bytes();
             let Waiting::Whole(message, _) = waiting else { unreachable!("it is not cut") };
