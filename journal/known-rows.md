@@ -24,7 +24,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | L12 | Removed nodes with old disks | fixed; the rest as L7 | [removed-node-old-disk](bug-removed-node-old-disk.md) | [`removed_nodes_with_old_disks_make_no_second_root`](../testing/sim/tests/suite/absentees.rs) |
 | L13 | A node resumed with its memory | impossible, unless the kernel tells it | [node-memory-snapshot](bug-node-memory-snapshot.md) | [`a_node_that_is_put_back_with_its_memory_loses_no_write`](../testing/sim/tests/suite/limits.rs) † |
 | L14 | Twins under a forced root | refused, as L32 | [twins-under-forced-root](bug-twins-under-forced-root.md) | [`an_order_to_force_the_root_on_does_not_bring_a_twin_back`](../testing/sim/tests/suite/salvage.rs) |
-| L15 | Two leaders in a term, in the model | harmless in the model, whose property was narrowed; NOT DONE on the code | [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md) | [`a_term_that_is_forgotten_with_its_voters_disks_does_no_harm`](../testing/model/tests/models/recovery.rs) |
+| L15 | Two leaders in a term, in the model | harmless in the model, whose property was narrowed; staged on the code, where it happens and loses nothing | [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md) | [`a_term_that_is_forgotten_with_its_voters_disks_does_no_harm`](../testing/model/tests/models/recovery.rs), [`a_term_that_is_forgotten_with_its_voters_disks_loses_no_write`](../testing/sim/tests/suite/members.rs) |
 | L16 | An entry bad in every last frame | fixed: the group blocks | [last-frame](bug-last-frame.md) | [`a_commit_that_is_bad_in_every_last_frame_blocks_its_home`](../testing/sim/tests/suite/disks/ends.rs) |
 | L17 | The same beside an empty disk | fixed: the group blocks | [last-frame](bug-last-frame.md) | [`a_commit_that_is_bad_in_a_last_frame_beside_an_empty_disk_blocks_its_home`](../testing/sim/tests/suite/disks/ends.rs) |
 | L18 | An overwritten end passed for old | fixed | [blank-end](bug-blank-end.md) | [`commits_that_are_zeroed_at_the_end_of_every_log_block_their_home`](../testing/sim/tests/suite/disks/ends.rs) |

@@ -98,6 +98,51 @@ fn stage_a_pair() -> (World, Peer, MemoryDisk) {
     (world, a, old)
 }
 
+/// Node 0 has applied the change that leaves two voters of three. The others have not, elect one of themselves, and are emptied.
+/// Nobody is left who knows of that term, so it gets a second leader.
+#[test]
+fn a_term_that_is_forgotten_with_its_voters_disks_loses_no_write() {
+    let (mut world, a, _) = stage_a_pair();
+    let term_at = |world: &World, node| {
+        world.replicas()[&HOME].iter().find(|(at, _)| *at == node).map(|(_, it)| it.term)
+    };
+    resize(&mut world, 0, &[1]);
+    let demotes = |new: &Members| new.voters.len() == 2 && new.learners == [1];
+    assert!(world.run_until_sent(10 * SECOND, move |it| changes_to(it, demotes)).is_some());
+    world.intercept(|envelope| is_of_home(envelope) && envelope.from == Peer::Node(0));
+    assert!(world.run_until(SECOND, |world| demotes(&members_at(world, 0).unwrap())));
+    world.intercept(|envelope| is_of_home(envelope) && touches(envelope, &[0]));
+    let newcomer = members_at(&world, 0).unwrap().voters[1];
+    assert!([1, newcomer].iter().all(|&node| members_at(&world, node).unwrap().voters.len() == 3));
+
+    // It applies the change only if it has been elected, and has committed an entry of its own term.
+    assert!(world.run_until(5 * SECOND, |world| demotes(&members_at(world, newcomer).unwrap())));
+    let forgotten = term_at(&world, newcomer);
+    assert!(forgotten > term_at(&world, 0));
+    let doomed = world.spawn(a, async |program| {
+        run(&program, Mode::Writing, async |it| it.write(Z, &7u64.to_le_bytes())).await
+    });
+    world.run_for(SECOND);
+    assert!(!doomed.is_done(), "a write was confirmed without node 0");
+    [1, newcomer].into_iter().for_each(|node| restart_with(&mut world, node, MemoryDisk::new(1)));
+    let late = world.stop_intercepting();
+    // The simulator itself allows a term only one leader.
+    world.forget_the_past();
+
+    assert!(
+        world.run_until(20 * SECOND, |world| world.leader(HOME) == Some(0) && term_at(world, 0) >= forgotten),
+        "{}",
+        world.describe()
+    );
+    assert_eq!(term_at(&world, 0), forgotten);
+    late.iter().for_each(|envelope| world.deliver(envelope));
+    assert_eq!(world.finish(doomed), Ok(()));
+    await_whole(&mut world);
+    world.demand_agreement(20 * SECOND);
+    let reader = world.attach();
+    assert_eq!(read(&mut world, reader, [X, Z]), Ok([1, 7]));
+}
+
 #[test]
 fn a_pair_waits_for_a_newcomer_that_may_have_become_a_voter() {
     let (mut world, a, old) = stage_a_pair();

@@ -680,3 +680,30 @@ fn a_commit_that_a_partner_is_in_doubt_about_outlasts_those_that_follow_it() {
     world.stop_intercepting();
     assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
 }
+
+/// The new home has room for all of the slot but its last pages. By then the old home has nothing more to send.
+#[test]
+fn a_slot_whose_last_parts_do_not_fit_is_frozen_only_once_for_each_shipment() {
+    let setup = Setup { chunk_bytes: 4 << 10, ..Setup::new(6, 2, 3).on_machines(3) };
+    let (mut world, a, _) = stage_with(setup);
+    restart_with_memory_for(&mut world, 5, PAGES_PER_RUN - 2);
+    await_whole(&mut world);
+    assert_eq!(scatter(&mut world, a, 0..PAGES_PER_RUN, 1), Ok(()));
+    order_move(&mut world, a, 0, 1);
+    let ordered_at = world.now();
+    let mut held_up = 0;
+    for value in 2..200 {
+        world.run_for(110 * MILLI);
+        let began = world.now();
+        write(&mut world, a, X, value);
+        assert!(world.now() - began < SECOND / 2);
+        held_up += u64::from(world.now() - began > 30 * MILLI);
+    }
+    // A shipment that is stuck starts over after 5 s.
+    assert!((1..=(world.now() - ordered_at).div_ceil(5 * SECOND)).contains(&held_up), "{held_up}");
+    assert_eq!(world.view().unwrap().slots[0], 0);
+
+    restart_with_memory_for(&mut world, 5, 2 * PAGES_PER_RUN);
+    assert!(world.run_until(20 * SECOND, |world| world.view().unwrap().slots[0] == 1));
+    assert_eq!(read(&mut world, a, [X, Z]), Ok([199, 1]));
+}
