@@ -456,8 +456,9 @@ fn a_starved_section_keeps_its_claims_while_its_renewals_are_held_up() {
     let (mut world, a, _) = beside_a_quick_one();
     let mut attempt = lose_slow_tries(&mut world, a, 6, 11 * SECOND);
     world.run_for(200 * MILLI);
-    world
-        .intercept(move |it| it.from == a && matches!(it.message, Message::ToHome(_, HomeRequest::Renew(_))));
+    world.intercept(move |it| {
+        it.from == a && matches!(it.message, Message::ToHome(_, HomeRequest::Renew(_), _))
+    });
     world.run_for(2 * SECOND);
     assert!(!world.stop_intercepting().is_empty());
     assert_eq!(world.perform(a, async move |_| attempt.commit().await), Ok(()));
