@@ -488,3 +488,79 @@ fn an_idle_executor_ends_though_its_space_is_dropped_with_no_time_to_wait() {
         }
     }
 }
+
+#[cfg(target_arch = "x86_64")]
+mod floats {
+    use std::hint::black_box;
+
+    use super::*;
+
+    const USUAL: u32 = 0x1f80;
+    const ROUND_UP: u32 = USUAL | 0x4000;
+    const FLUSH_TO_ZERO: u32 = USUAL | 0x8000;
+
+    fn set_mode(mode: u32) {
+        // SAFETY: these modes mask all exceptions, and only the test's own arithmetic depends on the rest.
+        unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &mode) };
+    }
+
+    fn divide() -> [u64; 2] {
+        [1.0, f64::MIN_POSITIVE].map(|it| black_box(black_box(it) / black_box(3.0)).to_bits())
+    }
+
+    /// Each thread takes its modes in turn. If `spoils`, an executor is left in another mode after some runs.
+    fn assert_callers_answers(defined_in: [u32; 3], called_in: [&[u32]; 3], spoils: bool) {
+        let (_cluster, spaces) = start_three();
+        let executed = Arc::new(AtomicU64::new(0));
+        let procedures = [0, 1, 2].map(|nth| {
+            let executed = executed.clone();
+            let body = move |section: &mut Section, _: &i64| {
+                let number = get(section, at(COUNTER))?;
+                put(section, at(COUNTER), number + 1)?;
+                let answer = divide();
+                if is_executor() && executed.fetch_add(1, Ordering::Relaxed) == 200 && spoils {
+                    set_mode(ROUND_UP);
+                }
+                Ok(answer)
+            };
+            set_mode(defined_in[nth]);
+            let procedure = spaces[nth].define("divide", body).unwrap();
+            set_mode(USUAL);
+            (procedure, called_in[nth])
+        });
+        let (later_calls, wrong) = (AtomicU64::new(0), AtomicU64::new(0));
+        crowd(
+            &procedures,
+            || later_calls.load(Ordering::Relaxed) > 200,
+            |(procedure, modes)| {
+                for &mode in *modes {
+                    set_mode(mode);
+                    let is_right = procedure.call(at(COUNTER), &0).unwrap() == divide();
+                    set_mode(USUAL);
+                    wrong.fetch_add((!is_right).into(), Ordering::Relaxed);
+                }
+                later_calls.fetch_add((executed.load(Ordering::Relaxed) > 200).into(), Ordering::Relaxed);
+            },
+        );
+        assert_eq!(wrong.into_inner(), 0, "answers that the caller would not have computed");
+    }
+
+    #[test]
+    fn a_call_computes_in_its_callers_floating_point_mode() {
+        assert_callers_answers([USUAL; 3], [&[USUAL], &[USUAL], &[USUAL, ROUND_UP, FLUSH_TO_ZERO]], false);
+    }
+
+    #[test]
+    fn so_it_does_if_the_processes_differ_from_the_start() {
+        assert_callers_answers(
+            [USUAL, FLUSH_TO_ZERO, FLUSH_TO_ZERO],
+            [&[USUAL], &[FLUSH_TO_ZERO], &[FLUSH_TO_ZERO]],
+            false,
+        );
+    }
+
+    #[test]
+    fn and_if_another_run_has_changed_the_executors() {
+        assert_callers_answers([USUAL; 3], [&[USUAL]; 3], true);
+    }
+}

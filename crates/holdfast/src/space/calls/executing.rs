@@ -279,7 +279,7 @@ impl Procedures for Runner {
         let began = Instant::now();
         let pace = self.with_pace(place, |pace| *pace);
         let is_unfit = pace.declined_until > Some(began) || self.overran.contains(&call.id);
-        if is_unfit || self.is_dismissed() {
+        if is_unfit || self.is_dismissed() || !self.procedures[place].has_this_threads_float_mode() {
             return Ran::Declined;
         }
         let Some(_exit_waits) = exits::Run::begin() else { return Ran::Declined };

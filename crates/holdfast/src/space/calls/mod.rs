@@ -5,6 +5,7 @@
 //! homes choose. A call that the executor cannot run comes back, and is then an ordinary section to the end.
 
 mod executing;
+mod float_mode;
 mod procedures;
 
 use std::any::Any;
@@ -148,7 +149,7 @@ impl Space {
         refuse_in_procedure("make a call")?;
         self.refuse_if_inherited()?;
         check_call_input(input.len())?;
-        if procedure.raw.stays_in_caller {
+        if procedure.raw.stays_in_caller || !procedure.has_this_threads_float_mode() {
             return self.run_here_to_the_end(procedure, input, output);
         }
         // A caller that names no address has to meet the busy line each time.

@@ -10,6 +10,7 @@ use rand::rngs::OsRng;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::Xxh3;
 
+use super::float_mode::FloatMode;
 use crate::build_id::identify;
 use crate::{Error, Result, Section};
 
@@ -37,6 +38,8 @@ pub struct RawProcedure {
 pub(super) struct Defined {
     pub id: ProcedureId,
     pub raw: RawProcedure,
+    /// That of the thread which defined it. It counts in the id.
+    float_mode: FloatMode,
 }
 
 thread_local! {
@@ -59,6 +62,11 @@ pub(crate) fn in_place_of_unknown() -> Error {
 }
 
 impl Defined {
+    /// A call moves only between threads of which this holds, so it computes as its caller would.
+    pub fn has_this_threads_float_mode(&self) -> bool {
+        self.float_mode == FloatMode::of_this_thread()
+    }
+
     /// One run. It has failed if its section has, whatever it returns.
     pub fn run(&self, section: &mut Section, input: &[u8], output: &mut [u8]) -> Result<()> {
         IS_IN_PROCEDURE.set(true);
@@ -102,8 +110,10 @@ impl Registry {
         let mut hash = Xxh3::new();
         hash.update(&identify(raw.code).map_or_else(unique_id, Ok)?.to_le_bytes());
         hash.update(&(raw.output_len as u64).to_le_bytes());
+        let float_mode = FloatMode::of_this_thread();
+        hash.update(&float_mode.0.to_le_bytes());
         hash.update(name);
-        let defined = Arc::new(Defined { id: ProcedureId(hash.digest128()), raw });
+        let defined = Arc::new(Defined { id: ProcedureId(hash.digest128()), raw, float_mode });
         let mut definitions = self.0.write().unwrap_or_else(PoisonError::into_inner);
         let Some(former) = definitions.by_name.get(name) else {
             definitions.by_name.insert(name.into(), defined.clone());
