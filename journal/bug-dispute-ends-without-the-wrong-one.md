@@ -10,7 +10,7 @@ A read gave bytes that nobody had written. That would last until the comparison 
 **Fix.** Each voter doubts its copy of the disputed pages until a majority has had the same digest of them, or it is copied afresh. The leader names the majority's digest with its next sample. A replica that is elected with a doubt opens the dispute again.
 A doubt is kept on the disk as a dispute is.
 
-This does not cover a replica that is outvoted with no dispute, and is away for the two seconds in which it would be told. Nor one whose log is damaged, and which so forgets its doubt. Both remain part of differing-leader-answers.
+This did not cover a replica that was [away before it had heard of any difference](bug-outvoted-while-away.md), nor one [whose disk was damaged](bug-damage-forgets-dispute.md). Those were fixed apart.
 
 **Test.** `disks::a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it`, with and without a restart. `the_replicas_that_were_right_in_a_dispute_serve_at_once_when_they_are_elected` shows that doubts end.
 

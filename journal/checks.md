@@ -284,7 +284,7 @@ The last four have had no second reader.
 | `nor_what_forcing_only_a_home_has` | `a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do` |
 
 ### From `97784301` to `d58dbb71`
-From the diffs; what was restored was also run. The testbed, the checker, `holdfast chaos` and the golden traces did not change. The restorations have had no further reader.
+From the diffs; what was restored was also run. The testbed, the checker, `holdfast chaos` and the golden traces did not change. The restorations are judged [below](#the-restorations).
 
 | test | change and why | verdict |
 |---|---|---|
@@ -325,3 +325,17 @@ From the diffs; what was restored was also run. The testbed, the checker, `holdf
 | `9ae8f666`: storms | Leave a twin asleep beside a voter that has forgotten its successor | **Weakened:** it hid a real bug. Restored beside an empty disk, which is fixed. Beside an old disk or a stopped clock it stays out of the storms, as [twin-in-a-pair](bug-twin-in-a-pair.md), whose test is expected to fail |
 | `945e10e1`: `a_replica_that_logs_again_helps_to_commit_nothing_*` | No jitter on the slow disk | The test was wrong: chance decided whether its staging ended in time. As strict: the limits and the last assertion are the same, and the base's flush still lasts for thirty of its looks |
 | `4dd2b2f3`: `grow_and_put_the_first_directory_back` | Copies the directory once the write is decided | Right: it is about the root, and its assertions are the same. The case that it now avoids is [a wait](bug-lone-home-old-disk-locks.md), with a test of its own |
+
+### The restorations
+`09f7c92f` and `ce1604a2`, from the diffs. The second only adds tests.
+
+| test | change | verdict |
+|---|---|---|
+| storms: who keeps its marker | Only beside a first node that was spoiled earlier and is left behind | Stricter: each node that keeps it now kept it before. It draws no random number |
+| `copies::assert_apart` | 1 s again where no fence is needed | Stricter, and the other two keep their limit |
+| `fences::a_live_programs_prepare_is_refused_*` | The old moments beside the new | Stricter than just before. The old moments need three prepares where they needed four, but that only guards the staging: each prepare must still be refused |
+| `calls::traps::a_fenced_callers_call_takes_nothing_*` | With and without the notice | Stricter; the body is the same |
+| `seeds::the_seeds_that_lost_an_added_node_pass` | The two seeds again | Right. A seed's run shifts with the code, so the staged tests are what holds the causes |
+
+One test was changed with [outvoted-while-away](bug-outvoted-while-away.md), and that has had no second reader. In `a_replica_that_has_missed_the_end_of_a_dispute_*` the wrong replica's digests are now lost until the failover.
+Otherwise it is outvoted before it can be elected. The limits and the assertions are the same.

@@ -179,6 +179,14 @@ The commits `ec05d799`, `0b61a42c` and `0356e7de..f3b0ee7b`. The other commits o
 
 **Not attacked.**
 - Nothing ran on real processes, and no fresh seeds were swept. No bit was flipped beyond the authors' tests. The last stamp, the thread that cannot start and the models' new scopes were only read.
-- Two gaps were seen and not staged. A replica that is outvoted with no dispute is not told if it is away just then, and one whose log is damaged forgets a dispute. Either can then lead until its pages are compared again.
+- Two gaps were seen and not staged. A replica that is outvoted with no dispute is not told if it is away just then, and one whose log is damaged forgets a dispute. Both were staged later: see below.
 - A leader whose versions fill its budget may shrink and grow their table at each pulse. That was not measured.
-- The two fixes above have had no second reader.
+
+## The doubt after a dispute, and the echo of another clock
+The commit `ce1604a2`.
+- **Doubts: broken, in the simulator.** A replica that left between its digest and the dispute had no doubt, and served its bytes: [fixed](bug-outvoted-while-away.md). A repair dropped a dispute or a doubt: [fixed in part](bug-damage-forgets-dispute.md).
+  By reading, a follower's word of a dispute replaced the wider one that a new leader had made of its own doubt. The two are now joined; that has no test of its own.
+- **Echoes: nothing found, by reading.** A reading stays with its node from the barrier's answer to the echo. The router's readings go with their term, and a hint sets no leader.
+  A late answer to a barrier from a former leader sends the echo there, which only delays the try.
+
+**Not attacked.** A leader whose machine reboots between a reading and its echo. Nothing of the disputes ran on real processes. The suspects, the repair's part and [the floating-point mode](bug-executor-float-mode.md) have had no second reader.

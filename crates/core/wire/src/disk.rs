@@ -235,8 +235,13 @@ pub enum Record {
         group: GroupId,
         /// None once it is over.
         dispute: Option<Dispute>,
+        /// The peers that are not to serve before they are compared.
+        suspects: Suspects,
     },
 }
+
+/// The voters that were outvoted, or that missed the end of a dispute, with the pages on which they have not agreed since.
+pub type Suspects = std::collections::BTreeMap<NodeId, Dispute>;
 
 /// Pages among which the replicas differ, with no majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

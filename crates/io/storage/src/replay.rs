@@ -61,7 +61,7 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
     let mut skipped = Vec::new();
     let mut unbroken = readable.clone();
     // Each group leaves this at its last record.
-    let mut unfinished = readable;
+    let mut unfinished = readable.clone();
     if let Some((_, oldest)) = catalogue.oldest() {
         let start = Spot { offset: 0, ..oldest.place.spot };
         let mut visit = |found: Found<'_>| {
@@ -108,6 +108,12 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
                             into.record(record);
                         }
                     }
+                }
+                // It does not depend on the records before it, and no peer can supply it.
+                Found::Record(place, record @ Record::Dispute { group, .. })
+                    if readable.contains(&group) && place > catalogue.bases[&group].place =>
+                {
+                    into.record(record)
                 }
                 Found::Record(..) => {}
             }

@@ -10,12 +10,15 @@
 //! The others may end a dispute without the replica that is wrong. So each voter *doubts* its own copy of those pages until a majority
 //! has had the same digest of them. If it is elected before that, it opens the dispute again.
 //!
+//! The wrong one may be away before it has heard of any difference. So the others *suspect* a voter that was outvoted, or that missed a
+//! dispute's end, until it has agreed on those pages. It cannot serve without an answer from one of them, which opens a dispute.
+//!
 //! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second opinion. It stops being
 //! so once all voters have agreed on each of its pages, since no replica then knows better.
 
 use std::collections::BTreeMap;
 
-use holdfast_wire::disk::{Dispute, Record};
+use holdfast_wire::disk::{Dispute, Record, Suspects};
 use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::message::{CompareMessage, Digest, Sample};
 use holdfast_wire::space::Place;
@@ -30,6 +33,9 @@ use crate::machine::StateMachine;
 
 /// What a node logs when replicas differ, for fault tests to look for.
 pub const DIFFERENCE: &str = "the replicas' contents differ";
+
+/// No peer can mend a replica's own record of a dispute, so it is written this often, a second apart.
+const RECORD_COPIES: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct Comparison {
@@ -50,8 +56,12 @@ pub(super) struct Comparison {
     dispute: Option<Dispute>,
     /// Pages that were in dispute, and on which no majority has agreed with this replica since.
     doubt: Option<Dispute>,
+    /// Never this replica itself.
+    suspects: Suspects,
     /// What a restart would find.
-    logged_dispute: Option<Dispute>,
+    logged: (Option<Dispute>, Suspects),
+    /// How many more copies of that are to be logged, and when the next.
+    copies_due: Option<(u8, Now)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,18 +91,40 @@ fn span(one: Option<Dispute>, other: Option<Dispute>) -> Option<Dispute> {
     Some(Dispute { from: one.from.min(other.from), until })
 }
 
+/// What is left of `pages` without those from `from` up to `until`. They shrink only from the front.
+fn without(pages: Dispute, from: Place, until: Place) -> Option<Dispute> {
+    if from > pages.from {
+        return Some(pages);
+    }
+    (last_before(until) < last_before(pages.until))
+        .then_some(Dispute { from: pages.from.max(until), ..pages })
+}
+
 impl Comparison {
-    pub fn new(is_borrowed: bool, dispute: Option<Dispute>) -> Comparison {
-        Comparison { is_borrowed, dispute, logged_dispute: dispute, ..Comparison::default() }
+    pub fn new(is_borrowed: bool, dispute: Option<Dispute>, suspects: Suspects) -> Comparison {
+        let logged = (dispute, suspects.clone());
+        Comparison { is_borrowed, dispute, suspects, logged, ..Comparison::default() }
+    }
+
+    /// What must outlast a restart or a repair.
+    pub fn unsettled(&self) -> (Option<Dispute>, Suspects) {
+        (span(self.dispute, self.doubt), self.suspects.clone())
     }
 
     /// Writes down that a dispute has begun or ended, if one has.
     #[inline]
-    pub fn log_dispute(&mut self, group: GroupId, disk: &mut DiskQueue) {
-        let dispute = span(self.dispute, self.doubt);
-        if std::mem::replace(&mut self.logged_dispute, dispute) != dispute {
-            disk.log(Record::Dispute { group, dispute });
-        }
+    pub fn log_dispute(&mut self, group: GroupId, now: Now, disk: &mut DiskQueue) {
+        let copies = match self.copies_due {
+            _ if self.logged.0 != span(self.dispute, self.doubt) || self.logged.1 != self.suspects => {
+                RECORD_COPIES
+            }
+            Some((copies, at)) if at <= now => copies,
+            _ => return,
+        };
+        self.copies_due = (copies > 1).then(|| (copies - 1, now + CHORE_INTERVAL));
+        self.logged = self.unsettled();
+        let (dispute, suspects) = self.logged.clone();
+        disk.log(Record::Dispute { group, dispute, suspects });
     }
 
     /// Call when it is elected.
@@ -101,9 +133,9 @@ impl Comparison {
     }
 
     /// Call after a base, which leaves no dispute on the disk.
-    pub fn restate_dispute(&mut self, group: GroupId, disk: &mut DiskQueue) {
-        self.logged_dispute = None;
-        self.log_dispute(group, disk);
+    pub fn restate_dispute(&mut self, group: GroupId, now: Now, disk: &mut DiskQueue) {
+        self.logged = Default::default();
+        self.log_dispute(group, now, disk);
     }
 
     /// What was said of the former state says nothing of this one.
@@ -131,7 +163,7 @@ impl Comparison {
     pub fn take_message(&mut self, node: NodeId, kind: Kind) -> Option<CompareMessage> {
         // However a leader was elected, it serves only once a majority has answered its first append.
         if kind == Kind::Appended
-            && let Some(dispute) = self.dispute
+            && let Some(dispute) = span(self.dispute, self.suspects.get(&node).copied())
         {
             return Some(CompareMessage::Disputed(dispute));
         }
@@ -146,6 +178,7 @@ impl Comparison {
         leads: bool,
         cx: &mut Host<M::Shared>,
     ) -> Verdict {
+        self.suspects.retain(|&node, _| core.latest_members().all().any(|member| member == node));
         if !leads || core.members().voters.len() < 2 {
             self.round = None;
             self.next_at = None;
@@ -158,6 +191,7 @@ impl Comparison {
         self.next_at = Some(cx.clock.now + CHORE_INTERVAL);
         let mut agreed = None;
         let mut upheld = None;
+        let mut to_tell = BTreeMap::new();
         if let Some((sample, digests)) = self.round.take() {
             let digest_of = |voter: &NodeId| digests.get(voter).map(|answer| answer.digest);
             let own = digest_of(&cx.me());
@@ -171,14 +205,7 @@ impl Comparison {
             if outvoted.contains(&cx.me()) {
                 return Verdict::Outvoted;
             }
-            if !outvoted.is_empty() {
-                // The next sample has the same pages, in case the word is lost.
-                self.from = sample.from;
-                for node in outvoted {
-                    self.outbox.insert(node, CompareMessage::Outvoted(sample));
-                }
-                return Verdict::Stands;
-            }
+            to_tell.extend(outvoted.into_iter().map(|node| (node, CompareMessage::Outvoted(sample))));
         }
         let from = self.dispute.map_or(self.from, |dispute| dispute.from);
         let sample =
@@ -188,9 +215,11 @@ impl Comparison {
             if voter == core.me {
                 self.handle_ask(core, machine, voter, sample, agreed, &mut cx.disk);
             } else {
-                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed, upheld });
+                let suspects = self.suspects.clone();
+                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed, upheld, suspects });
             }
         }
+        self.outbox.append(&mut to_tell);
         Verdict::Stands
     }
 
@@ -232,10 +261,31 @@ impl Comparison {
         if !has_majority {
             return Vec::new();
         }
-        self.dispute = None;
+        let disputed = self.dispute.take();
+        for &voter in core.members().voters.iter().filter(|&&voter| voter != core.me) {
+            if digests.get(&voter).is_some_and(|it| it.digest == commonest) {
+                self.acquit(voter, sample.from, commonest.next);
+            } else if let Some(pages) = disputed
+                && (sample.disputed_until.is_some() || others.contains(&voter))
+            {
+                self.suspect(voter, pages);
+            }
+        }
         self.passes += u64::from(commonest.next == 0);
-        self.from = commonest.next;
+        // A suspect that answers is asked about its pages next, in case the word is lost or was never sent.
+        let suspected = digests.keys().find_map(|voter| self.suspects.get(voter));
+        self.from = suspected.map_or(commonest.next, |pages| pages.from);
         others
+    }
+
+    fn suspect(&mut self, node: NodeId, pages: Dispute) {
+        let pages = span(self.suspects.remove(&node), Some(pages));
+        self.suspects.extend(pages.map(|pages| (node, pages)));
+    }
+
+    fn acquit(&mut self, node: NodeId, from: Place, until: Place) {
+        let rest = self.suspects.remove(&node).and_then(|pages| without(pages, from, until));
+        self.suspects.extend(rest.map(|pages| (node, pages)));
     }
 
     pub fn handle_message<M: StateMachine>(
@@ -247,11 +297,21 @@ impl Comparison {
         disk: &mut DiskQueue,
     ) -> Verdict {
         match message {
-            CompareMessage::Ask { sample, agreed, upheld } => {
+            CompareMessage::Ask { sample, agreed, upheld, suspects } => {
                 if core.raft.leader() == Some(from) {
                     self.doubt = span(self.dispute, self.doubt);
                     if let Some((sample, digest)) = upheld.filter(|_| upheld == self.answered) {
-                        self.lessen_doubt(sample.from, digest.next);
+                        self.doubt = self.doubt.and_then(|pages| without(pages, sample.from, digest.next));
+                        for &voter in core.members().voters.iter().filter(|_| agreed == Some(sample)) {
+                            self.acquit(voter, sample.from, digest.next);
+                        }
+                    }
+                    // The dispute's end will tell.
+                    if let Some(until) = sample.disputed_until {
+                        self.acquit(from, sample.from, until);
+                    }
+                    for (node, pages) in suspects.into_iter().filter(|&(node, _)| node != core.me) {
+                        self.suspect(node, pages);
                     }
                     self.dispute = sample.disputed_until.map(|until| Dispute { from: sample.from, until });
                     self.from = sample.from;
@@ -260,7 +320,7 @@ impl Comparison {
             }
             // Once it compares, it knows better than a follower that may have missed the dispute's end.
             CompareMessage::Disputed(_) if self.round.is_some() => {}
-            CompareMessage::Disputed(dispute) => self.dispute = Some(dispute),
+            CompareMessage::Disputed(dispute) => self.dispute = span(self.dispute, Some(dispute)),
             CompareMessage::Answer { sample, digest, is_borrowed, .. } => {
                 self.note_answer(from, sample, Answer { digest, is_borrowed })
             }
@@ -290,14 +350,6 @@ impl Comparison {
         self.from = sample.from;
         self.owed = Some((sample, leader));
         self.make_digest_if_due(core, machine);
-    }
-
-    /// A majority has the same pages as this replica from `from` up to `until`, or to the end if that is 0.
-    fn lessen_doubt(&mut self, from: Place, until: Place) {
-        if let Some(doubt) = self.doubt.filter(|doubt| from <= doubt.from) {
-            let rest = Dispute { from: doubt.from.max(until), ..doubt };
-            self.doubt = (last_before(until) < last_before(doubt.until)).then_some(rest);
-        }
     }
 
     fn note_answer(&mut self, from: NodeId, sample: Sample, answer: Answer) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use holdfast_wire::disk::{Dispute, Entry, Members, Remains};
+use holdfast_wire::disk::{Dispute, Entry, Members, Remains, Suspects};
 use holdfast_wire::identity::History;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::space::PageNo;
@@ -33,6 +33,8 @@ pub struct Stored<M> {
     pub is_borrowed: bool,
     /// What the replicas were in dispute about.
     pub dispute: Option<Dispute>,
+    /// The peers that may have some pages wrong.
+    pub suspects: Suspects,
 }
 
 impl<M: StateMachine> Stored<M> {
@@ -57,6 +59,8 @@ impl<M: StateMachine> Stored<M> {
         salvaged: Option<(Stored<M>, BTreeSet<PageNo>)>,
         cx: &mut Host<M::Shared>,
     ) -> Stored<M> {
+        let (dispute, suspects) =
+            salvaged.as_ref().map(|(it, _)| (it.dispute, it.suspects.clone())).unwrap_or_default();
         let draft = salvaged.map(|(Stored { mut machine, log, applied, members, .. }, lost)| {
             if !M::policy(group).is_small {
                 cx.room.note_peak(group, machine.take_peak_pages(true));
@@ -65,7 +69,11 @@ impl<M: StateMachine> Stored<M> {
             Draft { machine, at, members, lost }
         });
         let mending = Mending::new(group, remains, draft);
-        Stored::damaged(group, mending.term(), Damage::Mending(Box::new(mending)), cx)
+        Stored {
+            dispute,
+            suspects,
+            ..Stored::damaged(group, mending.term(), Damage::Mending(Box::new(mending)), cx)
+        }
     }
 
     pub(super) fn from_draft(
@@ -104,6 +112,7 @@ impl<M: StateMachine> Stored<M> {
             loose: LooseEntries::new(),
             is_borrowed: false,
             dispute: None,
+            suspects: Suspects::new(),
         }
     }
 

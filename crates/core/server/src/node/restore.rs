@@ -149,8 +149,9 @@ impl Replay for Restore {
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
                 stored.load_state(term, vote, commit, blank, &mut self.cx)
             }
-            (Record::Dispute { dispute, .. }, Some(stored)) => {
+            (Record::Dispute { dispute, suspects, .. }, Some(stored)) => {
                 stored.dispute = dispute;
+                stored.suspects = suspects;
                 true
             }
             (Record::Origin { is_borrowed, .. }, Some(stored)) => {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Decision;
-use crate::disk::{Dispute, Entry, Members, Outline};
+use crate::disk::{Dispute, Entry, Members, Outline, Suspects};
 use crate::ids::{Position, Term, TryKey};
 use crate::space::{PageNo, Place};
 
@@ -99,6 +99,8 @@ pub enum CompareMessage {
         agreed: Option<Sample>,
         /// The sample before it, if a majority made the same digest, with that.
         upheld: Option<(Sample, Digest)>,
+        /// For the voter to keep, in case one of them is elected.
+        suspects: Suspects,
     },
     /// To the leader, from a voter that has applied the entry.
     Answer {

@@ -1,9 +1,10 @@
 //! Damaged disks and read errors: while each page and each entry is intact on some replica, all the data is served again.
 //!
-//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes. Only [`ends`] and [`pairs`] read it.
+//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes. Only [`ends`], [`pairs`] and [`suspects`] read it.
 
 mod ends;
 mod pairs;
+mod suspects;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
@@ -2017,6 +2018,11 @@ fn a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it(
         scene.world.resume(Peer::Node(2));
         assert!(scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
         scene.world.run_for(3 * SECOND);
+        // Or it would be outvoted before it is elected.
+        scene.world.intercept(|it| {
+            it.from == Peer::Node(1)
+                && matches!(suspects::compare_of(it), Some(CompareMessage::Answer { .. }))
+        });
         scene.world.mend(&links);
         scene.world.run_for(3 * SECOND);
         if restarts {
@@ -2025,6 +2031,7 @@ fn a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it(
             scene.world.run_for(3 * SECOND);
         }
 
+        scene.world.stop_intercepting();
         scene.world.pause(Peer::Node(0));
         scene.world.run_for(2 * SECOND);
         let right = Ok([u64::from_le_bytes(label(commit))]);
