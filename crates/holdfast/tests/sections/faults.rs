@@ -147,6 +147,25 @@ fn a_large_block_is_allocated_while_a_home_is_lost() {
     holdfast_known::known_issue("others-wait-for-a-lost-home", "Unavailable", || _ = allocated.unwrap());
 }
 
+#[test]
+fn a_block_that_fits_goes_round_an_allocation_in_doubt() {
+    const LEN: usize = 2 * STRIPE as usize;
+    let mut cluster = Cluster::start_with(4, 4, |layout| layout.replicas = 1);
+    let [doubter, other] = [attach(&cluster), attach(&cluster)];
+    let mut section = doubter.begin().unwrap();
+    section.alloc(LEN, Addr::NULL).unwrap();
+    section.write(account(3), &[1]).unwrap();
+    let leader = cluster.leader_of(3);
+    cluster.pause(leader);
+    doubter.set_timeout(Duration::from_secs(3));
+    let committed = section.commit();
+    assert!(matches!(committed, Err(Error::Unknown)), "{committed:?}");
+    cluster.kill(leader);
+    other.set_timeout(Duration::from_secs(10));
+    let allocated = other.run(|section| section.alloc(LEN, Addr::NULL));
+    holdfast_known::known_issue("alloc-waits-behind-doubt", "Unavailable", || _ = allocated.unwrap());
+}
+
 /// Each step of these once had the whole timeout, and an allocation takes one or two at every home.
 #[test]
 fn a_call_of_many_steps_has_one_timeout() {
