@@ -150,6 +150,7 @@ fn a_dispute_does_not_end_because_the_checkpoints_are_damaged() {
 #[test]
 fn a_repair_does_not_end_a_dispute_by_spreading_the_wrong_entry() {
     let mut scene = damage_a_pair_in_dispute("log");
+    scene.world.dismiss_oracle();
     scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some());
     let commit = scene.commits.len() - 1;
     let read = scene.read_the_wrong_commit(commit);
