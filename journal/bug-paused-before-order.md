@@ -6,8 +6,8 @@
 
 **Cause.** A command refuses if another's order has taken effect meanwhile. But it counted from when it first sent its own, which is 0.3 s after its first look, or longer while the root has no leader.
 
-**Fix.** It counts from its first look. If the root has no leader then, the nodes' views may be behind, so each next look that comes within 3 s may correct it, until the root has led for 0.3 s.
-In that case alone, an order that takes effect in a shorter pause goes unnoticed. A command that is paused before it has seen anything is one that starts later.
+**Fix.** It counts from its first look that shows a view. A command that is paused before it has seen anything is one that starts later.
+A first form let later looks correct the first while the root had no leader, which left [a gap](bug-cut-off-before-order.md).
 
 **Test.** `a_command_that_was_paused_before_its_order_undoes_no_later_one`, among the tests of the commands. It fails without the fix.
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_restart_follows_a_link_that_was_turned_to_another_release`, among the tests of the commands. It fails without the fix.
 
-**Cost.** None.
+**Cost.** A relative path [broke at first](bug-restart-through-removed-folder.md). Links in the working folder's own path are still resolved, as the kernel has no other name for it.

@@ -16,8 +16,6 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(20);
 const ORDER_INTERVAL: Duration = Duration::from_millis(50);
 /// Well over the time that a change takes to reach the copies of the view that a survey sees.
 const VIEW_LAG: Duration = Duration::from_millis(300);
-/// Well over the time that a look takes. With more than this between two, the command was paused.
-const PAUSE: Duration = Duration::from_secs(3);
 const MAX_FORESEEN_STEPS: usize = 200;
 
 /// Why an order was not given, or is not known to have taken effect.
@@ -45,14 +43,8 @@ pub struct Operator {
     surveyor: Surveyor,
     layout: Layout,
     word: Option<GivenWord>,
-    outset: Option<Outset>,
-}
-
-/// The last order that had taken effect when a command began to prepare its own.
-struct Outset {
-    ticket: u64,
-    /// When it was seen, if the root had no leader at first. The views may then be behind, so the next look may correct it.
-    unsure_since: Option<Instant>,
+    /// The ticket of the last order that had taken effect when this command began to prepare its own.
+    outset: Option<u64>,
 }
 
 /// The word that some nodes are gone. It is repeated but never renewed, since a command may wake from a pause into a later outage.
@@ -90,20 +82,12 @@ impl Operator {
         Ok((survey, status))
     }
 
-    /// A look that an order may rest on. The first of them sets the [`Outset`].
+    /// A look that an order may rest on. The first that shows anything sets the outset. If its view is behind, the command refuses
+    /// needlessly, which is safe.
     fn look_before_order(&mut self) -> Result<(Survey, Status), SurveyError> {
         let (survey, status) = self.look()?;
-        let ticket = survey.view.last_ticket;
-        let now = Some(Instant::now());
-        match &mut self.outset {
-            None => {
-                self.outset =
-                    Some(Outset { ticket, unsure_since: now.filter(|_| status.root.leader.is_none()) })
-            }
-            Some(outset) if outset.unsure_since.is_some_and(|since| since.elapsed() < PAUSE) => {
-                *outset = Outset { ticket, unsure_since: now };
-            }
-            Some(_) => {}
+        if survey.view.version > 0 {
+            self.outset.get_or_insert(survey.view.last_ticket);
         }
         Ok((survey, status))
     }
@@ -198,6 +182,19 @@ impl Operator {
     /// would otherwise find its wish undone by a later one, and order it again.
     pub fn order(
         &mut self,
+        wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
+    ) -> Result<View, OrderError> {
+        self.give_order(false, wish)
+    }
+
+    /// As [`Operator::order`], but an order is given even if it has no step. That overtakes the commands which have yet to give theirs.
+    pub fn countermand(&mut self, mut wish: impl FnMut(&View) -> Vec<Step>) -> Result<View, OrderError> {
+        self.give_order(true, |view, _| Ok(wish(view)))
+    }
+
+    fn give_order(
+        &mut self,
+        even_if_empty: bool,
         mut wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
     ) -> Result<View, OrderError> {
         let began = Instant::now();
@@ -215,12 +212,10 @@ impl Operator {
             if let Some(leader) = status.root.leader
                 && led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG)
             {
-                let outset = self.outset.as_mut().expect("every look sets it");
-                outset.unsure_since = None;
-                let is_overtaken = outset.ticket != view.last_ticket;
+                let is_overtaken = *self.outset.get_or_insert(view.last_ticket) != view.last_ticket;
                 let mut steps = wish(&view, &status).map_err(OrderError::Refused)?;
                 steps.extend(self.word.iter().flat_map(|word| word.steps(&status)));
-                if steps.is_empty() {
+                if steps.is_empty() && !even_if_empty {
                     self.outset = None;
                     return Ok(view);
                 }
@@ -239,8 +234,8 @@ impl Operator {
 
     /// To run the command again is bad advice if another's order has come between.
     fn out_of_time(&self, view: &View, status: Status) -> OrderError {
-        match &self.outset {
-            Some(outset) if outset.ticket != view.last_ticket => OrderError::Overtaken,
+        match self.outset {
+            Some(outset) if outset != view.last_ticket => OrderError::Overtaken,
             _ => OrderError::Unconfirmed(status.into()),
         }
     }

@@ -52,7 +52,16 @@ pub fn own_path() -> io::Result<PathBuf> {
     let path = name.map(|name| Path::new(OsStr::from_bytes(name.to_bytes())));
     // A program that was started by a descriptor has no path that lasts.
     match path.filter(|path| !path.starts_with("/proc") && !path.starts_with("/dev/fd")) {
-        Some(path) => std::path::absolute(path),
+        Some(path) if path.is_absolute() => Ok(path.into()),
+        Some(mut path) => {
+            // The working folder may be gone by the restart. Its path has no links, so `..` is its parent.
+            let mut folder = std::env::current_dir()?;
+            while let Ok(rest) = path.strip_prefix("..").or_else(|_| path.strip_prefix("./..")) {
+                folder.pop();
+                path = rest;
+            }
+            Ok(folder.join(path))
+        }
         None => std::env::current_exe(),
     }
 }

@@ -24,6 +24,8 @@ Examples:
 /// so replace the file first to upgrade. The next goes only when every replica has caught up. In a large cluster, up to
 /// an eighth of the nodes go together if they share no group.
 ///
+/// It first waits for the cluster to be healthy, for 10 s or for --timeout, and orders nothing if it is not.
+///
 /// If some of the nodes are in a restart that is under way, the others join it, and none restarts twice.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -48,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut operator = Operator::new(&args.cluster.load()?)?;
     if args.cancel {
         operator
-            .order(|view, _| Ok(restarting(view).map(|node| Step::Assign(node, Duty::Serving)).collect()))?;
+            .countermand(|view| restarting(view).map(|node| Step::Assign(node, Duty::Serving)).collect())?;
         return crate::print("No more nodes will restart.\n");
     }
     let view = order_once_healthy(&mut operator, &args)?;

@@ -198,8 +198,6 @@ fn a_command_that_was_paused_before_its_order_undoes_no_later_one() {
     let file = ClusterFile::load(cluster.cluster_file()).unwrap();
     let mut paused = Operator::new(&file).unwrap();
     paused.find_awaited(&[3]).unwrap();
-    // With no leader at that look, only a long pause tells another's order from a view that was behind.
-    std::thread::sleep(std::time::Duration::from_secs(3));
 
     let mut other = Operator::new(&file).unwrap();
     for duty in [Duty::Draining, Duty::Serving] {
@@ -224,6 +222,59 @@ fn an_overtaken_command_that_times_out_does_not_say_to_run_it_again() {
     (0..3).for_each(|node| cluster.kill(node));
     let error = paused.order(|view, _| view.resize(3, &[], &[3])).expect_err("the root has no leader");
     assert!(matches!(error, holdfast_admin::OrderError::Overtaken), "{error}");
+}
+
+/// The command keeps looking, so it is not paused.
+#[test]
+fn a_command_that_began_without_a_root_undoes_no_later_one() {
+    let mut cluster = Cluster::start(4, 3);
+    let file = ClusterFile::load(cluster.cluster_file()).unwrap();
+    let mut early = Operator::new(&file).unwrap();
+    (0..2).for_each(|node| cluster.pause(node));
+    cluster.wait_for("the root to have no leader", |status| status.root.leader.is_none());
+    early.find_awaited(&[]).unwrap();
+    (0..2).for_each(|node| cluster.resume(node));
+
+    let mut other = Operator::new(&file).unwrap();
+    let later = std::thread::spawn(move || other.order(|_, _| Ok(vec![Step::Assign(3, Duty::Serving)])));
+    while !later.is_finished() {
+        early.find_awaited(&[]).unwrap();
+    }
+    later.join().unwrap().unwrap();
+    let result = early.order(|view, _| view.resize(3, &[], &[3]));
+    assert!(matches!(result, Err(holdfast_admin::OrderError::Overtaken)), "the order was given");
+}
+
+#[test]
+fn a_cancel_reaches_a_restart_that_still_waits_for_health() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.kill(0);
+    let mut restart =
+        crate::command(cluster.folder(), "restart --cluster cluster.toml --no-wait --timeout 120");
+    let mut restart = Background(restart.stderr(std::process::Stdio::piped()).spawn().unwrap());
+    let mut said = std::io::BufReader::new(restart.0.stderr.take().unwrap());
+    let mut lines = std::io::BufRead::lines(&mut said).map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("for the cluster to be ready")), "it did not wait");
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --cancel");
+    cluster.start_node(0);
+    assert_contains(&Vec::from_iter(lines).join("\n"), "orders nothing more");
+}
+
+#[test]
+fn a_node_restarts_though_the_folder_that_it_was_started_from_is_gone() {
+    let mut cluster = Cluster::create(3, 3, |_| {});
+    let folder = cluster.folder().to_owned();
+    fs::create_dir(folder.join("deploy")).unwrap();
+    std::os::unix::fs::symlink(holdfast_testbed::binary(), folder.join("holdfast")).unwrap();
+    let line =
+        format!("exec ../holdfast node --cluster {0}/cluster.toml --id 0 --dir {0}/node0", folder.display());
+    let mut node = Command::new("sh");
+    node.args(["-c", &line]).current_dir(folder.join("deploy")).stderr(std::process::Stdio::null());
+    let _node = Background(crate::tie_to_starter(&mut node).spawn().unwrap());
+    (1..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_healthy();
+    fs::remove_dir(folder.join("deploy")).unwrap();
+    succeeds(&folder, "restart --cluster cluster.toml --id 0 --timeout 60");
 }
 
 #[test]
