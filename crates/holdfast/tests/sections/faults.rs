@@ -152,14 +152,23 @@ fn a_block_that_fits_goes_round_an_allocation_in_doubt() {
     const LEN: usize = 2 * STRIPE as usize;
     let mut cluster = Cluster::start_with(4, 4, |layout| layout.replicas = 1);
     let [doubter, other] = [attach(&cluster), attach(&cluster)];
-    let mut section = doubter.begin().unwrap();
-    section.alloc(LEN, Addr::NULL).unwrap();
-    section.write(account(3), &[1]).unwrap();
     let leader = cluster.leader_of(3);
-    cluster.pause(leader);
-    doubter.set_timeout(Duration::from_secs(3));
-    let committed = section.commit();
-    assert!(matches!(committed, Err(Error::Unknown)), "{committed:?}");
+    // A commit is sent only if its homes were heard a moment ago. If this thread was held up, nothing is in doubt yet.
+    let is_in_doubt = (0..10).any(|_| {
+        doubter.set_timeout(Duration::from_secs(60));
+        let mut section = doubter.begin().unwrap();
+        section.alloc(LEN, Addr::NULL).unwrap();
+        section.write(account(3), &[1]).unwrap();
+        doubter.set_timeout(Duration::from_secs(3));
+        cluster.pause(leader);
+        match section.commit() {
+            Err(Error::Unknown) => return true,
+            Err(Error::Unavailable(_)) => cluster.resume(leader),
+            other => panic!("{other:?}"),
+        }
+        false
+    });
+    assert!(is_in_doubt, "no commit was sent");
     cluster.kill(leader);
     other.set_timeout(Duration::from_secs(10));
     let allocated = other.run(|section| section.alloc(LEN, Addr::NULL));
