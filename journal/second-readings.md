@@ -184,7 +184,7 @@ The commits `ec05d799`, `0b61a42c` and `0356e7de..f3b0ee7b`. The other commits o
 
 ## The doubt after a dispute, and the echo of another clock
 The commit `ce1604a2`.
-- **Doubts: broken, in the simulator.** A replica that left between its digest and the dispute had no doubt, and served its bytes: [fixed](bug-outvoted-while-away.md). A repair dropped a dispute or a doubt: [fixed in part](bug-damage-forgets-dispute.md).
+- **Doubts: broken, in the simulator.** A replica that left between its digest and the dispute had no doubt, and served its bytes: [fixed](bug-outvoted-while-away.md). A repair dropped a dispute or a doubt: [fixed](bug-damage-forgets-dispute.md).
   By reading, a follower's word of a dispute replaced the wider one that a new leader had made of its own doubt. The two are now joined; that has no test of its own.
 - **Echoes: nothing found, by reading.** A reading stays with its node from the barrier's answer to the echo. The router's readings go with their term, and a hint sets no leader.
   A late answer to a barrier from a former leader sends the echo there, which only delays the try.

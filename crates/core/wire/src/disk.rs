@@ -237,6 +237,8 @@ pub enum Record {
         dispute: Option<Dispute>,
         /// The peers that are not to serve before they are compared.
         suspects: Suspects,
+        /// This replica was damaged in the course of the dispute, so its agreement does not end it.
+        was_damaged: bool,
     },
 }
 

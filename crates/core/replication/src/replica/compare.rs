@@ -15,12 +15,15 @@
 //!
 //! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second opinion. It stops being
 //! so once all voters have agreed on each of its pages, since no replica then knows better.
+//!
+//! A repair may replace one side of a dispute with the other. All then agree, though perhaps on the wrong bytes. So if a voter was damaged in
+//! the course of a dispute, it takes two states that are not borrowed to end it.
 
 use std::collections::BTreeMap;
 
 use holdfast_wire::disk::{Dispute, Record, Suspects};
 use holdfast_wire::ids::{GroupId, NodeId};
-use holdfast_wire::message::{CompareMessage, Digest, Sample};
+use holdfast_wire::message::{CompareMessage, Digest, Provenance, Sample};
 use holdfast_wire::space::Place;
 use holdfast_wire::status::Comparisons;
 use holdfast_wire::time::Now;
@@ -58,6 +61,8 @@ pub(super) struct Comparison {
     doubt: Option<Dispute>,
     /// Never this replica itself.
     suspects: Suspects,
+    /// Its disk was damaged, and no leader has said since that there is no dispute.
+    was_damaged: bool,
     /// What a restart would find.
     logged: (Option<Dispute>, Suspects),
     /// How many more copies of that are to be logged, and when the next.
@@ -67,7 +72,7 @@ pub(super) struct Comparison {
 #[derive(Clone, Copy, Debug)]
 struct Answer {
     digest: Digest,
-    is_borrowed: bool,
+    provenance: Provenance,
 }
 
 /// What a comparison says of this replica's own state.
@@ -101,9 +106,14 @@ fn without(pages: Dispute, from: Place, until: Place) -> Option<Dispute> {
 }
 
 impl Comparison {
-    pub fn new(is_borrowed: bool, dispute: Option<Dispute>, suspects: Suspects) -> Comparison {
+    pub fn new(
+        is_borrowed: bool,
+        dispute: Option<Dispute>,
+        suspects: Suspects,
+        was_damaged: bool,
+    ) -> Comparison {
         let logged = (dispute, suspects.clone());
-        Comparison { is_borrowed, dispute, suspects, logged, ..Comparison::default() }
+        Comparison { is_borrowed, dispute, suspects, was_damaged, logged, ..Comparison::default() }
     }
 
     /// What must outlast a restart or a repair.
@@ -124,7 +134,12 @@ impl Comparison {
         self.copies_due = (copies > 1).then(|| (copies - 1, now + CHORE_INTERVAL));
         self.logged = self.unsettled();
         let (dispute, suspects) = self.logged.clone();
-        disk.log(Record::Dispute { group, dispute, suspects });
+        disk.log(Record::Dispute {
+            group,
+            dispute,
+            suspects,
+            was_damaged: self.was_damaged && dispute.is_some(),
+        });
     }
 
     /// Call when it is elected.
@@ -148,6 +163,10 @@ impl Comparison {
 
     pub fn is_borrowed(&self) -> bool {
         self.is_borrowed
+    }
+
+    pub fn was_damaged(&self) -> bool {
+        self.was_damaged
     }
 
     /// Whether this is the sample under way. Only a replica that has applied the leader's log up to it answers.
@@ -196,9 +215,9 @@ impl Comparison {
             let digest_of = |voter: &NodeId| digests.get(voter).map(|answer| answer.digest);
             let own = digest_of(&cx.me());
             let is_unanimous = own.is_some() && core.members().voters.iter().all(|it| digest_of(it) == own);
-            agreed = is_unanimous.then_some(sample);
             let votes = digests.values().filter(|it| Some(it.digest) == own).count();
             let outvoted = self.judge(core, sample, digests, cx);
+            agreed = (is_unanimous && self.dispute.is_none()).then_some(sample);
             if self.dispute.is_none() && votes > core.members().voters.len() / 2 {
                 upheld = own.map(|digest| (sample, digest));
             }
@@ -207,6 +226,7 @@ impl Comparison {
             }
             to_tell.extend(outvoted.into_iter().map(|node| (node, CompareMessage::Outvoted(sample))));
         }
+        self.was_damaged &= self.dispute.is_some();
         let from = self.dispute.map_or(self.from, |dispute| dispute.from);
         let sample =
             Sample { at: core.last(), from, disputed_until: self.dispute.map(|dispute| dispute.until) };
@@ -241,11 +261,12 @@ impl Comparison {
         // Borrowed states may all come from one replica, which need not be among these.
         let origins = |agrees: bool| {
             let side = digests.values().filter(|it| (it.digest == commonest) == agrees);
-            side.filter(|it| !it.is_borrowed).count().max(1)
+            side.filter(|it| it.provenance == Provenance::Own).count().max(1)
         };
-        // The replica that differed may only be absent.
-        let is_contested =
-            !others.is_empty() || (self.dispute.is_some() && digests.len() < core.members().voters.len());
+        // The replica that differed may only be absent, or have been mended from the other side.
+        let lacks_a_side = digests.len() < core.members().voters.len()
+            || digests.values().any(|it| it.provenance == Provenance::MendedInDispute);
+        let is_contested = !others.is_empty() || (self.dispute.is_some() && lacks_a_side);
         let has_majority = votes(&commonest) > core.members().voters.len() / 2
             && (!is_contested || origins(true) > origins(false));
         if !others.is_empty() {
@@ -314,6 +335,7 @@ impl Comparison {
                         self.suspect(node, pages);
                     }
                     self.dispute = sample.disputed_until.map(|until| Dispute { from: sample.from, until });
+                    self.was_damaged &= self.dispute.is_some();
                     self.from = sample.from;
                 }
                 self.handle_ask(core, machine, from, sample, agreed, disk)
@@ -321,8 +343,8 @@ impl Comparison {
             // Once it compares, it knows better than a follower that may have missed the dispute's end.
             CompareMessage::Disputed(_) if self.round.is_some() => {}
             CompareMessage::Disputed(dispute) => self.dispute = span(self.dispute, Some(dispute)),
-            CompareMessage::Answer { sample, digest, is_borrowed, .. } => {
-                self.note_answer(from, sample, Answer { digest, is_borrowed })
+            CompareMessage::Answer { sample, digest, provenance, .. } => {
+                self.note_answer(from, sample, Answer { digest, provenance })
             }
             CompareMessage::Outvoted(sample) if self.answered.is_some_and(|(it, _)| it == sample) => {
                 return Verdict::Outvoted;
@@ -380,14 +402,20 @@ impl Comparison {
         {
             let digest = machine.digest(sample.from, sample.disputed_until);
             self.answered = Some((sample, digest));
-            let is_borrowed = self.is_borrowed;
+            let provenance = if self.was_damaged && sample.disputed_until.is_some() {
+                Provenance::MendedInDispute
+            } else if self.is_borrowed {
+                Provenance::Borrowed
+            } else {
+                Provenance::Own
+            };
             if leader == core.me {
-                self.note_answer(leader, sample, Answer { digest, is_borrowed });
+                self.note_answer(leader, sample, Answer { digest, provenance });
             } else {
                 let early_decisions =
                     sample.disputed_until.map_or_else(Vec::new, |_| machine.early_decisions());
                 self.outbox
-                    .insert(leader, CompareMessage::Answer { sample, digest, is_borrowed, early_decisions });
+                    .insert(leader, CompareMessage::Answer { sample, digest, provenance, early_decisions });
             }
         }
     }

@@ -35,6 +35,8 @@ pub struct Stored<M> {
     pub dispute: Option<Dispute>,
     /// The peers that may have some pages wrong.
     pub suspects: Suspects,
+    /// Its disk was damaged, and no leader has said since that there is no dispute.
+    pub was_damaged: bool,
 }
 
 impl<M: StateMachine> Stored<M> {
@@ -43,13 +45,18 @@ impl<M: StateMachine> Stored<M> {
         let voters = M::first_voters(group, cx);
         let members = Members { voters, history: cx.identity.note.history.clone(), ..Members::default() };
         let damage = cx.health.disk_in_doubt.then_some(Damage::Unknown);
-        Stored { needs_base: true, damage, ..Stored::from_base(group, Position::default(), members, cx) }
+        Stored {
+            needs_base: true,
+            was_damaged: damage.is_some(),
+            damage,
+            ..Stored::from_base(group, Position::default(), members, cx)
+        }
     }
 
     /// It starts empty, but in its own term, so that it joins no earlier history.
     pub(super) fn damaged(group: GroupId, term: Term, damage: Damage<M>, cx: &Host<M::Shared>) -> Stored<M> {
         let state = HardState { term, ..Default::default() };
-        Stored { state, damage: Some(damage), ..Stored::blank(group, cx) }
+        Stored { state, damage: Some(damage), was_damaged: true, ..Stored::blank(group, cx) }
     }
 
     /// A replica that storage has set aside. `salvaged` is what was read of it, and the pages of that which are wrong.
@@ -113,6 +120,7 @@ impl<M: StateMachine> Stored<M> {
             is_borrowed: false,
             dispute: None,
             suspects: Suspects::new(),
+            was_damaged: false,
         }
     }
 

@@ -149,9 +149,10 @@ impl Replay for Restore {
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
                 stored.load_state(term, vote, commit, blank, &mut self.cx)
             }
-            (Record::Dispute { dispute, suspects, .. }, Some(stored)) => {
+            (Record::Dispute { dispute, suspects, was_damaged, .. }, Some(stored)) => {
                 stored.dispute = dispute;
                 stored.suspects = suspects;
+                stored.was_damaged = was_damaged;
                 true
             }
             (Record::Origin { is_borrowed, .. }, Some(stored)) => {

@@ -108,8 +108,8 @@ pub enum CompareMessage {
         sample: Sample,
         /// What the voter's own pages came to.
         digest: Digest,
-        /// The state came from another replica, and may share its mistakes.
-        is_borrowed: bool,
+        /// Whether its state is a second opinion.
+        provenance: Provenance,
         /// In a dispute, those that it has acted on as a leader, and that the log lacks. It differs from the others until they are logged.
         early_decisions: Vec<(TryKey, Decision)>,
     },
@@ -117,6 +117,17 @@ pub enum CompareMessage {
     Outvoted(Sample),
     /// With the answer to an append: these pages are in dispute, which a new leader may have missed or forgotten.
     Disputed(Dispute),
+}
+
+/// Where a voter's state came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Provenance {
+    /// The voter applied the log itself, or all voters have agreed on each page since it was borrowed.
+    Own,
+    /// It came from another replica, and may share its mistakes.
+    Borrowed,
+    /// The same, after damage in the course of a dispute. The voter's own side of that may be lost.
+    MendedInDispute,
 }
 
 /// The pages from this one on, as of an entry.

@@ -146,7 +146,7 @@ fn a_dispute_does_not_end_because_the_checkpoints_are_damaged() {
     assert_dispute_outlasts_a_bad("checkpoint");
 }
 
-/// Node 0 needs one entry from node 1, and takes the wrong one after it too, which is right on its own disk.
+/// Node 0 needs one entry from node 1, which offers the wrong one after it too. That one is right on node 0's own disk.
 #[test]
 fn a_repair_does_not_end_a_dispute_by_spreading_the_wrong_entry() {
     let mut scene = damage_a_pair_in_dispute("log");
@@ -154,9 +154,68 @@ fn a_repair_does_not_end_a_dispute_by_spreading_the_wrong_entry() {
     scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some());
     let commit = scene.commits.len() - 1;
     let read = scene.read_the_wrong_commit(commit);
-    holdfast_known::known_issue("damage-forgets-dispute", "bytes that nobody wrote", || {
-        assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
-    });
+    let right = Ok([u64::from_le_bytes(label(commit))]);
+    assert!(read.is_err() || read == right, "bytes that nobody wrote");
+    scene.assert_disputed();
+
+    scene.world.peers().into_iter().for_each(|peer| scene.world.kill(peer, Death::Killed));
+    scene.world.begin_salvage();
+    scene.world.start(0);
+    for group in [GroupId::Root, HOME] {
+        scene.world.run_for(3 * SECOND);
+        scene.world.force(group);
+    }
+    scene.world.run_for(10 * SECOND);
+    assert_eq!(scene.read_the_wrong_commit(commit), right, "node 0 has kept its own entry");
+}
+
+/// Node 0 loses the very bytes that differ, and can only get node 1's.
+#[test]
+fn a_dispute_does_not_end_because_the_right_bytes_are_lost() {
+    for what in ["log", "page", "checkpoint"] {
+        let mut scene = Scene::with(Setup::new(3, 1, 2));
+        scene.commit_to_all();
+        scene.commit_wrongly_at(&[1]);
+        let commit = scene.commits.len() - 1;
+        scene.assert_disputed();
+        scene.world.dismiss_oracle();
+        if what != "log" {
+            scene.checkpoint(0);
+        }
+        lose_all_power(&mut scene.world);
+        match what {
+            "log" => scene.flip(0, "log", commit),
+            "page" => scene.flip(0, "checkpoint", commit),
+            _ => {
+                for (name, _) in scene.find(0, "checkpoint", commit) {
+                    scene.world.disk(0).tamper(&name, |bytes| bytes.fill(0));
+                }
+            }
+        }
+        for _ in 0..2 {
+            scene.restart_all();
+            scene.world.run_for(20 * SECOND);
+            assert_eq!(
+                scene.read_the_wrong_commit(commit),
+                Err(Failure::Unavailable(HOME)),
+                "with a bad {what}"
+            );
+            scene.assert_disputed();
+            lose_all_power(&mut scene.world);
+        }
+    }
+}
+
+#[test]
+fn two_sound_replicas_end_a_dispute_in_which_the_third_was_damaged() {
+    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
+    scene.world.run_for(6 * SECOND);
+    assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
+    lose_all_power(&mut scene.world);
+    scene.flip(1, "log", commit - 2);
+    scene.restart_all();
+    scene.world.run_for(20 * SECOND);
+    assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
 }
 
 #[test]
@@ -169,7 +228,7 @@ impl Scene {
         let dispute = Some(Dispute { from: 0, until: 0 });
         let mut record = Vec::new();
         holdfast_wire::message::encode(
-            &Record::Dispute { group: HOME, dispute, suspects: Default::default() },
+            &Record::Dispute { group: HOME, dispute, suspects: Default::default(), was_damaged: false },
             &mut record,
         );
         let disk = self.world.disk(node);
