@@ -15,6 +15,8 @@ const QUICK_NODES: usize = 32;
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 /// In a large cluster the answers may still be streaming in when the time is up.
 const GRACE_AFTER_ANSWER: Duration = Duration::from_millis(200);
+/// If nothing at all is heard, not even a refusal, it may be this machine that stood still.
+const SURVEYS_IN_SILENCE: u32 = 3;
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 /// A view is large. It is asked of the root's replicas and, in case they are down, of about this many others.
@@ -188,7 +190,12 @@ impl Surveyor {
 
     /// A survey that some node answered.
     pub fn reach(&mut self) -> Result<Survey, SurveyError> {
-        let survey = self.survey();
+        let mut survey = self.survey();
+        for _ in 1..SURVEYS_IN_SILENCE {
+            if survey.answers.iter().all(|answer| matches!(answer, Answer::Silent)) {
+                survey = self.survey();
+            }
+        }
         if survey.statuses().next().is_some() {
             return Ok(survey);
         }

@@ -119,3 +119,18 @@ fn conflicts_advises_a_call_while_sections_wait_in_line() {
         })
     });
 }
+
+/// A machine that stalls for a second, or the command's own, must not pass for a cluster that is down.
+#[test]
+fn a_cluster_that_is_wholly_silent_is_asked_again() {
+    let cluster = holdfast_testbed::Cluster::start(1, 1);
+    cluster.pause(0);
+    let mut began = std::time::Instant::now();
+    eventually("the node is silent", || {
+        began = std::time::Instant::now();
+        let output = crate::command(cluster.folder(), "status --cluster cluster.toml").output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("nodes answered")
+    });
+    assert!(began.elapsed().as_secs() >= 3, "it gave up after {:?}", began.elapsed());
+    cluster.resume(0);
+}

@@ -1,0 +1,13 @@
+# stall-passes-for-no-cluster: a command gave up after one second of silence
+
+**How it showed.** Four tests of the commands failed within half a minute, each with "none of the cluster's nodes answered". The nodes ran. The machine was so overloaded that starting a process took half a second.
+
+**Found by.** A run of `make test` beside other work.
+
+**Cause.** From the logs: a survey waits for one second, handshakes included, and counts the time for which its own thread stood still. One survey that nobody answered ended the command, also a `restore`.
+
+**Fix.** If nothing at all is heard, it asks twice more. The four tests are unchanged. A machine that stalls for three seconds still ends a command.
+
+**Test.** `a_cluster_that_is_wholly_silent_is_asked_again`, among the tests of the commands. It fails without the fix.
+
+**Cost.** A command that is cut off from all nodes says so after 3 s, in place of 1.
