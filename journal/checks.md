@@ -351,3 +351,4 @@ Otherwise it is outvoted before it can be elected. The limits and the assertions
 | `a_plausible_time_that_was_never_issued_hides_no_commit` | no longer expected to fail; seven kinds of request | as strict for a confused program. A time that is forged on purpose has no test of its own now, and falls under one-key-no-roles |
 | `a_large_section_that_has_lost_commits_over_a_narrow_link`, `a_section_that_only_subtracts_*` | no longer expected to fail; also in large steps | stricter |
 | `a_section_over_all_homes_gets_its_turn_*` | four speeds of disk, and it must commit once there is room | stricter, but a check that small sections go on was added and then dropped: they nearly stop |
+| `a_reference_to_a_part_sees_writes_to_the_whole`, `parts_before_wholes_cost_no_try` | the first try must commit; the checks of a throw that is gone went with it | as strict; stricter |

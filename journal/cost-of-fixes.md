@@ -31,6 +31,17 @@ The loss was not split among the fixes. Four of them lie on every section's path
 
 So `rewrite` and `trees` lost nothing more that these runs can show. Calls did, from 0.80 to 0.59. The likely cause is that a batch's calls must now [share a home, which votes last](bug-batched-doubt.md). `--whole-pages` had not been timed before; its prepares now leave [in pieces](bug-fenced-by-own-write.md).
 
+### With vouchers and more checksums
+`b30b8ef7` and `6d5a761a` ran in the same way, as the sitting `cost-of-fixes-3`. The fixes for [long readers](bug-long-readers-stop-counters.md) and [parts in C++](bug-ptr-part-retry.md) came later, and were not timed.
+
+| workload | sections a second before | after | ratio | median section | p99 |
+|---|---|---|---|---|---|
+| `rewrite` | 62,600 (59,000 to 64,400) | 40,100 (39,100 to 46,800) | 0.64 | 9.2 to 13.1 ms | 24 to 42 ms |
+| `trees` | 16,100 (12,200 to 16,700) | 9,500 (9,400 to 10,000) | 0.59 | 14.0 to 24.1 ms | 43 to 62 ms |
+| `queues --calls` | 34,900 (32,600 to 34,900) | 21,300 (18,400 to 22,300) | 0.61 | 18.9 to 25.6 ms | 46 to 89 ms |
+
+The ratios of `rewrite` and `trees` are lower than before, but mostly because `b30b8ef7` ran faster this time. The new code's own rates overlap those of the last sitting, so these runs cannot tell what [vouchers](bug-forged-time.md) and the [checksums](bug-differing-leader-answers.md) cost.
+
 ## New waits
 - With one member of three dead, a second one's restart waits for the first, or for `holdfast give-up`. This gives up promise D30 on purpose: keeping it [lost writes](bug-two-old-disks.md).
 - When most of a group restarts beside [an empty disk](bug-old-and-empty.md), or one that has lost the record of its log's end, the group waits for `give-up`.
@@ -43,6 +54,8 @@ So `rewrite` and `trees` lost nothing more that these runs can show. Calls did, 
 - Large sections are [much slower over late links](bug-late-link-cold-windows.md), and one that has starved for a minute [may hold up the others](bug-limping-program-starves.md).
 - A planned change of leader [waits for long readers](bug-reader-loses-at-hand-over.md), for up to a minute.
 - No program attaches while [past outcomes](bug-ended-epochs-grow.md) fill a node, and one that is [fenced very often](bug-fenced-too-often.md) stays out.
+- A dispute in which a replica was [damaged](bug-damage-forgets-dispute.md) blocks its home, unless two others can decide.
+- `restart` [waits for health](bug-chaos-restart-race.md) before it refuses, and a command that has seen an [older view](bug-cut-off-before-order.md) may have to be run again.
 
 ## Formats
 The wire is version 38, the disk format 19 (a directory of 18 is read, and there is no way back), the cluster file 3, backups 3, and the collections' layout 2. Data from `b30b8ef7` is carried over by a backup with the former version, and a restore into a new cluster.

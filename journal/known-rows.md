@@ -50,7 +50,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | A2 | Copies drew the same ids | fixed; impossible for an id from before the snapshot | [copies-share-ids](bug-copies-share-ids.md), [id-before-snapshot](bug-id-before-snapshot.md) | [`nobody_is_told_of_one_copys_try_by_the_name_of_the_others`](../testing/sim/tests/suite/copies.rs), [`nor_is_a_third_program_that_has_the_name_from_that_copy`](../testing/sim/tests/suite/copies.rs) † |
 | A3 | Tags of 32 bits | fixed, with 64 | [tag-collision](bug-tag-collision.md) | [`half_a_million_copies_that_agree_in_all_but_chance_have_as_many_tags`](../crates/core/wire/src/copies.rs) |
 | A4 | A leader that differs answers | fixed in a dispute; known issue before it | [disputed-reads](bug-disputed-reads.md), [differing-leader-answers](bug-differing-leader-answers.md) | [`a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decides`](../testing/sim/tests/suite/disks/mod.rs), [`a_leader_that_differs_answers_rightly_before_it_is_compared`](../testing/sim/tests/suite/disks/mod.rs) † |
-| A5 | A program invents a time | fixed; one that lies on purpose is [one-key-no-roles](bug-one-key-no-roles.md) | [forged-time](bug-forged-time.md) | [`a_plausible_time_that_was_never_issued_hides_no_commit`](../testing/sim/tests/suite/confused.rs) † |
+| A5 | A program invents a time | fixed; one that lies on purpose is [one-key-no-roles](bug-one-key-no-roles.md) | [forged-time](bug-forged-time.md) | [`a_plausible_time_that_was_never_issued_hides_no_commit`](../testing/sim/tests/suite/confused.rs) |
 | A6 | A failed try took effect after `force` | refused, as L32 | [forced-failed-try](bug-forced-failed-try.md) | [`a_try_that_failed_takes_no_effect_though_only_a_deposed_leader_is_left`](../testing/sim/tests/suite/salvage.rs) |
 | A7 | Half a section after `force` | refused, as L32 | [forced-half-section](bug-forced-half-section.md) | [`only_a_salvage_has_half_a_section`](../testing/sim/tests/suite/salvage.rs) |
 | A8 | A write after its fence | fixed; impossible if the home's clock stands still | [late-fenced-write](bug-late-fenced-write.md) | [`a_live_programs_prepare_is_refused_from_the_moment_of_its_fence`](../testing/sim/tests/suite/fences.rs), [`a_prepare_is_refused_from_the_moment_of_its_fence`](../testing/sim/tests/suite/fences.rs) † |

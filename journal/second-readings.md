@@ -190,3 +190,14 @@ The commit `ce1604a2`.
   A late answer to a barrier from a former leader sends the echo there, which only delays the try.
 
 **Not attacked.** A leader whose machine reboots between a reading and its echo. Nothing of the disputes ran on real processes. The suspects, the repair's part and [the floating-point mode](bug-executor-float-mode.md) have had no second reader.
+
+## Testers on real processes
+Four testers who had written none of the code each had about an hour at `d58dbb71`: on the nodes, the client libraries, the operator's commands, and [the promises](../bench/results/checks/promises.md). None lost a confirmed write.
+They found 17 bugs, four of them wrong answers in C++ with no fault. Further testers then read each fix, and attacked it on real processes. The bugs' files name them under "Found by".
+
+| fixes | what held | what broke |
+|---|---|---|
+| C++: `->`, plain pointers, exits | 7,200 random sections against a model; 56 ways of reading a process's state in a call; 50 exits under calls | [the retry for a part and its whole](bug-ptr-part-retry.md), in three ways |
+| the mirror, floating-point modes, a hasty detach | 6.4 million random operations on up to 400 threads; 10,000 calls in six modes; 210 detaches | the count of mirrors, and their memory |
+| salvage, restore and orders | 53 salvages, 14 backups of several passes, 112 orders under faults of the root | [cut-off-before-order](bug-cut-off-before-order.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md) |
+| vouchers, checksums, starts after moves, a lost home | four upgrades from format 18; 88 faults and 328 moves under load. No bit was flipped, and narrow links were only read | [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), and retries beside a lost home |
