@@ -1,5 +1,7 @@
 # homes-never-age: a home whose leader changed within ten minutes never forgot anything
 
+**Fixed for leaders that last 10 s. For shorter terms it is open.**
+
 **How it showed.** Short programs filled three small nodes with their outcomes. One node was then restarted every 90 s. Thirteen minutes later the outcomes were still not packed, and no program could attach. Nothing was lost.
 
 **Found by.** A tester of the nodes, on real processes.
@@ -12,4 +14,7 @@ A note in each replica's memory would not have done, since every node may restar
 **Test.** `epochs::ended_epochs_are_packed_although_all_nodes_keep_restarting` in the simulator's suite, and `an_emptied_page_is_forgotten_on_time_however_often_the_leader_changes` in `home/leader/tests.rs`.
 
 **Cost.** One more kind of log command, and a last field of up to 10 KB in a home's checkpoint, which one of format 18 lacks. A leader logs about 30 small entries more in its first 80 minutes, and none after that.
-A failover still loses up to 10 s, or a ninth of the term. So a home none of whose leaders lasts for 10 s does not age.
+A failover still loses up to 10 s, or a ninth of the term.
+
+**What is open.** A home none of whose leaders lasts for 10 s does not age. `so_it_is_if_no_leader_lasts_for_ten_seconds` in `home/leader/tests.rs` shows it with terms of 9 s, and is expected to fail. Terms of 12 s pass.
+No fix was tried. Logging sooner would only move the limit.

@@ -1,6 +1,6 @@
 # large-try-loses-on-full-disk: a section over many homes is slow at full logs
 
-**It is no longer starved. That it is slow is open.**
+**It is no longer starved. That it is slow, and holds up the small ones meanwhile, is open.**
 
 **How it showed.** On disks that the data has filled, and that write checkpoints slowly, a section over many homes lost again and again while smaller ones committed. In three simulated runs of four it did not commit once in 150 s.
 
@@ -12,13 +12,13 @@
 
 We first kept only its own room free, and let the others have the rest. That hardly helped, since they filled the followers' logs.
 
-**Why the rest is open.** A section gets its place only once the room is gone. So the next one waits for the next round, while the small ones share all the rest of that round's room.
+**Why the rest is open.** A section gets its place only once the room is gone. So the next one waits for the next round, and once it has its place the small ones wait behind it.
 
 The section can also end in doubt. A leader votes by the room in its own log, while both followers' may be full. In a traced run, the leader of all six homes had the prepares on its disk within a millisecond. The followers took the first home's after 4.4 s
 and 5 s, each just as it had sealed a checkpoint, and had not come to the witness's when the 10 s were over. The try keeps its locks for that long.
 
 **Test.** `room::a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs`, in the simulator's suite. The open part: `room::a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full` demands five commits in 30 s, and is expected to fail.
 At one speed of the disks that was within reach of luck, so it demands them at four, and checks that the same section commits once the disks have room. At 100 KiB/s five commits took 67 s, and at 80, 60 and 40 there were at most three in 70 s.
-While it keeps asking, the small ones mostly wait too: sixteen threads made 23 commits in those 30 s.
+While it keeps asking, the small ones mostly wait too: at 100 KiB/s sixteen threads made 27 commits in 30 s, and 123 without it. `room::and_the_small_ones_go_on_while_it_waits` demands half as many as without it, and is expected to fail too.
 
 **Cost.** Where a log has been full for half a second, and for as long as it is nearly so, younger writers at that node also wait for that section's next try, for [0.5 to 2.5 s](bug-gone-from-the-line.md) if it never comes, and for up to 20 s if it keeps losing elsewhere.

@@ -29,7 +29,7 @@ On real processes: three nodes and six homes, each node and the program in its o
 
 **Cost.** A large question that was really lost is repeated one round trip and 25 ms later than before, or 400 ms more if the peek is lost too. A new leader is asked at once, as before.
 Such a section takes over a minute, and the others on its lines wait during its last tries, for as long as each takes. A section that has been losing for a minute holds its claims until their bound if one of its homes is lost,
-and until the fence, 3 s, if its program is paused or cut off. Those were 0.4 s and 0.6 s.
+and until the fence, 3 s, if its program is paused or cut off. Those were 0.4 s and 0.6 s. At a lost home such waits [added up](bug-retries-at-lost-home-block-line.md), so the tries after the first now claim nothing there.
 
 ## What is left
 Where the link's queue overflows, the transport takes the lost packets for a bad link. It opens [hedged connections](lost-packets.md), which carry copies, and it may replace a connection that the others have starved for 0.8 s.

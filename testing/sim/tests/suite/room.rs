@@ -403,16 +403,22 @@ async fn spread_out(attempt: &mut Try<Program>) -> Result<(), Failure> {
 
 /// The disks are full and slow, and small sections take each bit of room that a checkpoint frees.
 fn with_logs_kept_full(stream_bytes_per_s: u64) -> (World, Peer) {
+    with_small_commits_counted(stream_bytes_per_s, &Rc::default())
+}
+
+fn with_small_commits_counted(stream_bytes_per_s: u64, commits: &Rc<Cell<u32>>) -> (World, Peer) {
     let setup = Setup { stream_bytes_per_s, ..Setup::new(3, 6, 3) };
     let (mut world, a, b) = with_disks_of(2 << 20, setup);
     world.oracle = None;
     fill(&mut world, a, 0, 8);
     assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, spread_out).await), Ok(()));
     for thread in 0..16 {
+        let commits = commits.clone();
         world.spawn(b, async move |program| {
             let at = ((6 + thread % 12) * PAGES_PER_RUN + thread / 12) * PAGE;
             loop {
-                _ = run(&program, Mode::Writing, async |it| it.write(at, &[1; 512])).await;
+                let result = run(&program, Mode::Writing, async |it| it.write(at, &[1; 512])).await;
+                commits.set(commits.get() + u32::from(result.is_ok()));
             }
         });
     }
@@ -445,6 +451,29 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
                 panic!("it has not committed five times in 30 s");
             }
         }
+    });
+}
+
+/// They need none of its lines. They get at least half as far as without it.
+#[test]
+fn and_the_small_ones_go_on_while_it_waits() {
+    let [alone, beside] = [false, true].map(|is_large_asking| {
+        let commits = Rc::default();
+        let (mut world, a) = with_small_commits_counted(100 << 10, &commits);
+        commits.set(0);
+        if is_large_asking {
+            world.spawn(a, async move |program| {
+                loop {
+                    _ = run(&program, Mode::Writing, spread_out).await;
+                }
+            });
+        }
+        world.run_for(30 * SECOND);
+        commits.get()
+    });
+    assert!(alone > 16, "they stand still even without it: {alone} commits");
+    holdfast_known::known_issue("large-try-loses-on-full-disk", "the small ones wait too", || {
+        assert!(beside >= alone / 2, "the small ones wait too: {beside} commits for {alone}");
     });
 }
 

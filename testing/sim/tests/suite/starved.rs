@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Envelope, Job, Limp, Program};
+use holdfast_sim::world::{Death, Envelope, Job, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeRequest, RootRequest};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
@@ -511,4 +511,72 @@ fn a_large_watch_does_not_get_its_own_program_fenced() {
     assert_eq!(world.finish(wait), Ok(true));
     write(&mut world, a, X, 2);
     assert_eq!(world.epoch_of(a), epoch);
+}
+
+/// Home 1 loses its majority, and the root and home 0 keep theirs.
+fn lose_home_1(world: &mut World) {
+    [3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+}
+
+/// Starts 32 threads, whose sections count [`X`] up and read or write [`Y`]. Each retries until it commits, whatever the failure.
+fn retry_patiently(world: &mut World, peer: Peer, reads_y: bool) -> [Job<()>; 32] {
+    [(); 32].map(|()| {
+        world.run_for(10 * MILLI);
+        world.spawn(peer, async move |program| {
+            let once = async |attempt: &mut Try<Program>| {
+                count_up(attempt).await?;
+                if reads_y {
+                    get(attempt, Y).await?;
+                } else {
+                    attempt.write(Y, &[1])?;
+                }
+                attempt.commit().await
+            };
+            let mut attempt = program.begin(Mode::Writing);
+            while once(&mut attempt).await.is_err() {
+                attempt.retry().await.unwrap();
+            }
+        })
+    })
+}
+
+/// Counts [`X`] up again and again, for so long.
+fn demand_commits_for(world: &mut World, peer: Peer, lasts: Micros) {
+    let until = world.now() + lasts;
+    while world.now() < until {
+        demand_commit(world, peer, P6_BOUND, count_up);
+        world.run_for(50 * MILLI);
+    }
+}
+
+/// The outage lasts until they count as starved.
+#[test]
+fn sections_that_keep_retrying_at_a_lost_home_leave_a_healthy_line_to_the_others() {
+    for reads_y in [true, false] {
+        let (mut world, a, b) = stage();
+        lose_home_1(&mut world);
+        world.run_for(2 * SECOND);
+        let patient = retry_patiently(&mut world, a, reads_y);
+        demand_commits_for(&mut world, b, 90 * SECOND);
+        assert!(!patient.iter().any(|it| it.is_done()));
+        keep_running(&mut world, b, 2, MILLI, async |attempt, _| count_up(attempt).await);
+        start_all(&mut world, [3, 4]);
+        assert!(world.run_until(10 * SECOND, |_| patient.iter().all(|it| it.is_done())), "some keep losing");
+    }
+}
+
+/// The line is busy, so first tries get turns at it. How many do is a matter of luck. They begin after the loss, so none is in doubt.
+#[test]
+fn so_do_first_tries_that_have_yet_to_find_the_home_lost() {
+    holdfast_known::known_issue("retries-at-lost-home-block-line", "has not committed", || {
+        for (rivals, batches) in [(8, 1), (8, 3), (16, 1), (16, 3), (4, 3)] {
+            let (mut world, a, b) = stage();
+            lose_home_1(&mut world);
+            world.run_for(2 * SECOND);
+            keep_running(&mut world, b, rivals, 10 * MILLI, async |attempt, _| count_up(attempt).await);
+            world.run_for(200 * MILLI);
+            (0..batches).for_each(|_| _ = retry_patiently(&mut world, a, true));
+            demand_commits_for(&mut world, b, 3 * SECOND);
+        }
+    });
 }

@@ -127,6 +127,8 @@ struct Progress {
     woken: bool,
     /// It has waited behind older sections for a busy line, holding nothing else.
     was_queued: bool,
+    /// The try before it ran out of time at a home that is still out of reach. It will probably wait there too, so it claims nothing.
+    expects_outage: bool,
     /// The coordinator has a record of the try, and must be told when it ends.
     known: bool,
     /// When its claims lapse, or lapsed.
@@ -185,6 +187,7 @@ impl Progress {
             misrouted: false,
             woken: false,
             was_queued: false,
+            expects_outage: false,
             known: false,
             claims_lapse_at: None,
             deadline: None,
@@ -525,10 +528,15 @@ impl<P: Port> Try<P> {
             Some(_) => Ok(()),
         };
         let is_call = age.is_of_call();
+        let expects_outage = matches!(
+            self.this.state,
+            State::Failed(Failure::Unavailable(GroupId::Home(home))) if !self.shared.is_reachable(home)
+        );
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
         self.this = Progress::new(&self.shared, mode, age, self.port.now(), self.this.take_scratch());
         self.this.caller.was_beaten = was_beaten;
+        self.this.expects_outage = expects_outage;
         if age.is_none() {
             self.born = self.age().born;
         } else {
@@ -536,7 +544,7 @@ impl<P: Port> Try<P> {
             self.this.caller.thread = self.port.thread();
             // A narrow link need not make the process limp: its stamps are quick between one large answer and the next.
             let may_claim = self.history.has_right_to_claim || !self.shared.limps();
-            self.this.caller.is_starved = may_claim && self.is_starved();
+            self.this.caller.is_starved = may_claim && !expects_outage && self.is_starved();
         }
         if is_call {
             self.mark_as_call();

@@ -278,6 +278,27 @@ fn an_emptied_page_is_forgotten_on_time_however_often_the_leader_changes() {
     }
 }
 
+/// Its leaders serve for an hour in all, which is three times what the page needs.
+#[test]
+fn so_it_is_if_no_leader_lasts_for_ten_seconds() {
+    let is_forgotten_with_terms_of = |seconds: usize| {
+        let mut bench = Bench::new(1);
+        let emptied_at = bench.leader.clock.time();
+        bench.state.pages.write(0, 0, &[1], emptied_at);
+        bench.state.pages.write(0, 0, &[], emptied_at);
+        bench.leader.clock.raise(Time::of_stamp(emptied_at.stamp_count() + 1));
+        for _ in 0..3600 / seconds {
+            bench.fail_over();
+            (0..seconds).for_each(|_| bench.advance_and_apply(Duration::from_secs(1)));
+        }
+        bench.state.pages.emptied_count() == 0
+    };
+    assert!(is_forgotten_with_terms_of(12));
+    holdfast_known::known_issue("homes-never-age", "is still there", || {
+        assert!(is_forgotten_with_terms_of(9), "the page is still there");
+    });
+}
+
 #[test]
 fn a_leader_that_has_lasted_logs_nothing_but_the_steps() {
     let mut bench = Bench::new(1);
