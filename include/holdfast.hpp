@@ -151,7 +151,7 @@ class Copies {
   // Where the program finds these bytes, up to date.
   unsigned char *lend(hf_addr addr, std::size_t len, std::size_t alignment) {
     if (space_bytes_ == 0) check(hf_observe(section_, observe, this, &space_bytes_));
-    if (!is_read_only_ && !mirror_ && pages_.empty() && by_addr_.empty()) mirror_ = Mirror::borrow(space_bytes_);
+    if (!is_read_only_ && !mirror_ && pages_.empty() && by_addr_.empty()) mirror_ = Mirror::make(space_bytes_);
     unsigned char *bytes = nullptr;
     each_within(addr, len, [&](Object &object, hf_addr from, hf_addr to) {
       write_back(object, from, to);
@@ -253,7 +253,7 @@ class Copies {
                       "align it, or use `*` for that one");
       }
       throw Invalid("a try that follows a holdfast::Ptr to a part of an object, and then one to a whole that crosses pages, needs as many "
-                    "addresses as the space has bytes, and too few are free; follow the pointer to the whole first, or lift `ulimit -v`");
+                    "addresses as the space has bytes, and too few are free; follow the pointer to the whole first, or lift `ulimit -v` and `-d`");
     });
     return add(addr, len, std::max(alignment, alignof(std::max_align_t)), nullptr).seen;
   }
@@ -263,7 +263,7 @@ class Copies {
   // Null if the range has none.
   unsigned char *place_of(hf_addr addr, std::size_t len) {
     if (is_read_only_ || len > space_bytes_ || addr - HF_SPACE_BASE > space_bytes_ - len) return nullptr;
-    if (mirror_) return mirror_->use(addr - HF_SPACE_BASE, len);
+    if (mirror_) return mirror_->at(addr - HF_SPACE_BASE);
     if (!is_in_one_page(addr, len)) return nullptr;
     std::unique_ptr<Page> &page = pages_[addr / HF_PAGE_SIZE];
     if (!page) page.reset(new Page);
@@ -343,7 +343,7 @@ class Copies {
   bool is_own_access_ = false;
   // Known from the first `->` on, when the observing begins.
   std::uint64_t space_bytes_ = 0;
-  Mirror::Borrowed mirror_;
+  std::unique_ptr<Mirror> mirror_;
   // By their numbers. Empty if there is a mirror.
   std::map<hf_addr, std::unique_ptr<Page>> pages_;
   // How many expressions are using a copy.

@@ -22,3 +22,5 @@ If no mirror is to be had, each page that the try touches gets a mirror of its o
 **Cost.** Every writing section that uses `->` holds as many addresses as the space has bytes, and a page of memory for each page that `->` touches. The first touch of such a page is a page fault.
 A process keeps up to 64 idle mirrors, each with about 4 MiB of such pages at most. A small block of a type that is aligned to more than 16 bytes may take 4 KiB.
 On a busy machine, a section with one `->` took 265 to 286 µs of processor time, against 262 to 277 before. [Two cases are still refused](bug-ptr-whole-refused.md).
+
+**Since then.** Sections [no longer hand mirrors on](bug-mirror-counts-as-memory.md), so none is idle.

@@ -4,7 +4,7 @@
 
 **How it shows.** A writing try follows a `Ptr` to a part of an object, and then one to the whole. The second `->` throws `Invalid`, and nothing is saved. It takes one of these:
 
-- The whole crosses a page's end, and the try has no mirror. Mirrors get a quarter of `ulimit -v`, and 64 TiB at most. That is 32 sections at one time in the largest space, and 8,192 in one of 8 GiB.
+- The whole crosses a page's end, and the try has no mirror. Mirrors get a quarter of `ulimit -v` or `ulimit -d`, and 64 TiB at most. That is 32 sections at one time in the largest space, and 8,192 in one of 8 GiB.
 - The address of one of the two is not aligned for its type. `alloc<T>()` gives no such address, unless `T` is aligned to more than a page. `hf_alloc` and former releases may, if it is aligned to more than 16 bytes.
   A misaligned part, as of a packed struct, is refused after its whole too.
 

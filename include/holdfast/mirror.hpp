@@ -7,40 +7,25 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstddef>
 #include <cstdint>
 #include <memory>
 
 namespace holdfast::detail {
 
+__attribute__((visibility("default"))) inline std::atomic<std::uint64_t> len_of_all_mirrors{0};
+
 // A range of the process's addresses that is as long as a space. Copies lie at their own offsets in it, so a part and its whole
 // share memory whichever comes first. Only the pages that are touched take memory.
 //
-// Making one takes system calls and page faults, so sections hand them on. That takes no lock, which a fork could leave held.
+// But all of it is writable, so the system counts all of it as the program's data, and `mlockall` fills all of it. That is why
+// none outlasts its section.
 class Mirror {
-  struct GiveBack {
-    void operator()(Mirror *mirror) const noexcept {
-      if (mirror->touched_bytes_ <= max_kept_bytes) {
-        for (std::atomic<Mirror *> &slot : spares_) {
-          Mirror *none = nullptr;
-          if (!slot.load(std::memory_order_relaxed) && slot.compare_exchange_strong(none, mirror)) return;
-        }
-      }
-      delete mirror;
-    }
-  };
-
  public:
-  using Borrowed = std::unique_ptr<Mirror, GiveBack>;
-
-  // Null if the addresses cannot be had. What it holds is left over from other sections.
-  static Borrowed borrow(std::uint64_t len) {
-    for (std::atomic<Mirror *> &slot : spares_) {
-      std::unique_ptr<Mirror> spare(slot.load(std::memory_order_relaxed) ? slot.exchange(nullptr) : nullptr);
-      if (spare && spare->len_ >= len) return Borrowed(spare.release());
-    }
+  // Null if the addresses cannot be had.
+  static std::unique_ptr<Mirror> make(std::uint64_t len) {
     std::unique_ptr<Mirror> made(new Mirror(len));
-    return Borrowed(made->map() ? made.release() : nullptr);
+    if (!made->map()) made.reset();
+    return made;
   }
   Mirror(const Mirror &) = delete;
   ~Mirror() {
@@ -48,22 +33,18 @@ class Mirror {
     len_of_all_ -= len_;
   }
 
-  // Where a copy of this range belongs.
-  unsigned char *use(std::uint64_t offset, std::size_t len) noexcept {
-    touched_bytes_ += len + page_bytes;
-    return static_cast<unsigned char *>(start_) + offset;
-  }
+  // Where a copy of the byte at this offset belongs.
+  unsigned char *at(std::uint64_t offset) const noexcept { return static_cast<unsigned char *>(start_) + offset; }
 
  private:
-  static constexpr std::size_t page_bytes = 4096, max_kept_bytes = 4 << 20, max_spares = 64;
-
   explicit Mirror(std::uint64_t len) noexcept : len_(len) { len_of_all_ += len; }
 
-  // The program needs addresses too: mirrors get half of what a process has, or a quarter of `ulimit -v`.
+  // The program needs room too: mirrors get half of a process's addresses, or a quarter of `ulimit -v` or `ulimit -d`.
   static std::uint64_t max_len_of_all() noexcept {
-    rlimit limit{};
-    getrlimit(RLIMIT_AS, &limit);
-    return std::min<std::uint64_t>(limit.rlim_cur / 4, std::uint64_t{64} << 40);
+    rlimit addresses{}, data{};
+    getrlimit(RLIMIT_AS, &addresses);
+    getrlimit(RLIMIT_DATA, &data);
+    return std::min<std::uint64_t>({addresses.rlim_cur / 4, data.rlim_cur / 4, std::uint64_t{64} << 40});
   }
 
   bool map() noexcept {
@@ -77,13 +58,10 @@ class Mirror {
     return mprotect(start_, len_, PROT_READ | PROT_WRITE) == 0;
   }
 
-  static inline std::atomic<Mirror *> spares_[max_spares] = {};
-  static inline std::atomic<std::uint64_t> len_of_all_{0};
-
+  // The count that this mirror is in. A linker may give each library its own, and one library may end what another has made.
+  std::atomic<std::uint64_t> &len_of_all_ = len_of_all_mirrors;
   const std::uint64_t len_;
   void *start_ = MAP_FAILED;
-  // An estimate, which counts a page once for each copy.
-  std::uint64_t touched_bytes_ = 0;
 };
 
 }  // namespace holdfast::detail

@@ -1,5 +1,7 @@
 //! `holdfast.hpp`.
 
+use std::fs;
+
 use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
@@ -29,6 +31,38 @@ fn typed_pointers_with_few_addresses() {
 fn with_few_addresses_a_whole_across_pages_follows_its_part() {
     known_issue("ptr-whole-refused", "too few are free", || {
         run_with_few_addresses("a_whole_across_pages_follows_its_part");
+    });
+}
+
+fn run_with_a_hidden_library(case: &str) {
+    let cluster = Cluster::start(1, 2);
+    // The worst case: the library has a count of mirrors of its own, whatever the header asks for.
+    fs::write(cluster.folder().join("symbols"), "{ local: *len_of_all*; };").unwrap();
+    let compiler = "g++ -std=c++17 -fPIC -shared -fvisibility=hidden -Wl,--version-script=symbols";
+    let library = compile(&cluster, compiler, &program("cpp/typed_library.cpp"), "holdfast");
+    let compiler = format!("g++ -std=c++17 -Wl,--no-as-needed '{}'", library.display());
+    run(&cluster, &compile(&cluster, &compiler, &program("cpp/typed_mirrors.cpp"), "holdfast"), &[case]);
+}
+
+#[test]
+fn a_library_gets_a_mirror_for_each_section() {
+    run_with_a_hidden_library("a_library_gets_a_mirror_for_each_section");
+}
+
+#[test]
+fn no_mirror_outlasts_its_section() {
+    run_with_a_hidden_library("no_mirror_outlasts_its_section");
+}
+
+#[test]
+fn mirrors_leave_the_program_most_of_its_data_limit() {
+    run_with_a_hidden_library("mirrors_leave_the_program_most_of_its_data_limit");
+}
+
+#[test]
+fn an_open_section_counts_only_for_what_it_touches() {
+    known_issue("open-mirror-counts-as-memory", "writable_spaces() == 0", || {
+        run_with_a_hidden_library("an_open_section_counts_only_for_what_it_touches");
     });
 }
 
