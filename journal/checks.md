@@ -345,7 +345,7 @@ Otherwise it is outvoted before it can be elected. The limits and the assertions
 |---|---|---|
 | `copies_that_cannot_be_one_are_refused` | became `a_part_and_then_its_whole_are_one_object`: the same programs must now save the right values | as strict |
 | `the_c_functions_see_a_write_through_a_kept_reference` | no longer expected to fail; four more cases | stricter |
-| `unseen.cpp` | goes on if a stall makes its own process the executor | **weaker**: after such a stall it tests nothing |
+| `unseen.cpp` | if a stall makes its own process the executor, it attaches anew; only runs in a worker count | weaker for a while, and now as strict as at first. That last change has had no second reader |
 | `node_line`, in the tests of `force` | follows the path that running.md now gives | as strict |
 | patterns on `ToHome` and `FromHome`; requests made by hand | they carry a voucher, and so reach the same code | as strict |
 | `a_plausible_time_that_was_never_issued_hides_no_commit` | no longer expected to fail; seven kinds of request | as strict for a confused program. A time that is forged on purpose has no test of its own now, and falls under one-key-no-roles |

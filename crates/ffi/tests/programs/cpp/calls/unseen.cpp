@@ -22,10 +22,12 @@ static void begin_work() {
 static void end_work() { attached.reset(); }
 static void do_errand(int) {}
 
+enum { RUNS_IN_A_WORKER, RUNS_IN_OWN_EXECUTOR };
+
 static std::int64_t *word_at(hf_addr addr) { return reinterpret_cast<std::int64_t *>(addr); }
 HOLDFAST_PURE static place pure_here() { return here(); }
 HOLDFAST_PURE static void note_run() {
-  if (here().is_executor) BUMP(board->marks[0]);
+  if (here().is_executor) BUMP(board->marks[own_number >= 0 ? RUNS_IN_A_WORKER : RUNS_IN_OWN_EXECUTOR]);
 }
 
 static ticket take_ticket(hf_addr seat) {
@@ -40,11 +42,20 @@ static auto call(Body body) {
   });
 }
 
-// Does `work` until its call has begun in an executor a few times.
+// A stall of the workers can make this process the executor, for as long as it is attached. Runs there show nothing.
+static void resign_if_executor() {
+  if (!LOAD(board->marks[RUNS_IN_OWN_EXECUTOR])) return;
+  end_work();
+  STORE(board->marks[RUNS_IN_OWN_EXECUTOR], 0);
+  begin_work();
+  await_progress();
+}
+
+// Does `work` until its call has begun in a worker's executor a few times.
 template <class Work>
 static void repeat(Work work) {
-  const std::int64_t enough = LOAD(board->marks[0]) + 3;
-  AWAIT((work(), LOAD(board->marks[0]) >= enough));
+  const std::int64_t enough = LOAD(board->marks[RUNS_IN_A_WORKER]) + 3;
+  AWAIT((work(), resign_if_executor(), LOAD(board->marks[RUNS_IN_A_WORKER]) >= enough));
 }
 
 __attribute__((noipa)) static long pid_in(Settings copy) { return copy.pid; }
