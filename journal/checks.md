@@ -352,3 +352,7 @@ Otherwise it is outvoted before it can be elected. The limits and the assertions
 | `a_large_section_that_has_lost_commits_over_a_narrow_link`, `a_section_that_only_subtracts_*` | no longer expected to fail; also in large steps | stricter |
 | `a_section_over_all_homes_gets_its_turn_*` | four speeds of disk, and it must commit once there is room | stricter, but a check that small sections go on was added and then dropped: they nearly stop |
 | `a_reference_to_a_part_sees_writes_to_the_whole`, `parts_before_wholes_cost_no_try` | the first try must commit; the checks of a throw that is gone went with it | as strict; stricter |
+| `a_block_that_fits_goes_round_an_allocation_in_doubt` | On a loaded machine its commit was once not sent, so nothing was in doubt. It now stages that again, up to ten times | as strict |
+| `a_command_that_was_paused_before_its_order_undoes_no_later_one` | no sleep | stricter |
+| `a_repair_does_not_end_a_dispute_by_spreading_the_wrong_entry` | no longer expected to fail | stricter |
+| `a_replica_that_has_missed_the_end_of_a_dispute_*` | drops the wrong replica's digests until the failover | the same assertions, but it **probably no longer guards** that replica's own doubt, since the voters now remember it too |

@@ -42,6 +42,8 @@ So `rewrite` and `trees` lost nothing more that these runs can show. Calls did, 
 
 The ratios of `rewrite` and `trees` are lower than before, but mostly because `b30b8ef7` ran faster this time. The new code's own rates overlap those of the last sitting, so these runs cannot tell what [vouchers](bug-forged-time.md) and the [checksums](bug-differing-leader-answers.md) cost.
 
+In C++, a writing section that uses `->` [makes eight more system calls](bug-mirror-counts-as-memory.md). On a busy machine that took its processor time from 170 to 315 µs, with 32 threads.
+
 ## New waits
 - With one member of three dead, a second one's restart waits for the first, or for `holdfast give-up`. This gives up promise D30 on purpose: keeping it [lost writes](bug-two-old-disks.md).
 - When most of a group restarts beside [an empty disk](bug-old-and-empty.md), or one that has lost the record of its log's end, the group waits for `give-up`.

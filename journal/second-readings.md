@@ -198,6 +198,9 @@ They found 17 bugs, four of them wrong answers in C++ with no fault. Further tes
 | fixes | what held | what broke |
 |---|---|---|
 | C++: `->`, plain pointers, exits | 7,200 random sections against a model; 56 ways of reading a process's state in a call; 50 exits under calls | [the retry for a part and its whole](bug-ptr-part-retry.md), in three ways |
-| the mirror, floating-point modes, a hasty detach | 6.4 million random operations on up to 400 threads; 10,000 calls in six modes; 210 detaches | the count of mirrors, and their memory |
+| the mirror, floating-point modes, a hasty detach | 6.4 million random operations on up to 400 threads; 10,000 calls in six modes; 210 detaches | [the count of mirrors](bug-mirror-count-per-library.md), and [their memory](bug-mirror-counts-as-memory.md) |
 | salvage, restore and orders | 53 salvages, 14 backups of several passes, 112 orders under faults of the root | [cut-off-before-order](bug-cut-off-before-order.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md) |
-| vouchers, checksums, starts after moves, a lost home | four upgrades from format 18; 88 faults and 328 moves under load. No bit was flipped, and narrow links were only read | [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), and retries beside a lost home |
+| vouchers, checksums, starts after moves, a lost home | four upgrades from format 18; 88 faults and 328 moves under load. No bit was flipped, and narrow links were only read | [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), and [retries beside a lost home](bug-retries-at-lost-home-block-line.md) |
+| long readers, ageing, disputes, paced watches | 194,000 reads of old versions under faults; ageing across restarts and an upgrade; about 50 disputes, with no damaged disk | short-waits-pile-up and dispute-never-admits-newcomer, which are older than those fixes |
+
+No tester has yet had the fixes for the mirrors' count and memory, or for retries beside a lost home.
