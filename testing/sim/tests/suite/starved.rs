@@ -580,3 +580,36 @@ fn so_do_first_tries_that_have_yet_to_find_the_home_lost() {
         }
     });
 }
+
+/// How many pages a try that has read 2,000 lists to their homes, while it spends half a second in so many waits.
+fn pages_listed_in_waits(waits: u32) -> usize {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    let listed = Rc::new(Cell::new(0));
+    let count = Rc::clone(&listed);
+    world.intercept(move |envelope| {
+        if let Message::ToHome(_, HomeRequest::Watch { lines, .. }, _) = &envelope.message {
+            count.set(count.get() + lines.len());
+        }
+        false
+    });
+    world.perform(a, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for page in 1..=2_000 {
+            get(&mut attempt, page * PAGE_BYTES as u64).await.unwrap();
+        }
+        for _ in 0..waits {
+            assert_eq!(attempt.wait_for_change(Duration::from_millis(500) / waits).await, Ok(false));
+        }
+    });
+    listed.get()
+}
+
+/// A leader keeps each list for a second, so all of these are there at once.
+#[test]
+fn many_short_waits_cost_the_homes_about_as_much_as_a_long_one() {
+    let (long, short) = (pages_listed_in_waits(1), pages_listed_in_waits(50));
+    assert_eq!(long, 2_000);
+    holdfast_known::known_issue("short-waits-pile-up", "the watches pile up", || {
+        assert!(short <= 2 * long, "the watches pile up: {short} pages were listed, against {long}");
+    });
+}
