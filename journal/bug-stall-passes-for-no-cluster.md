@@ -6,7 +6,7 @@
 
 **Cause.** From the logs: a survey waits for one second, handshakes included, and counts the time for which its own thread stood still. One survey that nobody answered ended the command, also a `restore`.
 
-**Fix.** If nothing at all is heard, it asks twice more. The four tests are unchanged. A machine that stalls for three seconds still ends a command.
+**Fix.** If nothing at all is heard, it asks twice more. The four tests are unchanged. A machine that stalls for three seconds still ends a command, and so does a shorter stall while a dead node refuses its connection.
 
 **Test.** `a_cluster_that_is_wholly_silent_is_asked_again`, among the tests of the commands. It fails without the fix.
 

@@ -201,6 +201,7 @@ They found 17 bugs, four of them wrong answers in C++ with no fault. Further tes
 | the mirror, floating-point modes, a hasty detach | 6.4 million random operations on up to 400 threads; 10,000 calls in six modes; 210 detaches | [the count of mirrors](bug-mirror-count-per-library.md), and [their memory](bug-mirror-counts-as-memory.md) |
 | salvage, restore and orders | 53 salvages, 14 backups of several passes, 112 orders under faults of the root | [cut-off-before-order](bug-cut-off-before-order.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md) |
 | vouchers, checksums, starts after moves, a lost home | four upgrades from format 18; 88 faults and 328 moves under load. No bit was flipped, and narrow links were only read | [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), and [retries beside a lost home](bug-retries-at-lost-home-block-line.md) |
-| long readers, ageing, disputes, paced watches | 194,000 reads of old versions under faults; ageing across restarts and an upgrade; about 50 disputes, with no damaged disk | short-waits-pile-up and dispute-never-admits-newcomer, which are older than those fixes |
+| long readers, ageing, disputes, paced watches | 194,000 reads of old versions under faults; ageing across restarts and an upgrade; about 50 disputes, with no damaged disk | [short-waits-pile-up](bug-short-waits-pile-up.md) and [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md), which are older than those fixes |
+| orders once more; repairs in a dispute | five relative paths, 12 salvages, 6 restores that were cut short | [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [cut-off-without-view](bug-cut-off-without-view.md) |
 
 No tester has yet had the fixes for the mirrors' count and memory, or for retries beside a lost home.

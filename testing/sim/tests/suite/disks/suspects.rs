@@ -238,3 +238,24 @@ impl Scene {
         disk.tamper(&name, |bytes| bytes[at] ^= 1);
     }
 }
+
+/// The wrong one comes to lead, and the third is gone. Then the right one stays away until it is rebuilt elsewhere too.
+#[test]
+fn a_dispute_does_not_end_because_the_right_replica_is_rebuilt_elsewhere() {
+    let mut scene = Scene::with(Setup::new(5, 1, 3));
+    scene.commit_to_all();
+    scene.world.dismiss_oracle();
+    scene.commit_wrongly_at(&[1]);
+    let commit = scene.commits.len() - 1;
+    scene.world.run_for(20 * MILLI);
+    for node in [0, 2] {
+        scene.world.kill(Peer::Node(node), Death::Killed);
+        scene.world.run_for(10 * SECOND);
+        assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
+        scene.world.run_for(150 * SECOND);
+    }
+    let read = scene.read_the_wrong_commit(commit);
+    holdfast_known::known_issue("rebuild-ends-dispute", "bytes that nobody wrote", || {
+        assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
+    });
+}
