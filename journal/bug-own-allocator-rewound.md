@@ -1,20 +1,26 @@
 # own-allocator-rewound: a restart wound back the program's own heap
 
-**The restart is refused. Open if the library allocates in the middle of the program's own allocation.**
+**Fixed. The restart is refused, and Holdfast takes nothing from the program's allocator in a block.**
 
-**How it shows.** A section takes from the pool behind the program's `operator new`, through a pointer from outside or another file's inner function. The runtime and pure functions take from it too. A restart winds the pool back, and it hands their blocks out again.
-Even with no restart, the runtime's log could grow between the twin's load of the pool's count and its store, which then gave the log's block away.
+**How it showed.** A section takes from the pool behind the program's `operator new` or `malloc`, through a pointer from outside or another file's inner function. The runtime and pure functions take from it too. A restart wound the pool back, and it handed their blocks out again.
+Even with no restart, the runtime or the library could allocate between the twin's load of the pool's count and its store, which then gave that block away.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A18.
 
 **Cause.** The pass knows an allocator's variables by name, in the allocator's own file. Through a pointer, a store to them looks like any other.
 
-**Fix, as far as it goes.** As for [a pure function's writes](bug-pure-function-misuse.md): if the real allocator has changed a word after the try did, the restart stops the program. The log of stores and that watch take their memory
-from the C library's own heap, whatever the program has replaced. So the watch needs no bound, and no store to the process's memory reaches the pool.
+**Fix.** As for [a pure function's writes](bug-pure-function-misuse.md): if the real allocator has changed a byte after the try did, the restart stops the program. The watch covers every store, fill, copy and add.
+And nothing that the program did not ask for comes from its allocator while a body runs:
 
-**Why the rest is open.** Between that load and that store, the program's inner function may also catch an exception or use the space. Then the rest of the runtime, the C++ library or the library beneath them allocates as the program does.
-The C++ library's allocations cannot be led elsewhere. Nor is a count watched that the section only sets by `memset`, or in a copy of more than 64 bytes.
+- The runtime takes all its memory from the C library's own heap.
+- So does `libholdfast.so`, in a program that has the runtime. It knows that by a weak name, which the loader settles for good. Other programs lend it their allocator as before, since a leak checker must see its blocks.
+- The C library takes from `malloc` for each thread-local variable with a destructor. So the library's are made before the body.
+- The loader takes from `malloc` when the runtime asks it about a function, which happens once for each. If `malloc` is the program's own, that try starts again.
 
-**Test.** `no_restart_winds_back_the_programs_own_heap`, in a narrow and a wide section. `the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`, whose second part is expected to fail.
+**What the fix leaves to the program.** A `new`, a `throw` or a static's initialiser in the middle of taking from the pool allocates as it would with no section. An initialiser cannot start again, so there the loader's memory counts as its own.
+If `libholdfast.so` was loaded before the first library with plain pointers, it keeps the program's `malloc`.
 
-**Cost.** The watch takes 32 to 64 bytes for each word of local memory that a try stores to outside its frames. See also the other entry.
+**Test.** `no_restart_winds_back_the_programs_own_heap`, for each kind of write. `the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`, and `nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc`.
+
+**Cost.** The watch takes 100 to 200 bytes for each line of 64 bytes that a try writes to outside its frames, but for long writes to blocks that it has allocated. So a large `memset` of older memory needs up to four times its size, where it needed its size.
+A program with a `malloc` of its own has one more try for each library function that it first calls through a pointer, or at all if it is built with `-no-pie`. See also the other entry.

@@ -8,7 +8,7 @@
 
 **Cause.** Such code runs without the runtime, which is its purpose.
 
-**Fix, as far as it goes.** The runtime keeps what the try last stored in each word, but for those that it has only filled or copied in bulk. It compares before each further store there, and before it undoes the try. If something else has changed a byte of older memory, but for `errno`, the undoing stops the program with a message.
+**Fix, as far as it goes.** The runtime keeps what the try last stored in each byte. It compares before each further store there, and before it undoes the try. If something else has changed a byte of older memory, but for `errno`, the undoing stops the program with a message.
 The counters of `--coverage`, which twins share with the originals, are no longer undone.
 
 **Why the rest is open.** A read leaves no trace, nor does a pointer that is kept. To see them, the pure function would have to be instrumented, and with it the C library and all else that it is there to call. Protecting the try's pages would fault on their other variables, in all threads.

@@ -63,7 +63,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | A15 | A procedure reads the executor's variables | fixed with plain pointers; else known issue | [procedure-reads-globals](bug-procedure-reads-globals.md) | [`no_block_reads_the_executors_variables`](../crates/ffi/tests/suite/calls.rs), [`a_c_procedure_sees_its_callers_variables`](../crates/ffi/tests/suite/calls.rs) † |
 | A16 | A library replaced before `hf_define` | fixed | [library-replaced-before-define](bug-library-replaced-before-define.md) | [`nor_do_two_libraries_with_no_build_id_whose_files_were_replaced_by_one`](../crates/ffi/tests/suite/calls.rs) |
 | A17 | A pure function shares the try's memory | refused if it writes; else known issue | [pure-function-misuse](bug-pure-function-misuse.md) | [`what_cannot_be_undone_stops_the_program`](../crates/ffi/tests/suite/plain/mod.rs), [`a_pure_function_keeps_nothing_of_a_failed_try`](../crates/ffi/tests/suite/plain/mod.rs) † |
-| A18 | The program's own heap was wound back | refused at a restart; else known issue | [own-allocator-rewound](bug-own-allocator-rewound.md) | [`no_restart_winds_back_the_programs_own_heap`](../crates/ffi/tests/suite/plain/mod.rs), [`the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`](../crates/ffi/tests/suite/plain/mod.rs) † |
+| A18 | The program's own heap was wound back | refused at a restart | [own-allocator-rewound](bug-own-allocator-rewound.md) | [`no_restart_winds_back_the_programs_own_heap`](../crates/ffi/tests/suite/plain/mod.rs), [`the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`](../crates/ffi/tests/suite/plain/mod.rs) |
 | A19 | A reference from `->` lost updates | fixed | [ptr-arrow-writeback](bug-ptr-arrow-writeback.md) | [`typed_pointers_with_gcc_and_clang`](../crates/ffi/tests/suite/cpp.rs), [`the_c_functions_see_a_write_through_a_kept_reference`](../crates/ffi/tests/suite/cpp.rs) |
 | A20 | Local pointers in the space | refused where the type is known; else known issue | [local-pointer](bug-local-pointer.md), [local-pointers-in-space](bug-local-pointers-in-space.md) | [`a_pointer_to_the_processs_own_memory_is_not_saved`](../crates/ffi/tests/suite/plain/mod.rs), [`a_local_pointer_that_is_copied_as_bytes_is_not_saved`](../crates/ffi/tests/suite/plain/mod.rs) † |
 | A21 | Chaos misses one planted bug | NOT DONE. The simulator catches it | [bugs-chaos](bugs-chaos.md#in-the-test-itself) | [`trap_06_unrelated_pages_keep_real_time_order`](../testing/sim/tests/suite/traps.rs) |

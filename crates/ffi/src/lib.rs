@@ -17,6 +17,8 @@ mod exits;
 mod handle;
 mod heap;
 mod observer;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+mod plain;
 mod section;
 mod space;
 mod status;

@@ -284,6 +284,11 @@ thread_local! {
     static SPARE_MAILBOX: Cell<Option<Arc<Mailbox>>> = const { Cell::new(None) };
 }
 
+pub(crate) fn prepare_thread() {
+    let _ = SPARE_SCRATCH.try_with(|_| {});
+    let _ = SPARE_MAILBOX.try_with(|_| {});
+}
+
 /// One section's way to its lane.
 pub(crate) struct LanePort {
     lane: Arc<Lane>,

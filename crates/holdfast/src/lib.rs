@@ -43,3 +43,11 @@ pub use options::{ClaimBound, Direct, Options};
 pub use space::Space;
 pub use typed::{Plain, Ptr, fingerprint, is_gapless};
 pub use wait::block_on;
+
+/// Makes the thread-local variables that sections use. The C library takes from `malloc` for each that has a destructor.
+#[doc(hidden)]
+pub fn prepare_thread() {
+    lane::prepare_thread();
+    space::siblings::prepare_thread();
+    wait::prepare_thread();
+}

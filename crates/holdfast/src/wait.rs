@@ -63,6 +63,10 @@ thread_local! {
     static SLEEPER: Cell<Option<Sleeper>> = const { Cell::new(None) };
 }
 
+pub(crate) fn prepare_thread() {
+    let _ = SLEEPER.try_with(|_| {});
+}
+
 /// Runs `future` to its end on this thread, which sleeps whenever the future waits.
 #[inline]
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {

@@ -7,9 +7,11 @@
 #include <atomic>
 #include <cerrno>
 #include <cstring>
-#include <string>
 
 #include "exceptions.hpp"
+
+// In libholdfast.so, for this runtime alone.
+extern "C" void holdfast_prepare_thread();
 
 namespace holdfast::plain {
 namespace {
@@ -33,7 +35,10 @@ void Block::use(hf_space *space) { the_space = space; }
 void Block::forget(hf_space *space) { the_space.compare_exchange_strong(space, nullptr); }
 
 // A try that failed while a cancelled thread unwinds would start again, and the cancellation would be lost for good.
-Block::Block(Mode mode) : mode_(mode) { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_); }
+Block::Block(Mode mode) : mode_(mode) {
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
+  holdfast_prepare_thread();
+}
 
 Block::~Block() {
   open_ = nullptr;
@@ -142,7 +147,7 @@ void Block::run_nested(Body body, void *argument) {
     --depth_;
     begin_handler();
     if (changes_ != changes_before && !std::exchange(keeps_inverses_, true)) leave(HF_CONFLICT);
-    for (; inverses_.size() > inverses_before; inverses_.pop_back()) call([&](hf_section *) { return inverses_.back()(); });
+    for (; inverses_.size() > inverses_before; inverses_.pop_back()) call([&](hf_section *section) { return inverses_.back().apply(section); });
     frees_.resize(frees_before);
     end_handler();
     throw;
@@ -150,6 +155,22 @@ void Block::run_nested(Body body, void *argument) {
   if (--depth_ > 0) return;
   inverses_.clear();
   for (; !frees_.empty(); frees_.pop_back()) free_now(frees_.back());
+}
+
+hf_status Block::Inverse::apply(hf_section *section) const {
+  switch (kind) {
+    case write: return hf_write(section, addr, bytes.data(), bytes.size());
+    case add: return hf_add(section, addr, static_cast<std::int64_t>(number));
+    case free: return hf_free(section, addr);
+    case set_root: return hf_root_set_tagged(section, bytes.data(), addr, number);
+  }
+  __builtin_unreachable();
+}
+
+void Block::start_again() {
+  if (is_for_good()) return;
+  section();
+  leave(HF_CONFLICT);
 }
 
 void Block::restart_on_change() {
@@ -252,7 +273,10 @@ void Block::copy(void *to, const void *from, std::size_t len) {
   if (len == 0) return;
   if (!is_shared(to)) {
     before_local_write(to, is_shared(from) ? nullptr : from, len);
-    if (is_shared(from)) return read(to, from, len);
+    if (is_shared(from)) {
+      read(to, from, len);
+      return after_local_write(to, len);
+    }
     before_local_read(from, len);
     std::memmove(to, from, len);
     return;
@@ -281,7 +305,7 @@ void Block::fill(void *to, int byte, std::size_t len) {
   if (!is_shared(to)) {
     before_local_write(to, nullptr, len);
     std::memset(to, byte, len);
-    return;
+    return after_local_write(to, len);
   }
   char buffer[part_bytes];
   std::memset(buffer, byte, std::min(len, part_bytes));
@@ -294,12 +318,11 @@ void Block::add(std::int64_t *counter, std::int64_t delta) {
   if (!is_shared(counter)) {
     before_local_write(counter, nullptr, sizeof *counter);
     __builtin_add_overflow(*counter, delta, counter);
-    return;
+    return after_local_write(counter, sizeof *counter);
   }
   call(hf_add, address(counter), delta);
   if (!begin_change()) return;
-  const auto opposite = static_cast<std::int64_t>(-static_cast<std::uint64_t>(delta));
-  with_memory([&] { inverses_.push_back([=] { return hf_add(section_, address(counter), opposite); }); });
+  with_memory([&] { inverses_.push_back({Inverse::add, address(counter), -static_cast<std::uint64_t>(delta), {}}); });
 }
 
 // ---- The space ----
@@ -316,9 +339,9 @@ void Block::write(void *shared, const void *from, std::size_t len) {
     call([&](hf_section *section) {
       hf_status status = HF_OK;
       with_memory([&] {
-        std::vector<char> old(len);
+        OwnVector<char> old(len);
         status = hf_read(section, address(shared), old.data(), len);
-        inverses_.push_back([=, old = std::move(old)] { return hf_write(section, address(shared), old.data(), len); });
+        inverses_.push_back({Inverse::write, address(shared), 0, std::move(old)});
       });
       return status;
     });
@@ -363,7 +386,7 @@ void Block::prefetch(const void *shared, std::size_t len) {
 void *Block::allocate(std::size_t len, const void *near) {
   hf_addr block;
   call(hf_alloc, len, is_shared(near) ? address(near) : 0, &block);
-  if (begin_change()) with_memory([&] { inverses_.push_back([=] { return hf_free(section_, block); }); });
+  if (begin_change()) with_memory([&] { inverses_.push_back({Inverse::free, block, 0, {}}); });
   return reinterpret_cast<void *>(block);
 }
 
@@ -391,9 +414,7 @@ void Block::set_root(const char *name, const void *to, std::uint64_t tag) {
     hf_addr old_addr;
     std::uint64_t old_tag;
     call(hf_root_get_tagged, name, &old_addr, &old_tag);
-    with_memory([&] {
-      inverses_.push_back([=, name = std::string(name)] { return hf_root_set_tagged(section_, name.c_str(), old_addr, old_tag); });
-    });
+    with_memory([&] { inverses_.push_back({Inverse::set_root, old_addr, old_tag, OwnVector<char>(name, name + std::strlen(name) + 1)}); });
   }
   call(hf_root_set_tagged, name, address(to), tag);
 }
@@ -406,6 +427,10 @@ void Block::log_local_write(void *to, const void *from, std::size_t len) {
   // even a write that is undone would be harmless.
   if (is_executing() && !is_private(to)) leave(holdfast::detail::declined);
   with_memory([&] { is_for_good() ? check_write_for_good(to, from, len) : log_.remember(to, from, len); });
+}
+
+void Block::after_local_write(const void *at, std::size_t len) {
+  if (!is_in_own_frames(at) && !call_.hold(at, len) && !is_for_good()) with_memory([&] { log_.watch(at, len); });
 }
 
 // The caller's variables may differ from this process's, and this process's threads may be changing them.
@@ -497,10 +522,9 @@ const std::exception_ptr *Block::hold_exception() {
   std::exception_ptr *held = nullptr;
   try {
     log_.reserve_action();
-    held = new std::exception_ptr(std::current_exception());
-    const auto let_go = [](void *held) { delete static_cast<std::exception_ptr *>(held); };
-    const auto forget = [](void *held) { ::operator delete(held); };
-    log_.add({let_go, log_.was_allocated(object_of(*held), 1) ? +forget : +let_go, held});
+    held = new (OwnHeap<std::exception_ptr>().allocate(1)) std::exception_ptr(std::current_exception());
+    const auto let_go = delete_from_own_heap<std::exception_ptr>;
+    log_.add({let_go, log_.was_allocated(object_of(*held), 1) ? __libc_free : let_go, held});
   } catch (const std::bad_alloc &) {
     // Leaving the handler now would run that destructor.
     stop({"a section ran out of memory while it handled an exception"});

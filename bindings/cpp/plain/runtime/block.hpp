@@ -10,12 +10,11 @@
 #include <setjmp.h>
 
 #include <exception>
-#include <functional>
 #include <holdfast.hpp>
 #include <new>
-#include <vector>
 
 #include "guard.hpp"
+#include "own_heap.hpp"
 #include "strays.hpp"
 #include "undo_log.hpp"
 
@@ -49,6 +48,9 @@ class Block {
   static hf_status execute(hf_section *lent, Body body, void *argument, Bytes closure, Bytes call, Reply reply);
   // If this thread is running another's call, this ends the run and sends the call back to its caller.
   static void decline_if_executing();
+
+  // Undoes this try and begins another. It returns only in a static's initialiser, which cannot be left.
+  void start_again();
 
   // This thread's. Only twins and stand-ins may ask.
   static Block &current() {
@@ -137,6 +139,8 @@ class Block {
   bool is_executing() const { return call_.len > 0; }
   void check_read_for_another(const void *from, std::size_t len);
   void log_local_write(void *to, const void *from, std::size_t len);
+  // Call after a write whose bytes were not at hand.
+  void after_local_write(const void *at, std::size_t len);
   void check_read_for_good(const void *from, std::size_t len);
   void check_write_for_good(const void *to, const void *from, std::size_t len);
   void copy_within_space(void *to, const void *from, std::size_t len);
@@ -156,7 +160,7 @@ class Block {
   // Begun when the block first touches the space.
   hf_section *section_ = nullptr;
   UndoLog log_;
-  std::vector<char> text_;
+  OwnVector<char> text_;
 
   // What each run of this thread's own call needs.
   struct OwnCall {
@@ -192,9 +196,19 @@ class Block {
   unsigned depth_ = 0;
   std::uint64_t changes_ = 0;
   bool keeps_inverses_ = false;
-  std::vector<std::function<hf_status()>> inverses_;
+  struct Inverse {
+    enum { write, add, free, set_root } kind;
+    hf_addr addr;
+    // What to add, or the root's tag.
+    std::uint64_t number;
+    // What to write, or the root's name.
+    OwnVector<char> bytes;
+
+    hf_status apply(hf_section *section) const;
+  };
+  OwnVector<Inverse> inverses_;
   // A free has no inverse, so it waits until no nested block is open.
-  std::vector<hf_addr> frees_;
+  OwnVector<hf_addr> frees_;
 };
 
 }  // namespace holdfast::plain

@@ -8,6 +8,7 @@
 #include <link.h>
 
 #include <atomic>
+#include <cstdlib>
 #include <mutex>
 #include <utility>
 
@@ -48,7 +49,7 @@ class TwinTable {
 
   struct Slots {
     // A power of two of them, at most half in use.
-    mutable std::vector<Slot> all;
+    mutable OwnVector<Slot> all;
     std::size_t used;
     // A reader may still be in the smaller table, so it is kept.
     const Slots *smaller;
@@ -71,7 +72,7 @@ class TwinTable {
   };
 
   Slots *grow(const Slots *old) {
-    Slots *const larger = new Slots{std::vector<Slot>(old ? 2 * old->all.size() : 1024), 0, old};
+    Slots *const larger = new (OwnHeap<Slots>().allocate(1)) Slots{OwnVector<Slot>(old ? 2 * old->all.size() : 1024), 0, old};
     if (old) {
       for (const Slot &slot : old->all) larger->insert(slot.original, slot.twin);
     }
@@ -93,7 +94,7 @@ const StandIns &all_stand_ins() {
     for (const StandIn &stand_in : library_stand_ins()) {
       if (!twins.find(stand_in.instead)) stop({"the runtime's stand-in for ", stand_in.pattern, " is not instrumented"});
     }
-    auto *const all = new StandIns;
+    auto *const all = new (OwnHeap<StandIns>().allocate(1)) StandIns;
     for (const StandIns &some : {interface_stand_ins(), language_stand_ins(), library_stand_ins()}) {
       all->insert(all->end(), some.begin(), some.end());
     }
@@ -166,14 +167,22 @@ void before_unseen_call(const char *name) {
   Block::current().before_unseen_reads(name ? name : "a function through a pointer");
 }
 
+// The loader takes from `malloc`, even if that is the program's own and the try is in the middle of taking from its pool.
+// The next try finds the function in a table.
+void after_asking_loader() {
+  if (!are_in_one_module(reinterpret_cast<void *>(std::malloc), reinterpret_cast<void *>(__libc_malloc))) Block::current().start_again();
+}
+
 __attribute__((noinline)) void *resolve(void *function, const char *name, bool only_reads) {
   if (!function) refuse({"a section called a null pointer"});
   const Symbol symbol(function);
   if (!name) name = symbol.name;
+  const bool asks_loader = symbol.is_stub || !name;
   void *instead = symbol.is_stub ? twins.find(behind_stub(symbol.name)) : nullptr;
   if (!instead) instead = find_stand_in(function, name);
   if (!instead && only_reads) {
     readers.insert(function, function);
+    if (asks_loader) after_asking_loader();
     return function;
   }
   if (!instead) {
@@ -182,6 +191,7 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
     return function;
   }
   twins.insert(function, instead);
+  if (asks_loader) after_asking_loader();
   return instead;
 }
 

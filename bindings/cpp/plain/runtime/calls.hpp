@@ -1,7 +1,7 @@
 // What a section runs in place of a function that has no twin.
 #pragma once
 
-#include <vector>
+#include "own_heap.hpp"
 
 namespace holdfast::plain {
 
@@ -16,7 +16,7 @@ struct StandIn {
   // If this has a twin, the twin is what runs.
   void *instead;
 };
-using StandIns = std::vector<StandIn>;
+using StandIns = OwnVector<StandIn>;
 
 // For holdfast/plain.hpp (interface.cpp); for the heap, statics and exceptions (language.cpp); and for strings and
 // containers (library.cpp).

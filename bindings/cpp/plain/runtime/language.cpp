@@ -78,6 +78,10 @@ void *c_allocate_zeroed(size_t count, size_t len) { return allocated(count * len
 void *c_allocate_aligned(size_t alignment, size_t len) { return allocated(len, std::free, [=] { return std::aligned_alloc(alignment, len); }); }
 void c_free(void *at) { block().free_later(std::free, at); }
 
+// For the stand-ins that have twins.
+void *own_allocate(size_t len) { return allocated(len, __libc_free, [=] { return __libc_malloc(len); }); }
+void own_free(void *at) { block().free_later(__libc_free, at); }
+
 int c_allocate_aligned_into(void **into, size_t alignment, size_t len) {
   int error = 0;
   void *made = nullptr;
@@ -159,12 +163,12 @@ int destroy_at_exit(void (*destroy)(void *), void *object, void *module) {
   const auto grant = [](void *argument) {
     const auto *const request = static_cast<Request *>(argument);
     register_destructor(request->destroy, request->object, request->module);
-    delete request;
+    __libc_free(argument);
   };
   block().reserve_action();
-  Request *const request = new (std::nothrow) Request{destroy, object, module};
+  void *const request = __libc_malloc(sizeof(Request));
   if (!request) refuse({"a section ran out of memory while it made a thread-local variable"});
-  block().later({grant, release_object, request});
+  block().later({grant, __libc_free, new (request) Request{destroy, object, module}});
   return 0;
 }
 
@@ -235,14 +239,14 @@ void construct_error_from_text(void *error, const char *text) { construct_error<
 template <class Base>
 void destroy_error(const void *error) {
   block().reserve_action();
-  void *const copy = ::operator new(sizeof(Base), std::nothrow);
+  void *const copy = __libc_malloc(sizeof(Base));
   if (!copy) refuse({"a section ran out of memory while it destroyed an exception"});
   std::memcpy(copy, error, sizeof(Base));
   const auto destroy = [](void *copy) {
     static_cast<Base *>(copy)->Base::~Base();
-    ::operator delete(copy);
+    __libc_free(copy);
   };
-  block().later({destroy, release_object, copy});
+  block().later({destroy, __libc_free, copy});
 }
 
 template <class Error, class Base>
@@ -273,6 +277,8 @@ StandIns language_stand_ins() {
       {"aligned_alloc", c_allocate_aligned},
       {"posix_memalign", c_allocate_aligned_into},
       {"free", c_free},
+      {"__libc_malloc", own_allocate},
+      {"__libc_free", own_free},
       // operator new, new[], delete and delete[].
       {"_Znwm", new_block<false>},
       {"_Znam", new_block<true>},

@@ -7,62 +7,71 @@
 namespace holdfast::plain {
 namespace {
 
-// A longer copy adds no words, since each takes four times its size.
-constexpr std::size_t longest_watched_copy = 64;
 constexpr std::size_t first_slots = 64;
+
+std::size_t most_lines_in(std::size_t len) { return len / LastStores::line_bytes + 2; }
 
 }  // namespace
 
 void LastStores::note(const void *to, const void *from, std::size_t len) {
-  const auto *const start = static_cast<const unsigned char *>(to), *const source = static_cast<const unsigned char *>(from);
-  const std::size_t most_words = len / sizeof Word::bytes + 2;
-  const bool may_add = from && len <= longest_watched_copy;
-  if (!may_add && words_.size() <= most_words) {
-    for (Word &word : words_) word.note(start, source, len);
+  const auto *const start = static_cast<const unsigned char *>(to);
+  make_room(lines_.size() + most_lines_in(len));
+  for (const unsigned char *at = start - address(to) % line_bytes; at < start + len; at += line_bytes) {
+    std::uint32_t &slot = slot_of(at);
+    if (slot == 0) {
+      lines_.push_back({at, {}, 0, 0});
+      slot = lines_.size();
+    }
+    lines_[slot - 1].note(start, static_cast<const unsigned char *>(from), len);
+  }
+}
+
+void LastStores::forget(const void *to, std::size_t len) {
+  const auto *const start = static_cast<const unsigned char *>(to);
+  if (lines_.size() <= most_lines_in(len)) {
+    for (Line &line : lines_) line.note(start, nullptr, len);
     return;
   }
-  if (may_add && 2 * (words_.size() + most_words) > slots_.size()) grow();
-  for (const unsigned char *at = start - address(to) % sizeof Word::bytes; at < start + len; at += sizeof Word::bytes) {
-    std::uint32_t &slot = slot_of(at);
-    if (slot == 0 && may_add) {
-      words_.push_back({at, {}, 0, 0});
-      slot = words_.size();
-    }
-    if (slot != 0) words_[slot - 1].note(start, source, len);
+  for (const unsigned char *at = start - address(to) % line_bytes; at < start + len; at += line_bytes) {
+    if (const std::uint32_t slot = slot_of(at)) lines_[slot - 1].note(start, nullptr, len);
   }
 }
 
 void LastStores::clear() {
-  words_.clear();
+  lines_.clear();
   slots_.clear();
 }
 
 std::uint32_t &LastStores::slot_of(const unsigned char *at) {
-  for (std::size_t nth = address(at) * 0x9e3779b97f4a7c15 >> 32;; ++nth) {
+  for (std::size_t nth = address(at) / line_bytes * 0x9e3779b97f4a7c15 >> 32;; ++nth) {
     std::uint32_t &slot = slots_[nth & (slots_.size() - 1)];
-    if (slot == 0 || words_[slot - 1].at == at) return slot;
+    if (slot == 0 || lines_[slot - 1].at == at) return slot;
   }
 }
 
-void LastStores::grow() {
-  const std::size_t count = std::max(first_slots, 2 * slots_.size());
+void LastStores::make_room(std::size_t lines) {
+  if (2 * lines <= slots_.size()) return;
+  std::size_t count = first_slots;
+  while (count < 2 * lines) count *= 2;
   if (count > UINT32_MAX) throw std::bad_alloc();
-  words_.reserve(count / 2);
+  lines_.reserve(count / 2);
   slots_ = OwnVector<std::uint32_t>(count);
-  for (std::size_t nth = 0; nth < words_.size(); ++nth) slot_of(words_[nth].at) = nth + 1;
+  for (std::size_t nth = 0; nth < lines_.size(); ++nth) slot_of(lines_[nth].at) = nth + 1;
 }
 
-void LastStores::Word::compare(std::size_t first, std::size_t end) {
-  for (std::size_t byte = first; byte < end; ++byte) {
-    if ((known >> byte & 1) && at[byte] != bytes[byte]) overwritten |= 1 << byte;
+void LastStores::Line::compare(std::uint64_t which) {
+  if (which == UINT64_MAX && std::equal(bytes, bytes + line_bytes, at)) return;
+  for (; which; which &= which - 1) {
+    const int byte = __builtin_ctzl(which);
+    if (at[byte] != bytes[byte]) overwritten |= std::uint64_t{1} << byte;
   }
 }
 
-void LastStores::Word::note(const unsigned char *to, const unsigned char *from, std::size_t len) {
-  if (to >= at + sizeof bytes || to + len <= at) return;
-  const std::size_t first = std::max(to, at) - at, end = std::min(to + len, at + sizeof bytes) - at;
-  compare(first, end);
-  const unsigned mask = (1u << end) - (1u << first);
+void LastStores::Line::note(const unsigned char *to, const unsigned char *from, std::size_t len) {
+  if (len == 0 || to >= at + line_bytes || to + len <= at) return;
+  const std::size_t first = std::max(to, at) - at, end = std::min(to + len, at + line_bytes) - at;
+  const std::uint64_t mask = UINT64_MAX >> (line_bytes - (end - first)) << first;
+  compare(known & mask);
   known = from ? known | mask : known & ~mask;
   if (from) std::copy_n(from + (at + first - to), end - first, bytes + first);
 }

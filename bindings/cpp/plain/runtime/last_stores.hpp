@@ -13,39 +13,44 @@ namespace holdfast::plain {
 
 class LastStores {
  public:
-  // Call before copying `from` there. If it is null, the new bytes are not known. If it throws bad_alloc, nothing is noted.
+  // Memory is watched in aligned lines of this size, with a bit for each byte.
+  static constexpr std::size_t line_bytes = 64;
+
+  // Call before copying `from` there. If it throws bad_alloc, nothing is noted.
   void note(const void *to, const void *from, std::size_t len);
+  // Call before any other write.
+  void forget(const void *to, std::size_t len);
   void clear();
 
   // Whether `test` holds for the address of any byte that others have changed after the try.
   template <class Test>
   bool any_overwritten(Test test) {
-    for (Word &word : words_) {
-      word.compare(0, sizeof word.bytes);
-      for (std::size_t byte = 0; byte < sizeof word.bytes; ++byte) {
-        if ((word.overwritten >> byte & 1) && test(word.at + byte)) return true;
+    for (Line &line : lines_) {
+      line.compare(line.known);
+      for (std::uint64_t left = line.overwritten; left; left &= left - 1) {
+        if (test(line.at + __builtin_ctzl(left))) return true;
       }
     }
     return false;
   }
 
  private:
-  struct Word {
+  struct Line {
     const unsigned char *at;
-    unsigned char bytes[8];
-    // A bit for each byte.
-    std::uint8_t known, overwritten;
+    unsigned char bytes[line_bytes];
+    std::uint64_t known, overwritten;
 
-    void compare(std::size_t first, std::size_t end);
+    void compare(std::uint64_t which);
+    // If `from` is null, the new bytes are not known.
     void note(const unsigned char *to, const unsigned char *from, std::size_t len);
   };
 
-  // It is 0 if the word is not watched.
+  // It is 0 if the line is not watched.
   std::uint32_t &slot_of(const unsigned char *at);
-  void grow();
+  void make_room(std::size_t lines);
 
-  OwnVector<Word> words_;
-  // A hash table, at most half full, of one more than an index of `words_`.
+  OwnVector<Line> lines_;
+  // A hash table, at most half full, of one more than an index of `lines_`.
   OwnVector<std::uint32_t> slots_;
 };
 

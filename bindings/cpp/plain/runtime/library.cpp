@@ -148,6 +148,8 @@ char *copy_padded_checked(char *to, const char *from, size_t len, size_t room) {
 
 // ---- Functions that the library's own code computes, on local copies ----
 
+using OwnString = std::basic_string<char, std::char_traits<char>, OwnHeap<char>>;
+
 template <class Work>
 HOLDFAST_PURE auto uninstrumented(Work work) { return work(); }
 
@@ -178,7 +180,7 @@ Number log_gamma(Number number) {
 char *read_environment(const char *name) {
   // An executor declines this read, and so does not answer from its own environment.
   if (!environ) return nullptr;
-  const std::string copy(name);
+  const OwnString copy(name);
   return uninstrumented([&] { return std::getenv(copy.c_str()); });
 }
 
@@ -193,7 +195,7 @@ auto ask_policy(RehashPolicy *policy, Sizes... sizes) {
 }
 
 size_t hash_bytes(const char *bytes, size_t len, size_t seed) {
-  const std::string copy(bytes, len);
+  const OwnString copy(bytes, len);
   return uninstrumented([&] { return std::_Hash_bytes(copy.data(), len, seed); });
 }
 

@@ -1,10 +1,12 @@
-// Memory for the log of a try's stores, from the C library's heap even if the program has replaced `operator new` or `malloc`.
+// Memory for the runtime, from the C library's heap even if the program has replaced `operator new` or `malloc`.
 //
-// The log grows between any two of a twin's accesses, and those may be a load and a store of the program's own pool.
+// The runtime runs between any two of a twin's accesses, and those may be a load and a store of the program's own pool.
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <new>
+#include <utility>
 #include <vector>
 
 extern "C" void *__libc_malloc(std::size_t len);
@@ -31,5 +33,13 @@ struct OwnHeap {
 
 template <class T>
 using OwnVector = std::vector<T, OwnHeap<T>>;
+template <class Key, class Value>
+using OwnMap = std::map<Key, Value, std::less<Key>, OwnHeap<std::pair<const Key, Value>>>;
+
+template <class T>
+void delete_from_own_heap(void *object) {
+  static_cast<T *>(object)->~T();
+  __libc_free(object);
+}
 
 }  // namespace holdfast::plain

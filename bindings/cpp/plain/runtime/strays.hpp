@@ -7,8 +7,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 
+#include "own_heap.hpp"
 #include "undo_log.hpp"
 
 namespace holdfast::plain {
@@ -30,11 +30,11 @@ class Strays {
   void note_free(hf_addr block, std::size_t len);
 
   // By their place in the space. Any of them may have been overwritten since.
-  const std::map<hf_addr, Stray> &all() const { return by_place_; }
+  const OwnMap<hf_addr, Stray> &all() const { return by_place_; }
   void clear() { by_place_.clear(); }
 
  private:
-  std::map<hf_addr, Stray> by_place_;
+  OwnMap<hf_addr, Stray> by_place_;
 };
 
 }  // namespace holdfast::plain

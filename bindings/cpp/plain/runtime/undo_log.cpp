@@ -27,7 +27,13 @@ bool Ranges::overlaps(const void *at, std::size_t len) const {
 
 void UndoLog::remember(void *at, const void *from, std::size_t len) {
   keep_old_bytes(at, len);
-  last_stores_.note(at, from, len);
+  watch(at, from, len);
+}
+
+// A block of the try's own needs no watch. Only for a long write is it worth asking whether this is one.
+void UndoLog::watch(const void *at, const void *from, std::size_t len) {
+  if (from && (len <= LastStores::line_bytes || !was_allocated(at, len))) last_stores_.note(at, from, len);
+  else last_stores_.forget(at, len);
 }
 
 void UndoLog::keep_old_bytes(void *at, std::size_t len) {

@@ -4,7 +4,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <map>
 
 #include "last_stores.hpp"
 #include "own_heap.hpp"
@@ -30,7 +29,7 @@ class Ranges {
 
  private:
   // The ranges are disjoint.
-  std::map<std::uintptr_t, std::uintptr_t> end_by_start_;
+  OwnMap<std::uintptr_t, std::uintptr_t> end_by_start_;
 };
 
 // Stores happen in place, and the log holds what they overwrote. Memory that the try frees is needed again if it
@@ -39,6 +38,8 @@ class UndoLog {
  public:
   // Call before copying `from` there. It is null if the new bytes are not known.
   void remember(void *at, const void *from, std::size_t len);
+  // Call after a write whose new bytes were not known.
+  void watch(const void *at, std::size_t len) { watch(at, at, len); }
   // Makes sure that the next `add` does not throw.
   void reserve_action();
   void add(const Action &action) { actions_.push_back(action); }
@@ -61,6 +62,7 @@ class UndoLog {
   };
 
   void keep_old_bytes(void *at, std::size_t len);
+  void watch(const void *at, const void *from, std::size_t len);
   bool is_older_and_not_errno(const void *at) const;
   void clear();
 
@@ -75,7 +77,7 @@ class UndoLog {
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions and changes.
   Ranges allocated_, freed_, changed_;
-  std::map<const void *, std::size_t> len_by_block_;
+  OwnMap<const void *, std::size_t> len_by_block_;
   std::size_t actions_covered_ = 0, frees_covered_ = 0, changes_covered_ = 0;
 };
 

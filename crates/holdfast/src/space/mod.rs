@@ -7,7 +7,7 @@ mod async_section;
 mod calls;
 mod heap;
 mod section;
-mod siblings;
+pub(crate) mod siblings;
 
 use std::io::Write;
 use std::path::Path;

@@ -21,6 +21,10 @@ thread_local! {
     static RETRIES: RefCell<Vec<Weak<Retry>>> = RefCell::default();
 }
 
+pub(crate) fn prepare_thread() {
+    let _ = RETRIES.try_with(|_| {});
+}
+
 struct Retry {
     /// As of the last time that it may have waited.
     claimant: Mutex<Claimant>,

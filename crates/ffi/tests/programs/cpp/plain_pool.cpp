@@ -1,8 +1,11 @@
 // A program whose `operator new` takes from a pool that its other code can reach too, and whose `free` has other names.
+#include <algorithm>
 #include <holdfast/plain.hpp>
+#include <memory>
 
 #include "check.hpp"
 #include "restarts.hpp"
+#include "unseen_work.hpp"
 
 using holdfast::plain::atomically;
 
@@ -74,16 +77,16 @@ HOLDFAST_PURE static void note_start(const Pool *own, size_t *used_at_start) {
   static int tries;
   if (tries < 2) used_at_start[tries++] = own->used;
 }
-static void take_by_a_pointer_after_writing(size_t words) {
+template <class Take>
+static void take_by_a_pointer(Take take) {
   pool_from_outside = &pool;
   long *const word = shared_word();
   restarts.force();
   static size_t used_at_start[2];
   atomically([=] {
-    for (size_t nth = 0; nth < words; ++nth) ++for_the_log[nth];
     Pool *const own = pool_from_outside;
     note_start(own, used_at_start);
-    own->take(64);
+    take(own);
     keep_a_number();
     ++*word;
   });
@@ -92,8 +95,54 @@ static void take_by_a_pointer_after_writing(size_t words) {
   CHECK(!is_heap_rewound);
 }
 
+static void take_by_a_pointer_after_writing(size_t words) {
+  take_by_a_pointer([=](Pool *own) {
+    for (size_t nth = 0; nth < words; ++nth) ++for_the_log[nth];
+    own->take(64);
+  });
+}
+
 static void by_a_pointer_from_outside() { take_by_a_pointer_after_writing(20); }
 static void by_a_pointer_in_a_wide_section() { take_by_a_pointer_after_writing(COUNT(for_the_log)); }
+
+// Each of these moves the count on by other means than a store. The compiler must not know the lengths.
+size_t two = 2, word_len = 8, tail_len = 128;
+static void by_a_fill() { take_by_a_pointer([](Pool *own) { memset(&own->used, 0xc0, two); }); }
+static void by_an_add() { take_by_a_pointer([](Pool *own) { holdfast::plain::add(reinterpret_cast<std::int64_t *>(&own->used), 64); }); }
+
+static void by_a_long_copy() {
+  take_by_a_pointer([](Pool *own) {
+    size_t tail[16] = {};
+    tail[15] = own->used + 64;
+    memcpy(reinterpret_cast<char *>(own) + offsetof(Pool, used) + sizeof own->used - tail_len, tail, tail_len);
+  });
+}
+
+static void by_a_copy_from_the_space() {
+  const hf_addr count = fresh(8);
+  poke(count, 1 << 22);
+  take_by_a_pointer([=](Pool *own) { memcpy(&own->used, reinterpret_cast<void *>(count), word_len); });
+}
+
+// The watch on long writes takes neither the section's own later stores, nor a pure function's work on a new block, for a clash.
+char wide[10'000];
+HOLDFAST_PURE static void scribble(char *at) { memset(at, 9, 1000); }
+static void long_writes_are_undone() {
+  char *const shared = reinterpret_cast<char *>(fresh(4096));
+  holdfast::plain::use(ours());
+  restarts.force();
+  atomically([=] {
+    if (std::count(wide, std::end(wide), 0) != sizeof wide) abort();
+    memset(wide + 3, 1, 9000);
+    wide[70] = 2;
+    memmove(wide + 5, wide + 1, 5000);
+    memcpy(wide + 6000, shared, 1000);
+    const std::unique_ptr<char[]> block(new char[1000]());
+    scribble(block.get());
+    *shared = block[999];
+  });
+  CHECK(restarts.count > 0 && wide[74] == 2 && wide[6000] == 0 && wide[7000] == 1);
+}
 
 // A store to the pool's count would give away whatever has been taken since the load. No restart is needed for that.
 HOLDFAST_PURE static size_t used_by_now() { return pool.used; }
@@ -118,7 +167,6 @@ static void while_the_log_grows() {
   });
 }
 
-// A known issue: the rest of the runtime and the library allocate as the program does.
 static void while_the_runtime_allocates() {
   take_around([] {
     try {
@@ -126,6 +174,11 @@ static void while_the_runtime_allocates() {
     } catch (int) {
     }
   });
+}
+
+static void while_the_space_is_used() {
+  long *const word = shared_word();
+  take_around([=] { work_for_the_runtime(word), throw_from_a_nested_block(word); });
 }
 
 static void from_another_pool() {
@@ -149,4 +202,5 @@ static void free_by_another_name() {
 
 MAIN(CASE(by_an_inner_function), CASE(by_the_pools_name), CASE(by_a_choice_of_pools), CASE(by_a_pointer_from_outside),
      CASE(by_a_pointer_in_a_wide_section), CASE(while_the_log_grows), CASE(while_the_runtime_allocates),
-     CASE(from_another_pool), CASE(free_by_another_name))
+     CASE(while_the_space_is_used), CASE(by_a_fill), CASE(by_an_add), CASE(by_a_long_copy), CASE(by_a_copy_from_the_space),
+     CASE(long_writes_are_undone), CASE(from_another_pool), CASE(free_by_another_name))

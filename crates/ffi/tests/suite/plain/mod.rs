@@ -172,18 +172,35 @@ fn a_pure_function_keeps_nothing_of_a_failed_try() {
 fn no_restart_winds_back_the_programs_own_heap() {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
-    for case in ["by_a_pointer_from_outside", "by_a_pointer_in_a_wide_section"] {
+    for case in [
+        "by_a_pointer_from_outside",
+        "by_a_pointer_in_a_wide_section",
+        "by_a_fill",
+        "by_an_add",
+        "by_a_long_copy",
+        "by_a_copy_from_the_space",
+    ] {
         assert_stops(&cluster, &binary, case, "the program's own allocator or another thread");
     }
+    run(&cluster, &binary, &["long_writes_are_undone"]);
 }
 
 #[test]
 fn the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing() {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
-    run(&cluster, &binary, &["while_the_log_grows"]);
-    known_issue("own-allocator-rewound", "!is_taken_twice", || {
-        run(&cluster, &binary, &["while_the_runtime_allocates"]);
+    for case in ["while_the_log_grows", "while_the_runtime_allocates", "while_the_space_is_used"] {
+        run(&cluster, &binary, &[case]);
+    }
+}
+
+#[test]
+fn nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc() {
+    for_each(&["-O2", "-O2 -no-pie -fno-pie"], |cluster, options| {
+        let binary = build(cluster, options, &program("cpp/plain_thread_pool.cpp"));
+        for case in ["in_a_threads_first_section", "while_a_function_is_looked_up"] {
+            run(cluster, &binary, &[case]);
+        }
     });
 }
 
