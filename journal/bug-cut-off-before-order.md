@@ -11,4 +11,5 @@
 **Test.** `a_command_that_began_without_a_root_undoes_no_later_one`, among the tests of the commands. It fails without the fix.
 
 **Cost.** If that view was behind, as just after a power loss, the command refuses, and has to be run again: 8 times of 18 where an order had come just before the loss, and 4 of 4 where a lagging replica of the root started first.
-So does a `restart --cancel` that starts before the `restart` has given its order. A command that sees [no view at all](bug-cut-off-without-view.md) is still unguarded.
+So did a `restart --cancel` that started before the `restart` had given its order. A command that saw no view at all was still unguarded.
+Since then [the root's logs count too](bug-cut-off-without-view.md), which ends the first kind of refusal, and [a cancel does not wait](bug-cancel-loses-to-restart.md).

@@ -27,10 +27,10 @@ pub enum OrderError {
     /// The wish cannot be met, for this reason, so nothing more was ordered.
     #[error("{0}")]
     Refused(String),
-    /// Another command's order came between this one's look and its order.
+    /// Another command's order has taken effect, and no node had it at this one's first look.
     #[error(
-        "another command has given an order since this one began, so this one orders nothing more. Look at \
-         `holdfast status`, and run it again if it is still wanted"
+        "another command's order has taken effect, which the nodes in reach did not have when this one began. It may be \
+         the later one, so this one orders nothing more. Look at `holdfast status`, and run it again if it is still wanted"
     )]
     Overtaken,
     /// The order was sent, and may yet take effect. This is how the cluster looked last.
@@ -43,8 +43,19 @@ pub struct Operator {
     surveyor: Surveyor,
     layout: Layout,
     word: Option<GivenWord>,
-    /// The ticket of the last order that had taken effect when this command began to prepare its own.
-    outset: Option<u64>,
+    /// The tickets of the orders that had been given when this command began to prepare its own, as far as its first look showed.
+    outset: Option<Vec<u64>>,
+}
+
+/// When an order is sent.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    /// Once the view can be taken for current, if it lacks some step.
+    IfNeeded,
+    /// Then, even if it has no step.
+    Anyway,
+    /// At the first look that shows a leader. If that view is behind, the root ignores the order, and it is made anew.
+    AtOnce,
 }
 
 /// The word that some nodes are gone. It is repeated but never renewed, since a command may wake from a pause into a later outage.
@@ -82,14 +93,19 @@ impl Operator {
         Ok((survey, status))
     }
 
-    /// A look that an order may rest on. The first that shows anything sets the outset. If its view is behind, the command refuses
-    /// needlessly, which is safe.
-    fn look_before_order(&mut self) -> Result<(Survey, Status), SurveyError> {
+    /// A look that an order may rest on. The first sets the outset, however little it shows: to a command that is cut off, an
+    /// order that it could not see and one that came later look alike.
+    pub fn look_before_order(&mut self) -> Result<(Survey, Status), SurveyError> {
         let (survey, status) = self.look()?;
-        if survey.view.version > 0 {
-            self.outset.get_or_insert(survey.view.last_ticket);
-        }
+        self.outset.get_or_insert_with(|| {
+            let logged = survey.statuses().flat_map(|it| &it.logged_tickets);
+            logged.copied().chain([survey.view.last_ticket]).collect()
+        });
         Ok((survey, status))
+    }
+
+    fn is_overtaken(&self, view: &View) -> bool {
+        self.outset.as_ref().is_some_and(|known| !known.contains(&view.last_ticket))
     }
 
     /// Those of `leaving` that some group waits for. It takes a while to be sure, if there are any.
@@ -184,17 +200,21 @@ impl Operator {
         &mut self,
         wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
     ) -> Result<View, OrderError> {
-        self.give_order(false, wish)
+        self.give_order(Occasion::IfNeeded, wish)
     }
 
     /// As [`Operator::order`], but an order is given even if it has no step. That overtakes the commands which have yet to give theirs.
+    ///
+    /// It is given twice: at once, ahead of a command that began a moment earlier, and then for one that was slower to take its first look.
     pub fn countermand(&mut self, mut wish: impl FnMut(&View) -> Vec<Step>) -> Result<View, OrderError> {
-        self.give_order(true, |view, _| Ok(wish(view)))
+        let view = self.give_order(Occasion::AtOnce, |view, _| Ok(wish(view)))?;
+        self.outset = Some(vec![view.last_ticket]);
+        self.give_order(Occasion::Anyway, |view, _| Ok(wish(view)))
     }
 
     fn give_order(
         &mut self,
-        even_if_empty: bool,
+        occasion: Occasion,
         mut wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
     ) -> Result<View, OrderError> {
         let began = Instant::now();
@@ -210,16 +230,16 @@ impl Operator {
             }
             led_since = status.root.leader.map(|_| led_since.unwrap_or_else(Instant::now));
             if let Some(leader) = status.root.leader
-                && led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG)
+                && (occasion == Occasion::AtOnce
+                    || led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG))
             {
-                let is_overtaken = *self.outset.get_or_insert(view.last_ticket) != view.last_ticket;
                 let mut steps = wish(&view, &status).map_err(OrderError::Refused)?;
                 steps.extend(self.word.iter().flat_map(|word| word.steps(&status)));
-                if steps.is_empty() && !even_if_empty {
+                if steps.is_empty() && occasion == Occasion::IfNeeded {
                     self.outset = None;
                     return Ok(view);
                 }
-                if is_overtaken {
+                if self.is_overtaken(&view) {
                     return Err(OrderError::Overtaken);
                 }
                 let order = Order { ticket: Some(ticket), ..view.order(steps) };
@@ -234,10 +254,7 @@ impl Operator {
 
     /// To run the command again is bad advice if another's order has come between.
     fn out_of_time(&self, view: &View, status: Status) -> OrderError {
-        match self.outset {
-            Some(outset) if outset != view.last_ticket => OrderError::Overtaken,
-            _ => OrderError::Unconfirmed(status.into()),
-        }
+        if self.is_overtaken(view) { OrderError::Overtaken } else { OrderError::Unconfirmed(status.into()) }
     }
 
     /// Returns the first view that is new enough. Later looks see no older one.

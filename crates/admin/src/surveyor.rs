@@ -15,7 +15,7 @@ const QUICK_NODES: usize = 32;
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 /// In a large cluster the answers may still be streaming in when the time is up.
 const GRACE_AFTER_ANSWER: Duration = Duration::from_millis(200);
-/// If nothing at all is heard, not even a refusal, it may be this machine that stood still.
+/// If no node answers and some are silent, it may be this machine that stood still. A dead node's refusal needs no handshake.
 const SURVEYS_IN_SILENCE: u32 = 3;
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
@@ -192,7 +192,8 @@ impl Surveyor {
     pub fn reach(&mut self) -> Result<Survey, SurveyError> {
         let mut survey = self.survey();
         for _ in 1..SURVEYS_IN_SILENCE {
-            if survey.answers.iter().all(|answer| matches!(answer, Answer::Silent)) {
+            let is_silent = |answer| matches!(answer, &Answer::Silent);
+            if survey.statuses().next().is_none() && survey.answers.iter().any(is_silent) {
                 survey = self.survey();
             }
         }
@@ -229,9 +230,10 @@ impl Surveyor {
         }
     }
 
-    /// Sends a message that has no answer. It leaves with the next survey, ahead of the question.
+    /// Sends a message that has no answer. It leaves at once if the node is connected, and otherwise with the next survey.
     pub fn tell(&mut self, node: NodeId, message: &Message) {
         self.endpoint.send(Peer::Node(node), message);
+        self.endpoint.flush();
     }
 
     fn ask(&mut self, nodes: &[NodeId], all_with_view: bool) {

@@ -48,7 +48,7 @@ pub fn confirm(nodes: &[NodeId], accept_loss: bool) -> anyhow::Result<()> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut operator = Operator::new(&args.cluster.load()?)?;
-    let (survey, _) = operator.look()?;
+    let (survey, _) = operator.look_before_order()?;
     if let Some(node) = args.ids.iter().find(|&&node| node as usize >= survey.view.nodes.len()) {
         bail!("there is no node {node}");
     }

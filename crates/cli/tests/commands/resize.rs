@@ -245,6 +245,66 @@ fn a_command_that_began_without_a_root_undoes_no_later_one() {
     assert!(matches!(result, Err(holdfast_admin::OrderError::Overtaken)), "the order was given");
 }
 
+/// The one node that it reaches has just started, and has not heard from the root.
+#[test]
+fn a_command_that_began_without_a_view_undoes_no_later_one() {
+    let mut cluster = Cluster::start(4, 3);
+    let file = ClusterFile::load(cluster.cluster_file()).unwrap();
+    cluster.kill_all();
+    cluster.start_node(3);
+    cluster.wait_for("the node to answer", |_| true);
+    let mut early = Operator::new(&file).unwrap();
+    assert_eq!(early.find_awaited(&[]).unwrap().1.view.version, 0, "the scenario needs a node with no view");
+
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_healthy();
+    let mut other = Operator::new(&file).unwrap();
+    for duty in [Duty::Draining, Duty::Serving] {
+        other.order(|_, _| Ok(vec![Step::Assign(3, duty)])).unwrap();
+    }
+    let result = early.order(|view, _| view.resize(3, &[], &[3]));
+    assert!(matches!(result, Err(holdfast_admin::OrderError::Overtaken)), "the order was given");
+}
+
+/// Until the root has a leader, the order is only in its replicas' logs.
+#[test]
+fn an_order_from_before_a_power_loss_overtakes_no_command() {
+    let mut cluster = Cluster::start(3, 3);
+    let file = ClusterFile::load(cluster.cluster_file()).unwrap();
+    let wish = |_: &_, _: &_| Ok(vec![Step::Assign(0, Duty::Serving)]);
+    let earlier = Operator::new(&file).unwrap().order(wish).unwrap().last_ticket;
+    cluster.kill_all();
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.wait_for("both to answer", |status| status.awaited == [2]);
+    let mut operator = loop {
+        let mut operator = Operator::new(&file).unwrap();
+        if operator.look_before_order().unwrap().0.statuses().count() == 2 {
+            break operator;
+        }
+    };
+
+    cluster.start_node(2);
+    cluster.wait_healthy();
+    assert_ne!(operator.order(wish).unwrap().last_ticket, earlier);
+}
+
+/// Any other command waits for 0.3 s before its order, and so does a `restart` that began a moment before the cancel.
+#[test]
+fn a_cancel_is_ordered_sooner_than_a_restart_can_be() {
+    let cluster = Cluster::start(1, 1);
+    let mut cancel = Operator::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
+    eventually("a cancel is ordered at once", || {
+        let began = std::time::Instant::now();
+        let mut waited = None;
+        let wish = |_: &_| {
+            waited.get_or_insert(began.elapsed());
+            Vec::new()
+        };
+        cancel.countermand(wish).unwrap();
+        waited.unwrap().as_millis() < 300
+    });
+}
+
 #[test]
 fn a_cancel_reaches_a_restart_that_still_waits_for_health() {
     let mut cluster = Cluster::start(3, 3);

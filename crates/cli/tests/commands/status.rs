@@ -134,3 +134,18 @@ fn a_cluster_that_is_wholly_silent_is_asked_again() {
     assert!(began.elapsed().as_secs() >= 3, "it gave up after {:?}", began.elapsed());
     cluster.resume(0);
 }
+
+/// The dead node's machine refuses the connection, which takes no handshake and so shows nothing of a stall.
+#[test]
+fn so_is_one_that_is_silent_but_for_a_dead_node() {
+    let mut cluster = holdfast_testbed::Cluster::start(2, 1);
+    cluster.pause(0);
+    cluster.kill(1);
+    let mut began = std::time::Instant::now();
+    eventually("the node is silent", || {
+        began = std::time::Instant::now();
+        let output = crate::command(cluster.folder(), "status --cluster cluster.toml").output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("nodes answered")
+    });
+    assert!(began.elapsed().as_secs() >= 3, "it gave up after {:?}", began.elapsed());
+}

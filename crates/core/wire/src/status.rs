@@ -64,6 +64,9 @@ pub struct NodeStatus {
     pub setbacks: Vec<(GroupId, Setback, u32)>,
     /// The node's copy of the view, if it was asked for.
     pub view: Option<Box<View>>,
+    /// From a replica of the root: the [ticket](crate::view::orders::Order::ticket) of the last order that it has applied, and those
+    /// further on in its log. After a power loss no view shows the latter until the root has a leader.
+    pub logged_tickets: Vec<u64>,
     /// From the root's leader: each live epoch's open sections.
     pub open_sections: Vec<(Epoch, u32)>,
     /// From the root's leader: the epochs whose processes say that they limp.

@@ -171,6 +171,21 @@ impl Root {
         version
     }
 
+    /// The ticket of the last order that has taken effect, and of those in these entries.
+    pub fn tickets_with<'a>(&self, entries: impl Iterator<Item = &'a [u8]>) -> Vec<u64> {
+        let mut tickets = vec![self.state.view.last_ticket];
+        for mut data in entries {
+            while let Ok((command, rest)) = decode(data) {
+                if let Command::Change(Change::Ordered(order)) = command {
+                    tickets.extend(order.ticket);
+                }
+                data = rest;
+            }
+        }
+        tickets.dedup();
+        tickets
+    }
+
     /// Whether this replica leads, and the nodes have noted enough for the learner to join these voters.
     pub fn may_promote(&self, learner: NodeId, voters: &[NodeId]) -> bool {
         self.leader
