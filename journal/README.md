@@ -104,26 +104,25 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
 [16-MiB-refused](bug-16-MiB-refused.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
-[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [cut-off-without-view](bug-cut-off-without-view.md),
-[damage-forgets-dispute](bug-damage-forgets-dispute.md), [differing-leader-answers](bug-differing-leader-answers.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md),
-[ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
-[every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md), [id-before-snapshot](bug-id-before-snapshot.md),
-[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-read-times-out](bug-large-read-times-out.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
-[late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md),
-[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
-[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
-[lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
+[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md),
+[differing-leader-answers](bug-differing-leader-answers.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
+[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
+[executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md),
+[homes-never-age](bug-homes-never-age.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
+[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
+[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
+[local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
+[lossy-program](bug-lossy-program.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
-[overload](bug-overload.md), [own-allocator-rewound](bug-own-allocator-rewound.md), [plain-beside-callers](bug-plain-beside-callers.md),
-[procedure-reads-globals](bug-procedure-reads-globals.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
-[program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
-[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [refound-from-first-file](bug-refound-from-first-file.md), [rejected-majority](bug-rejected-majority.md),
-[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
-[slow-link-never-commits](bug-slow-link-never-commits.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
-[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
-[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
+[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
+[procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
+[ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md),
+[refound-from-first-file](bug-refound-from-first-file.md), [rejected-majority](bug-rejected-majority.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md),
+[short-waits-pile-up](bug-short-waits-pile-up.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
+[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
+[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
+[very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
@@ -132,47 +131,49 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md), [bad-block-ahead](bug-bad-block-ahead.md), [bad-in-every-last-frame](bug-bad-in-every-last-frame.md),
 [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md), [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md),
 [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md), [call-many-blocks](bug-call-many-blocks.md),
-[calls-behind-a-miss](bug-calls-behind-a-miss.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [chaos-restart-race](bug-chaos-restart-race.md),
-[cluster-file-race](bug-cluster-file-race.md), [commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
-[copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md),
-[crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
-[damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md), [dead-callers-batch-late](bug-dead-callers-batch-late.md), [detach-leaves-executor](bug-detach-leaves-executor.md),
-[discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md),
-[dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md), [dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md),
-[down-wrong-pid](bug-down-wrong-pid.md), [draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md),
-[edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md), [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [endless-copy](bug-endless-copy.md),
-[endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md),
-[executor-static](bug-executor-static.md), [executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md),
-[exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md),
-[fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
-[five-before-they-know](bug-five-before-they-know.md), [force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md),
-[forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
+[calls-behind-a-miss](bug-calls-behind-a-miss.md), [cancel-loses-to-restart](bug-cancel-loses-to-restart.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md),
+[chaos-restart-race](bug-chaos-restart-race.md), [cluster-file-race](bug-cluster-file-race.md), [commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md),
+[copies-share-ids](bug-copies-share-ids.md), [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md),
+[crash-kills-executors](bug-crash-kills-executors.md), [crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md),
+[cut-off-before-order](bug-cut-off-before-order.md), [cut-off-without-view](bug-cut-off-without-view.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
+[dead-callers-batch-late](bug-dead-callers-batch-late.md), [detach-leaves-executor](bug-detach-leaves-executor.md), [discarded-serve](bug-discarded-serve.md),
+[dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md), [dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md),
+[dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md), [down-wrong-pid](bug-down-wrong-pid.md), [draft-dropped-for-less](bug-draft-dropped-for-less.md),
+[echo-of-another-clock](bug-echo-of-another-clock.md), [edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md),
+[empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md),
+[excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md), [executor-static](bug-executor-static.md),
+[executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
+[exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
+[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [five-before-they-know](bug-five-before-they-know.md),
+[force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
+[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
 [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
 [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
 [freed-by-calls](bug-freed-by-calls.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
 [full-node-refuses-operator](bug-full-node-refuses-operator.md), [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md),
 [gone-from-the-line](bug-gone-from-the-line.md), [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md),
 [hand-over-stalls](bug-hand-over-stalls.md), [hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
-[hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md),
-[late-machine-failover](bug-late-machine-failover.md), [latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md),
-[library-replaced-before-define](bug-library-replaced-before-define.md), [local-pointer](bug-local-pointer.md), [long-readers-stop-counters](bug-long-readers-stop-counters.md),
-[loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md), [lost-greeting](bug-lost-greeting.md),
-[lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
-[marker-by-another-path](bug-marker-by-another-path.md), [mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md),
-[narrow-leader](bug-narrow-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
-[narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md),
-[old-collections-refused](bug-old-collections-refused.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
-[other-body](bug-other-body.md), [other-line](bug-other-line.md), [outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md),
-[overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md),
-[paused-before-order](bug-paused-before-order.md), [plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md),
-[prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md),
-[ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
-[reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
-[relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
-[repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
-[resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md),
-[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [rotten-memory](bug-rotten-memory.md),
-[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
+[hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [large-read-times-out](bug-large-read-times-out.md),
+[large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md), [late-machine-failover](bug-late-machine-failover.md),
+[latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [library-replaced-before-define](bug-library-replaced-before-define.md), [local-pointer](bug-local-pointer.md),
+[long-readers-stop-counters](bug-long-readers-stop-counters.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),
+[lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md),
+[many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
+[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
+[narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md),
+[null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [order-about-no-page](bug-order-about-no-page.md),
+[order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md), [outvoted-while-away](bug-outvoted-while-away.md),
+[overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
+[padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [plain-call-extern-const](bug-plain-call-extern-const.md),
+[plain-union](bug-plain-union.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [program-bits-uncapped](bug-program-bits-uncapped.md),
+[ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
+[readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
+[recovery-waits-for-all](bug-recovery-waits-for-all.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md),
+[removed-node-old-disk](bug-removed-node-old-disk.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),
+[replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
+[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
+[results-pile-up](bug-results-pile-up.md), [rotten-memory](bug-rotten-memory.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md),
+[salvage-unforced-home](bug-salvage-unforced-home.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
 [second-root-removed-node](bug-second-root-removed-node.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
 [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md), [short-timeout-unavailable](bug-short-timeout-unavailable.md), [shut-window](bug-shut-window.md),
 [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slow-procedure](bug-slow-procedure.md),

@@ -77,12 +77,23 @@ pub fn tie_to_starter(command: &mut Command) -> &mut Command {
     }
 }
 
+/// The same tie, made by util-linux's `setpriv`, so that this process need not fork.
+fn tied_without_fork(program: &Path) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL", "sh", "-c", r#"[ "$PPID" = "$0" ] && exec "$@""#]);
+    command.arg(std::process::id().to_string()).arg(program).stdin(Stdio::null()).process_group(0);
+    command
+}
+
 /// Starts, signals and kills a local cluster's nodes. None runs until it is started.
 pub struct LocalNodes {
     program: PathBuf,
     folder: PathBuf,
     /// Added to each node's command line.
     pub extra_args: Vec<String>,
+    /// For a large process: a fork stops its threads while it copies the page tables, and makes each page fault again.
+    /// Off by default, since it needs `setpriv`. Turn it on where the process that starts the nodes also works on the space.
+    pub avoids_fork: bool,
     children: BTreeMap<NodeId, Child>,
     starter: Sender<(Command, Sender<io::Result<Child>>)>,
 }
@@ -98,7 +109,14 @@ impl LocalNodes {
         });
         let program = program.into();
         let folder = folder.into();
-        LocalNodes { program, folder, extra_args: Vec::new(), children: BTreeMap::new(), starter }
+        LocalNodes {
+            program,
+            folder,
+            extra_args: Vec::new(),
+            avoids_fork: false,
+            children: BTreeMap::new(),
+            starter,
+        }
     }
 
     /// The node's data directory, which outlasts its processes.
@@ -129,9 +147,14 @@ impl LocalNodes {
         self.kill(node);
         let log = File::options().create(true).append(true).open(self.log(node))?;
         let mut command = Command::new(&self.program);
+        if self.avoids_fork {
+            command = tied_without_fork(&self.program);
+        } else {
+            tie_to_starter(&mut command);
+        }
         command.arg("node").arg("--cluster").arg(cluster_file_in(&self.folder));
         command.args(["--id", &node.to_string()]).arg("--dir").arg(self.dir(node)).args(&self.extra_args);
-        tie_to_starter(&mut command).stdout(log.try_clone()?).stderr(log);
+        command.stdout(log.try_clone()?).stderr(log);
         let (reply, started) = channel();
         self.starter.send((command, reply)).expect("the starter lives as long as we do");
         let child = started.recv().expect("the starter always answers")?;

@@ -64,7 +64,10 @@ impl Cluster {
         let folder = tempfile::Builder::new().prefix("holdfast-").tempdir().unwrap();
         let (file, path) = (ClusterFile::create(layout).unwrap(), local::cluster_file_in(folder.path()));
         file.save(&path).unwrap();
-        Cluster { nodes: LocalNodes::new(binary(), folder.path()), folder, path, file }
+        let mut nodes = LocalNodes::new(binary(), folder.path());
+        // A suite's tests share one process, so each start would stall the programs of all the others.
+        nodes.avoids_fork = true;
+        Cluster { nodes, folder, path, file }
     }
 
     /// Takes in the nodes that `holdfast add` has written into the cluster file.
