@@ -1,6 +1,7 @@
 //! A section that keeps retrying commits: beside quicker ones, and on a narrow link. Hardly anything fails in these.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -609,7 +610,89 @@ fn pages_listed_in_waits(waits: u32) -> usize {
 fn many_short_waits_cost_the_homes_about_as_much_as_a_long_one() {
     let (long, short) = (pages_listed_in_waits(1), pages_listed_in_waits(50));
     assert_eq!(long, 2_000);
-    holdfast_known::known_issue("short-waits-pile-up", "the watches pile up", || {
-        assert!(short <= 2 * long, "the watches pile up: {short} pages were listed, against {long}");
+    assert!(short <= 2 * long, "the watches pile up: {short} pages were listed, against {long}");
+}
+
+/// Waits 10 ms at a time, with as long a pause in between. Says whether a change came in so many waits.
+async fn wait_briefly(attempt: &mut Try<Program>, waits: u32) -> bool {
+    for _ in 0..waits {
+        if attempt.wait_for_change(Duration::from_millis(10)).await.unwrap() {
+            return true;
+        }
+        attempt.port().sleep(10 * MILLI).await;
+    }
+    false
+}
+
+#[test]
+fn short_waits_on_a_narrow_link_leave_nothing_for_the_next_section_to_wait_behind() {
+    for reads_more in [false, true] {
+        let (mut world, a, _, mut attempt) = wide_reader_on_a_narrow_link();
+        // These are at hand, so reading them does not slow the thread.
+        let more: Vec<_> = (30_000..30_050).map(|page| (page * Z, 8)).collect();
+        world.perform(a, async move |_| {
+            attempt.prefetch(&more).await.unwrap();
+            for (offset, _) in more {
+                assert!(!wait_briefly(&mut attempt, 1).await);
+                if reads_more {
+                    get(&mut attempt, offset).await.unwrap();
+                }
+            }
+        });
+        demand_commit(&mut world, a, 4 * SECOND, async |attempt| attempt.write(X, &[1]));
+    }
+}
+
+#[test]
+fn short_waits_see_a_change_although_their_list_takes_longer_to_arrive() {
+    let (mut world, a, b, mut attempt) = wide_reader_on_a_narrow_link();
+    write(&mut world, b, 2 * Z - 8, 1);
+    assert!(world.perform(a, async move |_| wait_briefly(&mut attempt, 300).await));
+}
+
+#[test]
+fn short_waits_see_a_change_through_faults() {
+    let lose_a_watch: fn(&mut World) = |world| _ = world.stop_intercepting();
+    let lose_a_home: fn(&mut World) = |world| {
+        world.stop_intercepting().iter().for_each(|it| world.deliver(it));
+        lose_home_1(world);
+    };
+    for fault in [lose_a_watch, lose_a_home] {
+        let (mut world, a, b) = stage();
+        world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Watch { .. }, _)));
+        let wait = world.spawn(a, async |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            get(&mut attempt, X).await.unwrap();
+            get(&mut attempt, Y).await.unwrap();
+            while !attempt.wait_for_change(Duration::from_millis(1)).await.unwrap() {}
+        });
+        assert!(world.run_until(SECOND, |world| world.intercepted().len() >= 2));
+        fault(&mut world);
+        world.run_for(5 * SECOND);
+        assert!(!wait.is_done());
+        write(&mut world, b, X, 1);
+        assert!(world.run_until(200 * MILLI, |_| wait.is_done()));
+    }
+}
+
+#[test]
+fn a_try_that_ends_withdraws_its_long_lists() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    let lists = Rc::new(RefCell::new(BTreeMap::new()));
+    let last_by_id = Rc::clone(&lists);
+    world.intercept(move |envelope| {
+        if let Message::ToHome(_, HomeRequest::Watch { request, lines, .. }, _) = &envelope.message {
+            last_by_id.borrow_mut().insert(*request, lines.len());
+        }
+        false
     });
+    world.perform(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for page in 1..=2_000 {
+            get(&mut attempt, page * Z).await.unwrap();
+        }
+        assert!(!wait_briefly(&mut attempt, 1).await);
+    });
+    world.run_for(100 * MILLI);
+    assert_eq!(lists.take().into_values().collect::<Vec<_>>(), [0, 0]);
 }

@@ -228,6 +228,19 @@ impl Backlog {
         waits.max()
     }
 
+    /// Drops the question with this id, unless it has begun to leave.
+    pub fn withdraw(&mut self, request: RequestId) {
+        let is_it = |waiting: &Waiting| {
+            matches!(waiting, Waiting::Cut { question, whole_bytes, rest, .. }
+                if *question == Some(request) && rest.len() == *whole_bytes as usize)
+        };
+        for flow in self.flows.values_mut() {
+            if let Some(place) = flow.waiting.iter().position(is_it) {
+                flow.waiting_bytes -= flow.waiting.remove(place).map_or(0, |it| it.len_bytes());
+            }
+        }
+    }
+
     /// The connection has closed, so what waits is lost with what was on its way.
     pub fn lose(&mut self, node: NodeId) {
         self.flows.remove(&node);

@@ -509,6 +509,7 @@ impl<T> Coordinator<T> {
     }
 
     fn end_try(&mut self, number: TryNo) {
+        self.rounds.end_try(number, &self.clock, &mut self.router);
         if let Some(id) = self.tries.end(number, &self.clock, &mut self.router) {
             self.record_loss(id);
         }

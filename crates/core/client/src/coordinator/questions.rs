@@ -8,12 +8,15 @@
 //! home has answered a later one. Links keep their order, so the first answer is then not on its way. A peek at one byte serves as
 //! that later question.
 
+mod watches;
+
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, TryId};
 use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_WATCH, Read, RequestId, When};
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
+use self::watches::Kept;
 use super::clock::Clock;
 use super::completions::Completions;
 use super::open_tries::OpenTries;
@@ -24,6 +27,7 @@ pub struct Rounds<T> {
     /// By the request id of the first question; the others follow on.
     rounds: FxHashMap<RequestId, Round<T>>,
     last_bulk: Option<Bulk>,
+    kept: Kept,
 }
 
 /// An answer of a page or more. On a narrow link, those to later questions queue behind it.
@@ -53,7 +57,7 @@ pub struct Round<T> {
 
 impl<T> Rounds<T> {
     pub fn new() -> Rounds<T> {
-        Rounds { rounds: FxHashMap::default(), last_bulk: None }
+        Rounds { rounds: FxHashMap::default(), last_bulk: None, kept: Kept::default() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -76,6 +80,9 @@ impl<T> Rounds<T> {
             round.due_at += MAX_WATCH + clock.timers().retry;
             if let Some(caller) = round.caller {
                 tries.stand_aside(caller.number, clock, router);
+                if let Some(kept) = self.kept.take_for(caller.number, questions, clock, router) {
+                    return self.resume(kept, round, tries, clock, router, completions);
+                }
             }
         }
         let first = router.outbox.new_request();
@@ -124,7 +131,10 @@ impl<T> Rounds<T> {
         clock: &Clock,
     ) -> Option<Round<T>> {
         let place = request % MAX_QUESTIONS as RequestId;
-        let round = self.rounds.get_mut(&(request - place))?;
+        let Some(round) = self.rounds.get_mut(&(request - place)) else {
+            self.kept.handle_answer(home, request, answer);
+            return None;
+        };
         if round.unanswered == round.asked.questions.len() {
             round.asked.warm();
         }
@@ -214,7 +224,11 @@ impl<T> Rounds<T> {
             let round = self.rounds.remove(&first).expect("it was just seen");
             match result {
                 Ok(()) => round.complete(tries, clock, completions),
-                Err(failure) => completions.push(round.ticket, Err(failure)),
+                Err(failure) => {
+                    let (round, ticket) = round.with_ticket(());
+                    self.kept.keep_if_watch(first, round, tries, clock, router);
+                    completions.push(ticket, Err(failure));
+                }
             }
         }
     }

@@ -106,6 +106,11 @@ impl Router {
             && route.heard_at.is_some_and(|at| clock.since(at) < clock.timeouts.alive_for())
     }
 
+    /// False once the home has been sought in vain for a while.
+    pub fn is_reachable(&self, home: HomeId) -> bool {
+        self.shared.is_reachable(home)
+    }
+
     /// Sends to the home's leader, and returns the route's generation. Without a leader, looks for one.
     #[inline]
     pub fn send(&mut self, home: HomeId, request: HomeRequest, clock: &Clock) -> Option<u32> {

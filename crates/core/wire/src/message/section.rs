@@ -42,7 +42,7 @@ pub enum HomeRequest {
     },
     /// Waits for one of these lines to change after `read_at`. Answered by `Failed(Conflict)` when one
     /// has, or by `Confirmed` after about a second. Like a read it raises the clock, to `at`, so that a watcher too
-    /// closes the home to programs that were fenced by then.
+    /// closes the home to programs that were fenced by then. It replaces an earlier one with its id, so an empty one withdraws that.
     Watch {
         /// Echoed in the answer.
         request: RequestId,
