@@ -12,6 +12,8 @@ A doubt is kept on the disk as a dispute is.
 
 This did not cover a replica that was [away before it had heard of any difference](bug-outvoted-while-away.md), nor one [whose disk was damaged](bug-damage-forgets-dispute.md). Those were fixed apart.
 
-**Test.** `disks::a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it`, with and without a restart. `the_replicas_that_were_right_in_a_dispute_serve_at_once_when_they_are_elected` shows that doubts end.
+**Test.** `disks::a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it`, with and without a restart. Since the voters keep suspects, that passes even without this fix.
+`disks::suspects::a_replica_that_has_missed_the_end_of_a_dispute_doubts_itself_though_nobody_suspects_it` does not: there the other voter has been emptied.
+`the_replicas_that_were_right_in_a_dispute_serve_at_once_when_they_are_elected` shows that doubts end.
 
 **Cost.** A sound replica that has missed a dispute's end stops its home for one more comparison, if it is elected or restarts within the pass. Wire version 38 has a digest more in each request to compare.

@@ -1,11 +1,13 @@
-# lost-checkpoint-drops-dispute: a dispute's record goes with a lost checkpoint (open)
+# lost-checkpoint-drops-dispute: a dispute's record goes with a lost checkpoint
 
 **How it shows.** A home of two is in dispute, and the wrong replica leads. The right one loses its whole checkpoint, takes the other's state, and loses power within a second. The cluster is then healthy, and serves bytes that nobody wrote. It showed in seven runs of seven.
 
 **Found by.** A tester of the fix for [damage-forgets-dispute](bug-damage-forgets-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
 
-**Cause, by reading.** A start drops a group whose checkpoint is beyond repair, and then ignores the dispute's record in its log. The replica hears of the dispute again only a second later.
+**Cause.** A start dropped a group whose checkpoint was beyond repair, and then ignored the dispute's record in its log. The replica heard of the dispute again only a second later.
 
-**Left to try.** No fix has been tried yet. A start could keep each group's last such record apart from the group.
+**Fix.** Storage hands over each group's last such record whatever else is damaged, and a start keeps it apart from the group. Only a replica that was outvoted forgets it.
 
-**Test.** None yet. In the simulator, a second power loss at each of 39 moments did not show it; which replica led there was not controlled.
+**Test.** `disks::suspects::a_dispute_outlasts_the_loss_of_a_whole_checkpoint_and_then_of_power`, in the simulator. It holds the election back until the power has failed again.
+
+**Cost.** None.

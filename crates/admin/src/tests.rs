@@ -167,6 +167,15 @@ fn a_thousand_nodes_without_a_root_fit_on_a_screen() {
 }
 
 #[test]
+fn a_disputed_home_comes_with_the_ways_out() {
+    let mut scene = Scene::new(3, 3, 1);
+    assert!(!scene.status().to_string().contains("salvage"));
+    scene.of_home_0(0).comparisons.is_disputed = true;
+    let text = scene.status().to_string();
+    assert!(text.contains("with empty directories") && text.contains("holdfast force"), "{text}");
+}
+
+#[test]
 fn damage_and_differences_are_never_called_healthy() {
     let mut scene = Scene::new(3, 3, 1);
     scene.of_home_0(0).comparisons.is_disputed = true;

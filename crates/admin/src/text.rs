@@ -88,6 +88,15 @@ impl Status {
             let id = if nodes.len() == 1 { ids(nodes) } else { "N".into() };
             format!("holdfast node --cluster {file} --id {id} --dir DIR")
         };
+        if self.homes.iter().any(|home| home.state == GroupState::Disputed) {
+            writeln!(f, "  A disputed home is not moved or rebuilt, so `remove` and `replace` wait for it.")?;
+            writeln!(f, "  Start each of its nodes that is down, with its own disk: it may decide.")?;
+            writeln!(
+                f,
+                "  Otherwise start the nodes that you know to be wrong with empty directories, or salvage the right one:"
+            )?;
+            writeln!(f, "      holdfast force --help\n")?;
+        }
         if !self.awaited.is_empty() {
             let (nodes, ids) = (plural(self.awaited.len(), "node"), ids(&self.awaited));
             writeln!(f, "  If this lasts, the groups without a leader are waiting for {nodes} {ids}.")?;

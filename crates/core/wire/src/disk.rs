@@ -237,7 +237,7 @@ pub enum Record {
         dispute: Option<Dispute>,
         /// The peers that are not to serve before they are compared.
         suspects: Suspects,
-        /// This replica was damaged in the course of the dispute, so its agreement does not end it.
+        /// This replica was damaged, and no leader has said since that there is no dispute. So its agreement does not end one.
         was_damaged: bool,
     },
 }
@@ -429,7 +429,8 @@ pub trait Replay {
     fn end_is_unknown(&mut self) {}
     /// Said next, if at all: a group that goes unmentioned may have had [any entry](ANY_ENTRY) there.
     fn may_hide_entries(&mut self) {}
-    /// A group's base, or one of the records that follow it, in the order in which they were logged.
+    /// A group's base, or one of the records that follow it, in the order in which they were logged. Of its
+    /// [`Record::Dispute`]s only the last is handed over, after the other records, and whatever else is damaged.
     fn record(&mut self, record: Record);
     /// Whether an entry went wrong before the disk's checksums were made. It then counts as one that fails them.
     fn is_spoilt(&self, _entry: &Entry) -> bool {
@@ -441,7 +442,7 @@ pub trait Replay {
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
     /// In place of a damaged part of a chunk: the pages that it was about.
     fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>);
-    /// The group's checkpoint is missing or beyond salvage, so its chunks so far are of no use. No records follow.
+    /// The group's checkpoint is missing or beyond salvage, so its chunks so far are of no use. No entries follow.
     fn checkpoint_damaged(&mut self, group: GroupId);
     /// The last word on a group that is not known to be whole. Its files are kept until its next base or drop, and
     /// until then it must log nothing but [`Record::Forfeit`].

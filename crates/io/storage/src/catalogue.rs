@@ -40,6 +40,9 @@ pub(crate) struct Base {
     pub outline: Outline,
     /// The frame with the group's last record.
     pub last_spot: Spot,
+    /// The last [`Record::Dispute`], which no peer could mend. It is encoded [apart](Catalogue::disputes).
+    #[serde(skip)]
+    pub dispute: Option<(Place, Record)>,
     /// The group's entries since, which bounds how much it can have outgrown its checkpoint.
     #[serde(skip)]
     pub logged_bytes: u64,
@@ -88,6 +91,23 @@ pub(crate) struct Catalogue {
 }
 
 impl Catalogue {
+    /// These follow the catalogue on the disk, up to the end of its frame. Format 18 has none.
+    pub fn disputes(&self) -> impl Iterator<Item = &(Place, Record)> {
+        self.all().filter_map(|base| base.dispute.as_ref())
+    }
+
+    /// Reads a catalogue and its [disputes](Catalogue::disputes).
+    pub fn decode(bytes: &[u8]) -> Option<Catalogue> {
+        let (mut catalogue, mut rest): (Catalogue, _) = postcard::take_from_bytes(bytes).ok()?;
+        while !rest.is_empty() {
+            let dispute: (Place, Record);
+            (dispute, rest) = postcard::take_from_bytes(rest).ok()?;
+            let Record::Dispute { group, .. } = dispute.1 else { return None };
+            catalogue.bases.get_mut(&group).or(catalogue.aside.get_mut(&group))?.dispute = Some(dispute);
+        }
+        Some(catalogue)
+    }
+
     /// Takes a record into account. Returns the checkpoint that it makes obsolete.
     pub fn note(&mut self, place: Place, record: &Record) -> Option<FileId> {
         match *record {
@@ -99,6 +119,7 @@ impl Catalogue {
                     state: None,
                     outline: Outline::after(at),
                     last_spot: place.spot,
+                    dispute: None,
                     logged_bytes: 0,
                     is_rotten: false,
                     last_hole: 0,
@@ -119,7 +140,12 @@ impl Catalogue {
                 base.outline.commit = commit;
                 base.last_spot = place.spot;
             }
-            Record::Loose { group, .. } | Record::Origin { group, .. } | Record::Dispute { group, .. } => {
+            Record::Dispute { group, .. } => {
+                let base = self.bases.get_mut(&group)?;
+                base.dispute = Some((place, record.clone()));
+                base.last_spot = place.spot;
+            }
+            Record::Loose { group, .. } | Record::Origin { group, .. } => {
                 self.bases.get_mut(&group)?.last_spot = place.spot;
             }
             Record::Forfeit { group, is_wrong } => {

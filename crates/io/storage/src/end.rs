@@ -76,7 +76,8 @@ pub(crate) fn read(
     let is_a_place = |end: Spot| {
         (log..10u64.pow(12)).contains(&end.segment) && end.offset.is_multiple_of(directory.block_bytes())
     };
-    let decoded = postcard::from_bytes(&body).ok().filter(|&(end, _)| is_a_place(end));
+    let decoded = postcard::take_from_bytes(&body).ok().filter(|&(end, _)| is_a_place(end));
+    let decoded = decoded.and_then(|(end, rest)| Some((end, Catalogue::decode(rest)?)));
     let (end, catalogue) = decoded.ok_or_else(|| Error::Undecodable(name.to_string()))?;
     Ok(Some(Recorded {
         end,
@@ -90,7 +91,10 @@ pub(crate) fn read(
 
 /// What a record says.
 pub(crate) fn encode(end: Spot, catalogue: &Catalogue) -> Vec<u8> {
-    postcard::to_extend(&(end, catalogue), Vec::new()).expect("encoding into memory cannot fail")
+    let body = postcard::to_extend(&(end, catalogue), Vec::new());
+    let body =
+        body.and_then(|it| catalogue.disputes().try_fold(it, |it, next| postcard::to_extend(next, it)));
+    body.expect("encoding into memory cannot fail")
 }
 
 /// Writes the records of one log. Each method that returns false has found the disk full.

@@ -300,7 +300,9 @@ impl Log {
     fn put_catalogue(&mut self) {
         let start = self.frame.len();
         self.frame.begin_cell(Kind::Catalogue);
-        self.frame.put(&self.ledger.lock().catalogue);
+        let ledger = self.ledger.lock();
+        self.frame.put(&ledger.catalogue);
+        ledger.catalogue.disputes().for_each(|dispute| self.frame.put(dispute));
         self.catalogue_bytes = self.frame.len() - start;
     }
 

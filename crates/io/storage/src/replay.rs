@@ -71,6 +71,13 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
             {
                 into.loose_entry(record.group(), entry.clone());
             }
+            // It does not depend on the records before it. The catalogue has missed it if it lies behind an unknown end.
+            if let Found::Record(place, record @ Record::Dispute { group, .. }) = &found
+                && let Some(base) = catalogue.bases.get_mut(group)
+                && *place > base.dispute.as_ref().map_or(base.place, |(known, _)| *known)
+            {
+                base.dispute = Some((*place, record.clone()));
+            }
             match found {
                 Found::Frame(_) | Found::Catalogue(_) => {}
                 Found::Hole { from, to } => {
@@ -100,20 +107,11 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
                         }
                         if matches!(
                             record,
-                            Record::Entry { .. }
-                                | Record::State { .. }
-                                | Record::Origin { .. }
-                                | Record::Dispute { .. }
+                            Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
                         ) {
                             into.record(record);
                         }
                     }
-                }
-                // It does not depend on the records before it, and no peer can supply it.
-                Found::Record(place, record @ Record::Dispute { group, .. })
-                    if readable.contains(&group) && place > catalogue.bases[&group].place =>
-                {
-                    into.record(record)
                 }
                 Found::Record(..) => {}
             }
@@ -140,6 +138,11 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
         }
     }
     damaged.append(&mut unfinished);
+    // A replica that was outvoted has no side any more.
+    let disputes = catalogue.disputes().map(|(_, record)| record);
+    for record in disputes.filter(|it| catalogue.forfeits.get(&it.group()) != Some(&true)) {
+        into.record(record.clone());
+    }
 
     for group in damaged {
         let is_outdated = outdated.contains(&group);

@@ -127,8 +127,10 @@ impl Frames {
         let end = walk(directory, listing, start, before, |found| {
             match found {
                 Found::Frame(spot) => spots.push(spot),
-                Found::Catalogue(mut bytes) => {
-                    catalogue = take(&mut bytes, spots.last().expect("it is in a frame").segment)?;
+                Found::Catalogue(bytes) => {
+                    let name = Name::Segment(spots.last().expect("it is in a frame").segment);
+                    catalogue =
+                        Catalogue::decode(bytes).ok_or_else(|| Error::Undecodable(name.to_string()))?;
                     hole = None;
                 }
                 Found::Record(place, record) if hole.is_none() => _ = catalogue.note(place, &record),

@@ -49,6 +49,8 @@ pub struct Health {
     pub has_met_contradiction: bool,
     /// How often a replica here has differed from a majority.
     pub replicas_outvoted: u64,
+    /// The root's replica here was outvoted, and may have handed out wrong views up to this version. Cleared by a whole later one.
+    pub doubted_view: Option<u64>,
 }
 
 impl Health {
@@ -72,6 +74,7 @@ impl Health {
             must_reread_disk: false,
             has_met_contradiction: false,
             replicas_outvoted: 0,
+            doubted_view: None,
         }
     }
 }

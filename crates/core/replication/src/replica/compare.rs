@@ -7,6 +7,8 @@
 //! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
 //! right: nothing is touched, a home stops serving, and the operator is told. Every voter logs the dispute, so it outlasts the leader, and a restart of all.
 //!
+//! Any replica may be the only one that is right. So a home in dispute keeps its members, and none that has a state takes a copy.
+//!
 //! The others may end a dispute without the replica that is wrong. So each voter *doubts* its own copy of those pages until a majority
 //! has had the same digest of them. If it is elected before that, it opens the dispute again.
 //!
@@ -37,9 +39,6 @@ use crate::machine::StateMachine;
 /// What a node logs when replicas differ, for fault tests to look for.
 pub const DIFFERENCE: &str = "the replicas' contents differ";
 
-/// No peer can mend a replica's own record of a dispute, so it is written this often, a second apart.
-const RECORD_COPIES: u8 = 3;
-
 #[derive(Default)]
 pub(super) struct Comparison {
     /// Where the leader's walk stands. Followers keep it too, so that a new leader goes on from there.
@@ -63,10 +62,8 @@ pub(super) struct Comparison {
     suspects: Suspects,
     /// Its disk was damaged, and no leader has said since that there is no dispute.
     was_damaged: bool,
-    /// What a restart would find.
-    logged: (Option<Dispute>, Suspects),
-    /// How many more copies of that are to be logged, and when the next.
-    copies_due: Option<(u8, Now)>,
+    /// What a restart would find of the dispute, the suspects and the damage.
+    logged: (Option<Dispute>, Suspects, bool),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,7 +109,7 @@ impl Comparison {
         suspects: Suspects,
         was_damaged: bool,
     ) -> Comparison {
-        let logged = (dispute, suspects.clone());
+        let logged = (dispute, suspects.clone(), was_damaged);
         Comparison { is_borrowed, dispute, suspects, was_damaged, logged, ..Comparison::default() }
     }
 
@@ -121,25 +118,15 @@ impl Comparison {
         (span(self.dispute, self.doubt), self.suspects.clone())
     }
 
-    /// Writes down that a dispute has begun or ended, if one has.
+    /// Writes down that a dispute has begun or ended, if one has. Damage is written down even if it knows of none, since it may
+    /// restart before it hears of one.
     #[inline]
-    pub fn log_dispute(&mut self, group: GroupId, now: Now, disk: &mut DiskQueue) {
-        let copies = match self.copies_due {
-            _ if self.logged.0 != span(self.dispute, self.doubt) || self.logged.1 != self.suspects => {
-                RECORD_COPIES
-            }
-            Some((copies, at)) if at <= now => copies,
-            _ => return,
-        };
-        self.copies_due = (copies > 1).then(|| (copies - 1, now + CHORE_INTERVAL));
-        self.logged = self.unsettled();
-        let (dispute, suspects) = self.logged.clone();
-        disk.log(Record::Dispute {
-            group,
-            dispute,
-            suspects,
-            was_damaged: self.was_damaged && dispute.is_some(),
-        });
+    pub fn log_dispute(&mut self, group: GroupId, disk: &mut DiskQueue) {
+        let (dispute, was_damaged) = (span(self.dispute, self.doubt), self.was_damaged);
+        if (self.logged.0, &self.logged.1, self.logged.2) != (dispute, &self.suspects, was_damaged) {
+            self.logged = (dispute, self.suspects.clone(), was_damaged);
+            disk.log(Record::Dispute { group, dispute, suspects: self.suspects.clone(), was_damaged });
+        }
     }
 
     /// Call when it is elected.
@@ -148,9 +135,9 @@ impl Comparison {
     }
 
     /// Call after a base, which leaves no dispute on the disk.
-    pub fn restate_dispute(&mut self, group: GroupId, now: Now, disk: &mut DiskQueue) {
+    pub fn restate_dispute(&mut self, group: GroupId, disk: &mut DiskQueue) {
         self.logged = Default::default();
-        self.log_dispute(group, now, disk);
+        self.log_dispute(group, disk);
     }
 
     /// What was said of the former state says nothing of this one.
@@ -186,7 +173,9 @@ impl Comparison {
         {
             return Some(CompareMessage::Disputed(dispute));
         }
-        self.outbox.remove(&node)
+        // A follower must know of it before it is offered a copy.
+        let dispute = self.dispute.filter(|_| matches!(kind, Kind::Append | Kind::Heartbeat));
+        self.outbox.remove(&node).or(dispute.map(CompareMessage::Disputed))
     }
 
     /// In a leader: judges the last sample and begins the next, if it is time to.

@@ -66,8 +66,6 @@ impl<M: StateMachine> Stored<M> {
         salvaged: Option<(Stored<M>, BTreeSet<PageNo>)>,
         cx: &mut Host<M::Shared>,
     ) -> Stored<M> {
-        let (dispute, suspects) =
-            salvaged.as_ref().map(|(it, _)| (it.dispute, it.suspects.clone())).unwrap_or_default();
         let draft = salvaged.map(|(Stored { mut machine, log, applied, members, .. }, lost)| {
             if !M::policy(group).is_small {
                 cx.room.note_peak(group, machine.take_peak_pages(true));
@@ -76,11 +74,7 @@ impl<M: StateMachine> Stored<M> {
             Draft { machine, at, members, lost }
         });
         let mending = Mending::new(group, remains, draft);
-        Stored {
-            dispute,
-            suspects,
-            ..Stored::damaged(group, mending.term(), Damage::Mending(Box::new(mending)), cx)
-        }
+        Stored::damaged(group, mending.term(), Damage::Mending(Box::new(mending)), cx)
     }
 
     pub(super) fn from_draft(

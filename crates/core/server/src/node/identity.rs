@@ -112,11 +112,11 @@ impl Node {
         }
         if cx.view.has_replaced(cx.me(), cx.identity.process, cx.identity.last_registered_at) {
             cx.identity.ending = Some(Ending::Replaced);
-        } else if cx.view.history == cx.identity.note.history
-            && let Some(own) = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.identity.process)
-        {
-            cx.identity.registered_at = Some(own.version);
-            cx.identity.last_registered_at = cx.identity.registered_at;
+        } else if cx.view.history == cx.identity.note.history {
+            // It may have been registered only by a replica of the root that was wrong.
+            let own = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.identity.process);
+            cx.identity.registered_at = own.map(|it| it.version);
+            cx.identity.last_registered_at = cx.identity.registered_at.or(cx.identity.last_registered_at);
         }
         let members = Some(&cx.view.root.members).filter(|members| members.contains(&cx.me()));
         let starts = members.into_iter().flatten().filter_map(|&node| cx.view.registered_at(node));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use holdfast_replication::LooseEntries;
 use holdfast_replication::host::PAGE_MEMORY_BYTES;
-use holdfast_wire::disk::{Entry, Record, Remains, Replay};
+use holdfast_wire::disk::{Dispute, Entry, Record, Remains, Replay, Suspects};
 use holdfast_wire::identity::Kinship;
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
@@ -38,6 +38,8 @@ pub struct Restore {
     spoilt: BTreeSet<GroupId>,
     lost_pages: BTreeMap<GroupId, BTreeSet<PageNo>>,
     loose: BTreeMap<GroupId, LooseEntries>,
+    /// Each group's [`Record::Dispute`], which counts even if nothing else of the group is of use.
+    disputes: BTreeMap<GroupId, (Option<Dispute>, Suspects, bool)>,
 }
 
 impl Restore {
@@ -63,6 +65,7 @@ impl Restore {
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
             loose: BTreeMap::new(),
+            disputes: BTreeMap::new(),
         }
     }
 
@@ -92,6 +95,10 @@ impl Restore {
         }
         for (group, stored) in &mut self.groups {
             stored.loose = self.loose.remove(group).unwrap_or_default();
+            let (dispute, suspects, was_damaged) = self.disputes.remove(group).unwrap_or_default();
+            stored.dispute = dispute;
+            stored.suspects = suspects;
+            stored.was_damaged |= was_damaged;
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
@@ -149,10 +156,8 @@ impl Replay for Restore {
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
                 stored.load_state(term, vote, commit, blank, &mut self.cx)
             }
-            (Record::Dispute { dispute, suspects, was_damaged, .. }, Some(stored)) => {
-                stored.dispute = dispute;
-                stored.suspects = suspects;
-                stored.was_damaged = was_damaged;
+            (Record::Dispute { dispute, suspects, was_damaged, .. }, _) => {
+                self.disputes.insert(group, (dispute, suspects, was_damaged));
                 true
             }
             (Record::Origin { is_borrowed, .. }, Some(stored)) => {

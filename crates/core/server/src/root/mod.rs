@@ -42,6 +42,10 @@ enum Command {
         history: History,
         salvaged: Box<View>,
     },
+    /// Copies of the view up to this version may be wrong. It goes on in a later one, which everybody gets whole.
+    Restated {
+        after: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +86,10 @@ impl State {
                 self.view.begin_census();
                 // A node that was away may have noted a step that this branch has given up.
                 self.view.set_restoring(self.view.restoring);
+                self.recent.clear();
+            }
+            Command::Restated { after } => {
+                self.view.version = self.view.version.max(*after) + 1;
                 self.recent.clear();
             }
         }
@@ -164,6 +172,7 @@ impl Root {
                 match command {
                     Command::Change(_) => version += 1,
                     Command::Forced { .. } => return u64::MAX,
+                    Command::Restated { after } => version = version.max(after) + 1,
                     Command::Ceiling(_) | Command::Silences(_) => {}
                 }
             }

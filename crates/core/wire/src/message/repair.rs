@@ -116,6 +116,7 @@ pub enum CompareMessage {
     /// From the leader: a majority of the voters agree on another digest than yours.
     Outvoted(Sample),
     /// With the answer to an append: these pages are in dispute, which a new leader may have missed or forgotten.
+    /// From a leader, it keeps a follower from taking a copy.
     Disputed(Dispute),
 }
 

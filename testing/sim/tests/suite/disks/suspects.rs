@@ -1,13 +1,19 @@
 //! A replica that has been found to differ does not serve its bytes, whatever it has missed or forgotten.
 
-use holdfast_wire::disk::{Dispute, Record};
+use holdfast_sim::world::raft_kind;
+use holdfast_wire::disk::{Dispute, Entry, Record};
+use holdfast_wire::message::{RaftMessage, RootRequest};
 
 use super::*;
 
-pub(super) fn compare_of(envelope: &Envelope) -> Option<&CompareMessage> {
+fn raft_of(envelope: &Envelope, group: GroupId) -> Option<&RaftMessage> {
     let Message::Replica(message) = &envelope.message else { return None };
     let ReplicaBody::Raft(raft) = &message.body else { return None };
-    raft.compare.as_deref().filter(|_| message.group == HOME)
+    (message.group == group).then_some(raft)
+}
+
+pub(super) fn compare_of(envelope: &Envelope) -> Option<&CompareMessage> {
+    raft_of(envelope, HOME)?.compare.as_deref()
 }
 
 impl Scene {
@@ -223,14 +229,19 @@ fn a_dispute_does_not_end_because_its_record_is_damaged() {
     assert_dispute_outlasts_a_bad("record");
 }
 
+fn record_of_a_dispute() -> Vec<u8> {
+    let dispute = Some(Dispute { from: 0, until: 0 });
+    let mut record = Vec::new();
+    holdfast_wire::message::encode(
+        &Record::Dispute { group: HOME, dispute, suspects: Default::default(), was_damaged: false },
+        &mut record,
+    );
+    record
+}
+
 impl Scene {
     fn flip_the_first_record_of_a_dispute(&self, node: NodeId) {
-        let dispute = Some(Dispute { from: 0, until: 0 });
-        let mut record = Vec::new();
-        holdfast_wire::message::encode(
-            &Record::Dispute { group: HOME, dispute, suspects: Default::default(), was_damaged: false },
-            &mut record,
-        );
+        let record = record_of_a_dispute();
         let disk = self.world.disk(node);
         let mut logs = disk.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("log"));
         let find = |name: &str| disk.peek(name).windows(record.len()).position(|bytes| *bytes == *record);
@@ -239,7 +250,120 @@ impl Scene {
     }
 }
 
-/// The wrong one comes to lead, and the third is gone. Then the right one stays away until it is rebuilt elsewhere too.
+/// Only the end records are left to tell of it.
+#[test]
+fn a_dispute_does_not_end_because_every_record_of_it_in_the_logs_is_damaged() {
+    let (mut scene, _) = Scene::with_a_pair_in_dispute();
+    lose_all_power(&mut scene.world);
+    for node in 0..2 {
+        let disk = scene.world.disk(node);
+        for (name, _) in disk.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("log")) {
+            let (record, bytes) = (record_of_a_dispute(), disk.peek(&name));
+            let places = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&record));
+            places.for_each(|at| disk.tamper(&name, |bytes| bytes[at] ^= 1));
+        }
+        assert!(!scene.is_sound(node));
+    }
+    scene.restart_all();
+    assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()), "it serves");
+    scene.assert_disputed();
+}
+
+impl Scene {
+    /// Node 1 is wrong. Returns the number of the commit that differs.
+    fn with_a_pair_in_dispute() -> (Scene, usize) {
+        let mut scene = Scene::with(Setup::new(3, 1, 2));
+        scene.commit_to_all();
+        scene.commit_wrongly_at(&[1]);
+        scene.assert_disputed();
+        scene.world.dismiss_oracle();
+        let commit = scene.commits.len() - 1;
+        (scene, commit)
+    }
+
+    fn zero_the_checkpoint_with(&self, node: NodeId, commit: usize) {
+        for (name, _) in self.find(node, "checkpoint", commit) {
+            self.world.disk(node).tamper(&name, |bytes| bytes.fill(0));
+        }
+    }
+
+    /// All start, and the node takes a peer's state. The power fails before the home has had a leader.
+    fn mend_and_lose_power(&mut self, node: NodeId) {
+        self.world.intercept(|it| {
+            matches!(&it.message, Message::Replica(it) if it.group == HOME && matches!(it.body, ReplicaBody::Probe { .. }))
+        });
+        self.restart_all();
+        self.world.run_for(5 * SECOND);
+        let mended = self.replica(node);
+        assert!(mended.repair.is_none() && mended.pages > 0, "{mended:?}");
+        lose_all_power(&mut self.world);
+        self.world.stop_intercepting();
+    }
+
+    fn assert_unavailable(&mut self, commit: usize) {
+        assert_eq!(self.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
+    }
+
+    fn assert_right(&mut self, commit: usize) {
+        assert_eq!(self.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
+    }
+
+    fn salvage_from(&mut self, node: NodeId) {
+        self.world.peers().into_iter().for_each(|peer| self.world.kill(peer, Death::Killed));
+        self.world.begin_salvage();
+        self.world.start(node);
+        for group in [GroupId::Root, HOME] {
+            self.world.run_for(3 * SECOND);
+            self.world.force(group);
+        }
+        self.world.run_for(10 * SECOND);
+    }
+
+    fn empty(&mut self, node: NodeId) {
+        self.world.kill(Peer::Node(node), Death::Killed);
+        self.world.drive(node).disk = MemoryDisk::new(0);
+        self.world.start(node);
+        self.world.run_for(15 * SECOND);
+    }
+}
+
+#[test]
+fn a_dispute_outlasts_the_loss_of_a_whole_checkpoint_and_then_of_power() {
+    let (mut scene, commit) = Scene::with_a_pair_in_dispute();
+    scene.checkpoint(0);
+    lose_all_power(&mut scene.world);
+    scene.zero_the_checkpoint_with(0, commit);
+    scene.mend_and_lose_power(0);
+    scene.world.start(0);
+    let remembers = scene.replica(0).comparisons.is_disputed;
+    start_all(&mut scene.world, [1, 2]);
+    scene.world.run_for(20 * SECOND);
+    scene.assert_unavailable(commit);
+    assert!(remembers, "node 0 has forgotten the dispute");
+}
+
+/// Node 2 is the only one that is right, and has no record of the dispute.
+#[test]
+fn a_replica_that_is_mended_and_restarts_before_it_hears_of_a_dispute_does_not_end_it() {
+    let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+    let commit = scene.commits.len() - 2;
+    let is_news = |it: &Envelope| match compare_of(it) {
+        Some(CompareMessage::Ask { sample, .. }) => sample.disputed_until.is_some(),
+        other => matches!(other, Some(CompareMessage::Disputed(_))),
+    };
+    scene.world.intercept(move |it| is_raft(it, "take-over") || it.to == Peer::Node(2) && is_news(it));
+    scene.assert_disputed();
+    scene.checkpoint(2);
+    assert!(!scene.replica(2).comparisons.is_disputed);
+    lose_all_power(&mut scene.world);
+    scene.zero_the_checkpoint_with(2, commit);
+    scene.mend_and_lose_power(2);
+    scene.restart_all();
+    scene.world.run_for(20 * SECOND);
+    scene.assert_unavailable(commit);
+}
+
+/// The wrong one comes to lead, and the third is gone. Then the right one stays away until it is due to be rebuilt elsewhere too.
 #[test]
 fn a_dispute_does_not_end_because_the_right_replica_is_rebuilt_elsewhere() {
     let mut scene = Scene::with(Setup::new(5, 1, 3));
@@ -251,11 +375,140 @@ fn a_dispute_does_not_end_because_the_right_replica_is_rebuilt_elsewhere() {
     for node in [0, 2] {
         scene.world.kill(Peer::Node(node), Death::Killed);
         scene.world.run_for(10 * SECOND);
-        assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
+        scene.assert_unavailable(commit);
         scene.world.run_for(150 * SECOND);
     }
-    let read = scene.read_the_wrong_commit(commit);
-    holdfast_known::known_issue("rebuild-ends-dispute", "bytes that nobody wrote", || {
-        assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
-    });
+    scene.assert_unavailable(commit);
+    start_all(&mut scene.world, [0, 2]);
+    scene.world.run_for(20 * SECOND);
+    scene.assert_right(commit);
+}
+
+#[test]
+fn the_right_replica_of_a_pair_is_replaced_only_once_the_operator_has_ended_the_dispute() {
+    let (mut scene, commit) = Scene::with_a_pair_in_dispute();
+    // The root's lead stays at node 0, so that node 1's reports cross the network.
+    scene.world.intercept(|it| raft_of(it, GroupId::Root).is_some_and(|raft| raft_kind(raft) == "take-over"));
+    let view = scene.world.view().unwrap().clone();
+    scene.world.order_resize(&view, 0, &[0]);
+    scene.world.run_for(30 * SECOND);
+    scene.assert_unavailable(commit);
+    assert_eq!(scene.replica(0).members.voters, [0, 1]);
+    // So the move takes none of the root's allowance of copies.
+    let names_the_heir = |it: &Envelope| {
+        let Message::ToRoot(RootRequest::Report(report)) = &it.message else { return false };
+        report.led.iter().any(|led| led.group == HOME && led.stalled == [2])
+    };
+    assert!(scene.world.run_until_sent(SECOND, names_the_heir).is_some(), "{}", scene.world.describe());
+    scene.world.stop_intercepting();
+
+    scene.empty(1);
+    scene.world.run_for(15 * SECOND);
+    scene.assert_right(commit);
+    assert_eq!(scene.replica(1).members.voters, [1, 2]);
+}
+
+/// The others are the wrong replica and its copy. They trim their logs while the right one is down.
+#[test]
+fn the_right_replica_takes_no_copy_in_a_dispute() {
+    let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+    let commit = scene.commits.len() - 2;
+    scene.assert_disputed();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.world.run_for(10 * SECOND);
+    (0..2).for_each(|node| scene.checkpoint(node));
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    scene.world.run_for(20 * SECOND);
+    scene.assert_unavailable(commit);
+    scene.salvage_from(2);
+    scene.assert_right(commit);
+}
+
+/// The one that elects it has been emptied since, and has heard of no suspect. So only its own doubt stops it.
+#[test]
+fn a_replica_that_has_missed_the_end_of_a_dispute_doubts_itself_though_nobody_suspects_it() {
+    for restarts in [false, true] {
+        let mut scene = Scene::with_many_pages(Setup::new(3, 1, 3));
+        scene.world.pause(Peer::Node(2));
+        scene.commit_wrongly_at(&[1]);
+        let commit = scene.commits.len() - 1;
+        assert!(scene.world.run_until(40 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
+        scene.world.run_for(100 * MILLI);
+        let links = scene.world.isolate(&[Peer::Node(1)]);
+        scene.world.resume(Peer::Node(2));
+        assert!(scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
+        scene.world.run_for(3 * SECOND);
+
+        scene.world.intercept(|it| match compare_of(it) {
+            Some(CompareMessage::Answer { .. }) => it.from == Peer::Node(1),
+            Some(CompareMessage::Ask { .. }) => it.to == Peer::Node(2),
+            _ => it.from == Peer::Node(2) && is_raft(it, "ask-pre-vote"),
+        });
+        scene.world.mend(&links);
+        scene.world.run_for(3 * SECOND);
+        if restarts {
+            scene.world.kill(Peer::Node(1), Death::PowerLoss);
+            scene.world.start(1);
+            scene.world.run_for(3 * SECOND);
+        }
+        scene.empty(2);
+        assert!(!scene.replica(1).comparisons.is_disputed);
+        scene.world.pause(Peer::Node(0));
+        let is_elected =
+            |world: &World| matches!(replica_of(world, 1).standing, Standing::Elected | Standing::Leading);
+        assert!(scene.world.run_until(5 * SECOND, is_elected), "{}", scene.world.describe());
+        scene.assert_unavailable(commit);
+    }
+}
+
+impl Scene {
+    /// Node 2 restarts, and only the root's leader applies its registration. It tells the nodes, and is then outvoted.
+    fn with_views_from_a_wrong_root() -> Scene {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        let world = &mut scene.world;
+        world.dismiss_oracle();
+        world.tolerate_differences();
+        world.kill(Peer::Node(2), Death::Killed);
+        world.start(2);
+        let process = world.node(2).unwrap().process().0.to_le_bytes();
+        for _ in 0..1000 {
+            world.intercept(|it| raft_of(it, GroupId::Root).is_some_and(|raft| !raft.entries.is_empty()));
+            world.run_for(MILLI);
+            for mut envelope in world.stop_intercepting() {
+                let Message::Replica(message) = &mut envelope.message else { unreachable!() };
+                let ReplicaBody::Raft(raft) = &mut message.body else { unreachable!() };
+                for entry in raft.entries.iter_mut().filter(|entry| !entry.reconfigures) {
+                    let mut commands = entry.commands().to_vec();
+                    if let Some(at) = commands.windows(8).position(|bytes| bytes == process) {
+                        // The version of the registration that this one is to follow.
+                        commands[at + 9] ^= 1;
+                        entry.data = Entry::seal(&commands);
+                    }
+                }
+                world.deliver(&envelope);
+            }
+        }
+        assert!(world.node(2).unwrap().registered_at().is_some());
+        world.run_for(10 * SECOND);
+        assert_eq!(scene.outvoted(), [1, 0, 0]);
+        scene
+    }
+}
+
+#[test]
+fn a_home_admits_a_restarted_member_after_a_wrong_replica_of_the_root_has_led() {
+    let mut scene = Scene::with_views_from_a_wrong_root();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.world.start(2);
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_node_that_only_a_wrong_replica_of_the_root_has_registered_registers_again() {
+    let mut scene = Scene::with_views_from_a_wrong_root();
+    let process = scene.world.node(2).unwrap().process();
+    assert_eq!(scene.world.view().unwrap().processes[&2].process, process);
+    scene.assert_all_served();
 }
