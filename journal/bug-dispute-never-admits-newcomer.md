@@ -23,5 +23,6 @@ The root was mended, but the nodes' copies were not, since a node is sent only t
 The node does not write this down. If it dies in the moment before the root has heard, the wrong copies stay until their nodes restart.
 
 **Test.** In `disks::suspects`: `a_home_admits_a_restarted_member_after_a_wrong_replica_of_the_root_has_led` and `a_node_that_only_a_wrong_replica_of_the_root_has_registered_registers_again`.
+On real processes the script held in 6 runs of 6, where it had failed in 2 of 4.
 
 **Cost.** Wire version 38 has one more request, and the root's log one more command. Each time that a replica of the root is outvoted, everybody is sent the whole view once.
