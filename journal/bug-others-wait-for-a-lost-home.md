@@ -9,7 +9,7 @@
 **Cause.** Consecutive runs of 64 KiB lie on different homes, and the heap's books for a run lie with it. The search for a gap read the books of every home. A name lives at the one home that its hash picks.
 
 **Fix, as far as it goes.** The search counts the runs of a home that does not answer as full, and the block queues at another home's turnstile. Taking a place reads and validates the same books as ever, so this only chooses where.
-If it finds no room it waits for the lost home, and never says that the space is full without it. The books are laid out as before. With one home of twelve lost, blocks of up to 704 KiB go on, [unless another allocation is in doubt](bug-alloc-waits-behind-doubt.md).
+If it finds no room it waits for the lost home, and never says that the space is full without it. The books are laid out as before. With one home of twelve lost, blocks of up to 704 KiB go on, [also past an allocation in doubt](bug-alloc-waits-behind-doubt.md).
 
 **Why the rest is open.** A longer block has a run at the lost home wherever it lies. That run's small blocks are recorded only there, so it cannot be shown to be free, nor be zeroed or used.
 A name could be kept at every home, but then setting one would need them all. A try of over an eighth of a home's share of the disk also [waits](../docs/internals/room.md#limits) while tries in doubt hold that share, since their room cannot be given twice.

@@ -5,6 +5,7 @@
 //! allocations but cannot miss a gap, so "no space" is always true.
 //!
 //! While a home does not answer, a block goes between its runs if it fits there. A longer one has pages at that home, and waits for it.
+//! A try that is in doubt there keeps its locks on a district's books, so the block also goes past a district that keeps it waiting.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -42,6 +43,8 @@ pub(crate) struct Heap {
     turn: AtomicU64,
     /// How many districts, beyond that of the lowest gap, large blocks choose among.
     crowding: AtomicU64,
+    /// While a home is lost, large blocks begin their search here. The district below seemed locked by a try in doubt.
+    past_doubt: AtomicU64,
     /// Only for an executor.
     workshop: Option<Mutex<Workshop>>,
 }
@@ -63,6 +66,7 @@ impl Heap {
             stripes,
             turn: AtomicU64::new(chance::rng().random::<u32>().into()),
             crowding: 0.into(),
+            past_doubt: 0.into(),
             workshop,
         })
     }
@@ -99,6 +103,16 @@ impl Heap {
         let district = self.books.district_bytes();
         let skipped = chance::rng().random_range(0..=self.crowding.load(Ordering::Relaxed));
         (skipped > 0 && len <= district / 4).then_some((lowest / district + skipped) * district)
+    }
+
+    /// Likewise, while a home is lost.
+    fn away_from_doubt(&self, lowest: u64, memory: &impl Memory) -> Option<u64> {
+        let from = self.past_doubt.load(Ordering::Relaxed);
+        if from > 0 && !survey::is_a_home_lost(self.books, memory) {
+            self.past_doubt.store(0, Ordering::Relaxed);
+            return None;
+        }
+        (from > lowest).then_some(from)
     }
 
     /// Whether a gap that a peek found was still free when its turn came.
@@ -342,6 +356,9 @@ impl Allocator {
         let books = self.books();
         let align = alignment(len);
         let mut gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
+        if let Some(from) = gap.and_then(|lowest| self.heap.away_from_doubt(lowest, memory)) {
+            gap = survey::find_gap(books, memory, Sight::Peek, len, align, from).await?.or(gap);
+        }
         if let (Some(lowest), 0) = (gap, self.gaps_from)
             && let Some(from) = self.heap.away_from_crowd(lowest, len)
         {
@@ -349,7 +366,7 @@ impl Allocator {
         }
         for tried in 0..MAX_GAPS_TRIED {
             let Some(start) = gap else { break };
-            take_turn(books, memory, start).await?;
+            let start = self.take_turn_past_doubt(memory, start, len).await?;
             self.gaps_from = start + len;
             let taken = self.alloc_at(memory, start, len).await?;
             if tried == 0 {
@@ -368,13 +385,49 @@ impl Allocator {
         self.gaps_from = self.gaps_from.max(start + len);
         Ok(Some(start))
     }
+
+    /// Takes its turn for the gap at `start`, or for one in a later district if that one's books are in doubt. Returns which.
+    async fn take_turn_past_doubt(&self, memory: &mut impl Memory, mut start: u64, len: u64) -> Result<u64> {
+        let books = self.books();
+        loop {
+            if !seems_in_doubt(books, memory, turnstile(books, memory, start).as_slice()).await? {
+                take_turn(books, memory, start).await?;
+                if !seems_in_doubt(books, memory, &Block::new(books, start..start + len).evidence()).await? {
+                    return Ok(start);
+                }
+            }
+            let from = (start + 1).next_multiple_of(books.district_bytes());
+            let Some(further) =
+                survey::find_gap(books, memory, Sight::Peek, len, alignment(len), from).await?
+            else {
+                return take_turn(books, memory, start).await.map(|()| start);
+            };
+            self.heap.past_doubt.store(from, Ordering::Relaxed);
+            start = further;
+        }
+    }
+}
+
+/// Fetches the ranges, unless that takes long. If so, and some home is lost, a try that is in doubt there may have locked them.
+async fn seems_in_doubt(books: Books, memory: &mut impl Memory, ranges: &[Bytes]) -> Result<bool> {
+    if memory.prefetch_briefly(ranges).await? {
+        return Ok(false);
+    }
+    // A home that hangs is noticed only by asking it.
+    let firsts: Vec<Bytes> = (0..books.stripes).map(|run| run * RUN_BYTES..run * RUN_BYTES + 1).collect();
+    memory.peek(&firsts).await;
+    Ok(survey::is_a_home_lost(books, memory))
 }
 
 /// Searches made at once find the same gap. Queueing at one line costs them far less than losing to each other.
 async fn take_turn(books: Books, memory: &mut impl Memory, offset: u64) -> Result<()> {
-    // Neighbouring districts have their turnstiles at different homes.
-    let mut turnstiles = (0..books.stripes).map(|nth| books.turnstile(offset + nth * books.district_bytes()));
-    let Some(turnstile) = turnstiles.find(|it| memory.is_reachable(it.start)) else { return Ok(()) };
+    let Some(turnstile) = turnstile(books, memory, offset) else { return Ok(()) };
     memory.read(std::slice::from_ref(&turnstile)).await?;
     memory.write(turnstile.start, &[0])
+}
+
+/// Neighbouring districts have their turnstiles at different homes, so one stands in for another whose home is lost.
+fn turnstile(books: Books, memory: &impl Memory, offset: u64) -> Option<Bytes> {
+    let mut turnstiles = (0..books.stripes).map(|nth| books.turnstile(offset + nth * books.district_bytes()));
+    turnstiles.find(|it| memory.is_reachable(it.start))
 }

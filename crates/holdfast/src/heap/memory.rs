@@ -23,6 +23,11 @@ pub(crate) trait Memory {
     /// Zeroes whole pages at no cost per byte.
     fn zero(&mut self, pages: Bytes) -> Result<()>;
 
+    /// Like `prefetch`, but gives up and says so if that takes long. Memory that never waits need do nothing.
+    async fn prefetch_briefly(&mut self, _ranges: &[Bytes]) -> Result<bool> {
+        Ok(true)
+    }
+
     /// A hint: false if the home of this byte has stopped answering. It does not wait.
     fn is_reachable(&self, _offset: u64) -> bool {
         true

@@ -131,6 +131,11 @@ impl<'a> Survey<'a> {
     }
 }
 
+/// Whether some home is known not to answer.
+pub(super) fn is_a_home_lost(books: Books, memory: &impl Memory) -> bool {
+    !Detour::needed(books, memory).is_empty()
+}
+
 /// The lowest place at or after `from` with room for `len` bytes. A place whose homes all answer comes before any other.
 pub(super) async fn find_gap(
     books: Books,

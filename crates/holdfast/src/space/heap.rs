@@ -322,6 +322,13 @@ impl Memory for AsyncSection {
         self.attempt.reach(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
+    async fn prefetch_briefly(&mut self, ranges: &[Bytes]) -> Result<bool> {
+        if self.in_executor.is_some() {
+            return Memory::prefetch(self, ranges).await.map(|()| true);
+        }
+        self.attempt.prefetch_briefly(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
+    }
+
     fn is_reachable(&self, offset: u64) -> bool {
         self.attempt.is_reachable(offset)
     }

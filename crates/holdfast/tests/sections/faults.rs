@@ -147,32 +147,48 @@ fn a_large_block_is_allocated_while_a_home_is_lost() {
     holdfast_known::known_issue("others-wait-for-a-lost-home", "Unavailable", || _ = allocated.unwrap());
 }
 
+/// The try in doubt allocates a block, which locks its district's turnstile. Or it frees one, which locks only the books.
 #[test]
 fn a_block_that_fits_goes_round_an_allocation_in_doubt() {
     const LEN: usize = 2 * STRIPE as usize;
-    let mut cluster = Cluster::start_with(4, 4, |layout| layout.replicas = 1);
-    let [doubter, other] = [attach(&cluster), attach(&cluster)];
-    let leader = cluster.leader_of(3);
-    // A commit is sent only if its homes were heard a moment ago. If this thread was held up, nothing is in doubt yet.
-    let is_in_doubt = (0..10).any(|_| {
-        doubter.set_timeout(Duration::from_secs(60));
-        let mut section = doubter.begin().unwrap();
-        section.alloc(LEN, Addr::NULL).unwrap();
-        section.write(account(3), &[1]).unwrap();
-        doubter.set_timeout(Duration::from_secs(3));
-        cluster.pause(leader);
-        match section.commit() {
-            Err(Error::Unknown) => return true,
-            Err(Error::Unavailable(_)) => cluster.resume(leader),
-            other => panic!("{other:?}"),
+    for frees in [false, true] {
+        let mut cluster = Cluster::start_with(4, 4, |layout| layout.replicas = 1);
+        let [doubter, other] = [attach(&cluster), attach(&cluster)];
+        let leader = cluster.leader_of(3);
+        let mut blocks = Vec::new();
+        let first = frees.then(|| doubter.run(|section| section.alloc(LEN, Addr::NULL)).unwrap());
+        let mut in_doubt = None;
+        // A commit is sent only if its homes were heard a moment ago. If this thread was held up, nothing is in doubt yet.
+        for _ in 0..10 {
+            doubter.set_timeout(Duration::from_secs(60));
+            let mut section = doubter.begin().unwrap();
+            let block = match first {
+                Some(block) => section.free(block).map(|_| block),
+                None => section.alloc(LEN, Addr::NULL),
+            };
+            section.write(account(3), &[1]).unwrap();
+            let id = section.id();
+            doubter.set_timeout(Duration::from_secs(3));
+            cluster.pause(leader);
+            match section.commit() {
+                Err(Error::Unknown) => {
+                    in_doubt = Some((id, block.unwrap()));
+                    break;
+                }
+                Err(Error::Unavailable(_)) => cluster.resume(leader),
+                other => panic!("{other:?}"),
+            }
         }
-        false
-    });
-    assert!(is_in_doubt, "no commit was sent");
-    cluster.kill(leader);
-    other.set_timeout(Duration::from_secs(10));
-    let allocated = other.run(|section| section.alloc(LEN, Addr::NULL));
-    holdfast_known::known_issue("alloc-waits-behind-doubt", "Unavailable", || _ = allocated.unwrap());
+        let (id, block) = in_doubt.expect("no commit was sent");
+        cluster.kill(leader);
+        other.set_timeout(Duration::from_secs(60));
+        blocks.extend([LEN; 5].map(|len| other.run(|section| section.alloc(len, Addr::NULL)).unwrap()));
+        cluster.start_node(leader);
+        blocks.extend((other.outcome(id).unwrap() != frees).then_some(block));
+        blocks.sort();
+        let listed = other.run_read_only(|section| section.allocations()).unwrap();
+        assert_eq!(listed.iter().map(|it| it.addr).collect::<Vec<_>>(), blocks);
+    }
 }
 
 /// Each step of these once had the whole timeout, and an allocation takes one or two at every home.

@@ -34,6 +34,17 @@ impl<P: Port> Try<P> {
         Ok(false)
     }
 
+    /// Like [`Try::prefetch`], but false if the bytes have not come after a few failovers' time, for whatever reason.
+    pub async fn prefetch_briefly(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
+        self.begin_call()?;
+        self.this.chosen_deadline = Some(self.deadline().min(self.port.now() + self.first_timeout()));
+        match self.fetch_ranges(ranges, self.this.lines.steps > 0).await {
+            Ok(()) => Ok(true),
+            Err(Failure::Unavailable(_) | Failure::Overloaded) => Ok(false),
+            Err(failure) => Err(self.fail(failure)),
+        }
+    }
+
     /// The newest bytes of the ranges, one after another, as a hint: they need not agree with each other or with the
     /// try, and nothing is validated. None if a home is not answering.
     pub async fn peek(&mut self, ranges: &[(u64, usize)]) -> Option<Vec<u8>> {
