@@ -2,7 +2,7 @@
 
 **Fixed where the pass knows the type ([local-pointer](bug-local-pointer.md)). Open for the rest.**
 
-**How it shows.** A pointer to the process's own memory is saved, and the next process crashes on it or reads nonsense. That is still so if it is written by `hf_write`, in a struct through `holdfast::Ptr`, or by a block as a number, in a union, or by `memcpy` or `std::copy`.
+**How it shows.** A pointer to the process's own memory is saved, and the next process crashes on it or reads nonsense. That is still so if it is written by `hf_write`, in a struct through `holdfast::Ptr`, or by a block as a number, in a union, by `memcpy`, or in a `std::copy` so short that the compiler makes a store of numbers of it.
 A block is refused even then if the pointer leads into memory that its try has allocated and kept.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A20.
@@ -13,4 +13,14 @@ A block is refused even then if the pointer leads into memory that its try has a
 That was built and tried: each aligned word that is written to the space was taken for a pointer. It caught the open test, and `std::copy` of pointers, which becomes a `memmove`. It also refused a struct with a short name in a `char[64]`, whose unused bytes came from the stack.
 In Rust, `Plain` keeps pointers out.
 
+Two places know the type, and each was tried:
+
+- *`std::copy` and its kin, in a block.* That is fixed. The pass marks their `memmove` with the element's pointers before anything is optimised. The program's own `memcpy` is left alone, since a header may be followed by any bytes.
+- *A struct through `Ptr`.* C++ cannot list members, but an aggregate can be made from values that turn into any type, and those that become pointers can leave a mark. That was built, and run on some forty kinds of struct.
+  It finds plain members, also in arrays and bases. It sees nothing in a class with constructors, nor in any struct that has a `std::optional`. And under GCC it takes an anonymous union for its first member, so it would refuse the numbers
+  or stale bytes of a right program. So it was not kept. Refusing such structs when they are compiled would also stop those whose pointers lead into the space.
+
 **Test.** `a_local_pointer_that_is_copied_as_bytes_is_not_saved`, which is expected to fail.
+For `std::copy`: `a_pointer_to_the_processs_own_memory_is_not_saved`, in its cases `one_in_an_array_that_is_copied` and `numbers_that_are_copied_are_not_taken_for_pointers`.
+
+**Cost.** Such a copy into the space looks at each pointer, as an assignment does.

@@ -9,6 +9,7 @@ With `vm.overcommit_memory=2`, each such mirror counts in full against the machi
 
 **Cause.** The whole mirror is writable.
 
-**Tried.** Nothing yet. Opening only the pages that are touched would take up to two mappings for each, and a process gets about 65,000.
+**Tried.** Nothing was built. Opening only the pages that are touched would take up to two mappings for each, and a process gets about 65,000. So a wide section would still have to open all.
+And each `->` to a new page would be a system call that can fail, also in a destructor, which is how [an earlier fix](bug-ptr-part-retry.md) ended processes.
 
 **Test.** `an_open_section_counts_only_for_what_it_touches`, which is expected to fail.

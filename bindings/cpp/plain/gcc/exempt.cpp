@@ -180,6 +180,7 @@ void exempt_functions() {
     if (is_marked_pure(node->decl)) keep_from_folding(node->decl);
     if (flag_generate_lto) pin_pure_calls(node);
     examine_static_initialisers(node);
+    mark_copies_of_pointers(node);
   }
 }
 

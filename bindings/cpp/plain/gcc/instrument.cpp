@@ -51,11 +51,25 @@ tree new_temporary(tree type) {
   return temporary;
 }
 
+constexpr char pointers_attribute[] = "holdfast pointers";
+
 using PointerRows = std::vector<holdfast_plain_pointer_row>;
 
-// Where a type is sure to have pointers. A union is not, and of arrays within arrays only so many are listed.
-PointerRows pointers_in(tree type) {
+PointerRows pointers_in(tree type);
+
+// Of arrays within arrays only so many are listed.
+PointerRows pointers_in_array(tree element, std::size_t count) {
   constexpr std::size_t most_rows = 256;
+  const std::size_t stride = int_size_in_bytes(element);
+  PointerRows rows;
+  for (const auto &row : pointers_in(element)) {
+    for (std::size_t nth = 0; nth < row.count && rows.size() < most_rows; ++nth) rows.push_back({row.offset + nth * row.stride, stride, count});
+  }
+  return rows;
+}
+
+// Where a type is sure to have pointers. A union is not.
+PointerRows pointers_in(tree type) {
   if (POINTER_TYPE_P(type)) return {{0, 0, 1}};
   PointerRows rows;
   if (TREE_CODE(type) == RECORD_TYPE) {
@@ -64,10 +78,7 @@ PointerRows pointers_in(tree type) {
       for (const auto &row : pointers_in(TREE_TYPE(field))) rows.push_back({row.offset + int_byte_position(field), row.stride, row.count});
     }
   } else if (TREE_CODE(type) == ARRAY_TYPE && int_size_in_bytes(type) > 0 && int_size_in_bytes(TREE_TYPE(type)) > 0) {
-    const std::size_t stride = int_size_in_bytes(TREE_TYPE(type)), count = int_size_in_bytes(type) / stride;
-    for (const auto &row : pointers_in(TREE_TYPE(type))) {
-      for (std::size_t nth = 0; nth < row.count && rows.size() < most_rows; ++nth) rows.push_back({row.offset + nth * row.stride, stride, count});
-    }
+    return pointers_in_array(TREE_TYPE(type), int_size_in_bytes(type) / int_size_in_bytes(TREE_TYPE(type)));
   }
   return rows;
 }
@@ -524,9 +535,28 @@ void redirect(gcall *call) {
   look_up_callee(call, callee);
 }
 
+// Returns whether it had the mark of `mark_copies_of_pointers`, and is gone.
+bool visit_copy_of_pointers(gcall *call) {
+  if (!gimple_call_builtin_p(call, BUILT_IN_MEMMOVE) && !gimple_call_builtin_p(call, BUILT_IN_MEMCPY)) return false;
+  const tree mark = lookup_attribute(pointers_attribute, TYPE_ATTRIBUTES(gimple_call_fntype(call)));
+  if (!mark || stmt_ends_bb_p(call)) return false;
+  const tree rows = TREE_VALUE(TREE_VALUE(mark)), to = gimple_call_arg(call, 0);
+  const tree table = build_string_literal(TREE_STRING_LENGTH(rows), TREE_STRING_POINTER(rows));
+  const tree row_count = size_constant(TREE_STRING_LENGTH(rows) / sizeof(holdfast_plain_pointer_row));
+  Builder builder(call);
+  builder.call("copy_pointers", void_type_node, {to, gimple_call_arg(call, 1), gimple_call_arg(call, 2), table, row_count});
+  if (const tree result = gimple_call_lhs(call)) {
+    gimple_call_set_lhs(call, NULL_TREE);
+    builder.add(gimple_build_assign(result, to));
+  }
+  builder.remove();
+  return true;
+}
+
 void visit_call(gcall *call) {
   // From -ftrivial-auto-var-init. It fills a variable of the twin's own, perhaps through a pointer.
   if (gimple_call_internal_p(call, IFN_DEFERRED_INIT)) return;
+  if (visit_copy_of_pointers(call)) return;
   localise_arguments(call);
   localise_result(call);
   redirect(call);
@@ -648,6 +678,34 @@ void instrument(function *twin) {
     maybe_remove_unreachable_handlers();
   }
   cgraph_edge::rebuild_edges();
+}
+
+// `std::copy` and its kin hand their work to `memmove`. Only here is that sure to be of whole elements, and only now are the
+// types sure: the optimiser puts any pointer in the place of an equal one. So the call's own type takes the list of pointers along.
+void mark_copies_of_pointers(cgraph_node *function) {
+  const char *const file = DECL_SOURCE_FILE(function->decl);
+  if (!file || !endswith(file, "/bits/stl_algobase.h")) return;
+  for (const cgraph_edge *edge = function->callees; edge; edge = edge->next_callee) {
+    gcall *const call = edge->call_stmt;
+    if (!gimple_call_builtin_p(call, BUILT_IN_MEMMOVE) || !POINTER_TYPE_P(TREE_TYPE(gimple_call_arg(call, 0)))) continue;
+    const PointerRows rows = pointers_in_array(TREE_TYPE(TREE_TYPE(gimple_call_arg(call, 0))), SIZE_MAX);
+    if (rows.empty()) continue;
+    const tree table = build_string(rows.size() * sizeof rows[0], reinterpret_cast<const char *>(rows.data()));
+    TREE_TYPE(table) = build_array_type_nelts(char_type_node, TREE_STRING_LENGTH(table));
+    const tree type = build_variant_type_copy(gimple_call_fntype(call));
+    TYPE_ATTRIBUTES(type) = tree_cons(get_identifier(pointers_attribute), build_tree_list(NULL_TREE, table), TYPE_ATTRIBUTES(type));
+    gimple_call_set_fntype(call, type);
+
+    // GCC folds functions that differ only in such a type. So each list also leaves a statement that does nothing.
+    const tree digest = size_constant(iterative_hash(rows.data(), TREE_STRING_LENGTH(table), 0));
+    vec<tree, va_gc> *inputs = nullptr;
+    vec_safe_push(inputs, build_tree_list(build_tree_list(NULL_TREE, build_string(2, "X")), digest));
+    gasm *const difference = gimple_build_asm_vec("", inputs, nullptr, nullptr, nullptr);
+    gimple_asm_set_volatile(difference, true);
+    push_cfun(function->get_fun());
+    Builder(call).add(difference);
+    pop_cfun();
+  }
 }
 
 }  // namespace holdfast::pass

@@ -101,5 +101,7 @@ void write_twin_table();
 
 void register_gc_roots(const char *plugin);
 void instrument(function *twin);
+// Call before any optimisation.
+void mark_copies_of_pointers(cgraph_node *function);
 
 }  // namespace holdfast::pass

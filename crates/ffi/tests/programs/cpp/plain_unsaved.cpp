@@ -1,4 +1,5 @@
 // What a block cannot get right. Each is refused by an exception that names the cause, and nothing is saved.
+#include <algorithm>
 #include <array>
 #include <holdfast/plain.hpp>
 #include <vector>
@@ -131,6 +132,49 @@ static void one_in_a_class_with_padding_at_its_end() {
   atomically([&] { holder->padded = padded_with(holder); });
 }
 
+// The compiler must not know it, or a short copy becomes a store of numbers.
+std::size_t three = 3;
+template <class T>
+__attribute__((noipa)) static void copy_three(const T *from, T *to) { std::copy(from, from + three, to); }
+
+static void one_in_an_array_that_is_copied() {
+  Link *const links = *in_space<Link[3]>();
+  long **const pointers = *in_space<long *[3]>();
+  Wide *const wides = *in_space<Wide[3]>();
+  const std::vector<Link> older_links{{links}, {nullptr}, {&global}};
+  const std::vector<long *> older_pointers{nullptr, nullptr, &global};
+  std::vector<Wide> older_wides(3);
+  older_wides[2].rows[4].links[2].to = &global;
+  const auto refuses = [](auto body) { return is_refused("its process's own memory", [&] { atomically(body); }); };
+  CHECK(refuses([&] { copy_three(older_links.data(), links); }));
+  CHECK(refuses([&] { copy_three(older_pointers.data(), pointers); }));
+  CHECK(refuses([&] { copy_three(older_wides.data(), wides); }));
+  CHECK(refuses([&] { std::copy(older_pointers.begin(), older_pointers.end(), pointers); }));
+  CHECK(refuses([&] { std::copy_backward(older_links.begin(), older_links.end(), links + 3); }));
+  CHECK(peek(at(links)) == 0 && peek(at(pointers + 2)) == 0);
+  atomically([&] { std::copy_n(older_links.data(), three - 1, links); });
+  CHECK(peek(at(links)) == static_cast<std::int64_t>(at(links)));
+}
+
+// The first two have the same code, which the optimiser may fold. In the third it may forget the casts.
+__attribute__((noinline)) static void copy_links(const Link *from, const Link *end, Link *to) { std::copy(from, end, to); }
+__attribute__((noinline)) static void copy_numbers(const long *from, const long *end, long *to) { std::copy(from, end, to); }
+__attribute__((noipa)) static void copy_with_payload(const Link *from, Link *to, std::size_t len) {
+  std::copy_n(reinterpret_cast<const char *>(from), len, reinterpret_cast<char *>(to));
+}
+
+static void numbers_that_are_copied_are_not_taken_for_pointers() {
+  Link *const links = *in_space<Link[3]>();
+  long *const numbers = *in_space<long[3]>();
+  const std::vector<Link> older_links(three, {&global});
+  std::vector<long> older_numbers(three, at(&global));
+  older_numbers[0] = 0;
+  CHECK(is_refused("own memory", [&] { atomically([&] { copy_links(older_links.data(), older_links.data() + three, links); }); }));
+  atomically([&] { copy_numbers(older_numbers.data(), older_numbers.data() + three, numbers); });
+  atomically([&] { copy_with_payload(reinterpret_cast<const Link *>(older_numbers.data()), links, three * sizeof(long)); });
+  CHECK(peek(at(numbers + 2)) == older_numbers[2] && peek(at(links + 2)) == older_numbers[2]);
+}
+
 static void what_leaves_no_such_pointer_is_saved() {
   Link *const link = in_space<Link>();
   long *const number = in_space<long>();
@@ -191,5 +235,6 @@ static void a_pure_function_reads_what_a_failed_try_wrote() {
 }
 
 MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
-     CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(what_leaves_no_such_pointer_is_saved),
+     CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(one_in_an_array_that_is_copied),
+     CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),
      CASE(one_in_a_class_with_padding_at_its_end))

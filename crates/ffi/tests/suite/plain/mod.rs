@@ -146,6 +146,8 @@ fn a_pointer_to_the_processs_own_memory_is_not_saved() {
         let binary = build(cluster, options, &program("cpp/plain_unsaved.cpp"));
         run(cluster, &binary, &["a_pointer_to_the_processs_own_memory"]);
         run(cluster, &binary, &["one_in_a_class_with_padding_at_its_end"]);
+        run(cluster, &binary, &["one_in_an_array_that_is_copied"]);
+        run(cluster, &binary, &["numbers_that_are_copied_are_not_taken_for_pointers"]);
         run(cluster, &binary, &["what_leaves_no_such_pointer_is_saved"]);
     });
 }
