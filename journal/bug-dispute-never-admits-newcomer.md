@@ -20,7 +20,7 @@ The root was mended, but the nodes' copies were not, since a node is sent only t
 
 **Fix.** A node whose replica of the root is outvoted tells the root. That logs a later version of the view, which every node and program then gets whole. A node that does not find its process there registers again.
 
-The node does not write this down. If it dies in the moment before the root has heard, the wrong copies stay until their nodes restart.
+The node does not write this down. If it dies in the moment before the root has heard, the [wrong copies stay](bug-wrong-views-stay.md) until their nodes restart.
 
 **Test.** In `disks::suspects`: `a_home_admits_a_restarted_member_after_a_wrong_replica_of_the_root_has_led` and `a_node_that_only_a_wrong_replica_of_the_root_has_registered_registers_again`.
 On real processes the script held in 6 runs of 6, where it had failed in 2 of 4.

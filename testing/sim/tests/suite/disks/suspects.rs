@@ -464,7 +464,7 @@ fn a_replica_that_has_missed_the_end_of_a_dispute_doubts_itself_though_nobody_su
 
 impl Scene {
     /// Node 2 restarts, and only the root's leader applies its registration. It tells the nodes, and is then outvoted.
-    fn with_views_from_a_wrong_root() -> Scene {
+    fn with_views_from_a_wrong_root(lost: fn(&Envelope) -> bool) -> Scene {
         let mut scene = Scene::new();
         scene.commit_to_all();
         let world = &mut scene.world;
@@ -491,6 +491,7 @@ impl Scene {
             }
         }
         assert!(world.node(2).unwrap().registered_at().is_some());
+        world.intercept(lost);
         world.run_for(10 * SECOND);
         assert_eq!(scene.outvoted(), [1, 0, 0]);
         scene
@@ -499,7 +500,7 @@ impl Scene {
 
 #[test]
 fn a_home_admits_a_restarted_member_after_a_wrong_replica_of_the_root_has_led() {
-    let mut scene = Scene::with_views_from_a_wrong_root();
+    let mut scene = Scene::with_views_from_a_wrong_root(|_| false);
     scene.world.kill(Peer::Node(2), Death::Killed);
     scene.world.start(2);
     scene.assert_all_served();
@@ -507,8 +508,29 @@ fn a_home_admits_a_restarted_member_after_a_wrong_replica_of_the_root_has_led() 
 
 #[test]
 fn a_node_that_only_a_wrong_replica_of_the_root_has_registered_registers_again() {
-    let mut scene = Scene::with_views_from_a_wrong_root();
+    let mut scene = Scene::with_views_from_a_wrong_root(|_| false);
     let process = scene.world.node(2).unwrap().process();
     assert_eq!(scene.world.view().unwrap().processes[&2].process, process);
     scene.assert_all_served();
+}
+
+/// Node 0 restarts before the root has heard from it, and node 1 keeps the lead.
+#[test]
+fn views_from_a_wrong_root_are_replaced_though_its_node_dies_at_once() {
+    let mut scene = Scene::with_views_from_a_wrong_root(|it| {
+        matches!(it.message, Message::ToRoot(RootRequest::RestateView { .. }))
+            || raft_of(it, GroupId::Root).is_some_and(|raft| raft_kind(raft) == "take-over")
+    });
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    scene.world.intercept(|it| is_raft(it, "take-over"));
+    scene.world.start(0);
+    scene.world.run_for(10 * SECOND);
+    assert_eq!(scene.world.leader(HOME), Some(1));
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.world.start(2);
+    scene.world.run_for(20 * SECOND);
+    let standing = scene.replica(2).standing;
+    holdfast_known::known_issue("wrong-views-stay", "not admitted", || {
+        assert_eq!(standing, Standing::Following, "not admitted");
+    });
 }
