@@ -80,5 +80,5 @@ neighbours, since a line of marks spans that much, and would break up the free s
 ## Roots
 
 A hash trie in each slot: a name lives on one home, a lookup is one round trip, and creating two names conflicts only if they want
-the same place. One vast sparse table would be simpler, but costs a page for each name and cannot be listed. A name that is set to
-null keeps its 512 bytes.
+the same place. One vast sparse table would be simpler, but costs a page for each name and cannot be listed. A name that is removed
+[leaves its 512 bytes to the next](bug-null-root-keeps-room.md) whose path leads there.

@@ -1,7 +1,7 @@
 //! Named roots: a hash trie in each slot, so a name lives on one home and no word is shared by all names.
 //!
-//! A name's hash picks a slot and a path. The name takes the first vacant place on its path and keeps it for
-//! good, so a lookup may stop at a vacant place. The eight places below a place make up one page.
+//! A name's hash picks a slot and a path. A new name takes the first place on its path that is vacant, or whose root has been removed.
+//! No place becomes vacant again, so a lookup may stop at a vacant place. The eight places below a place make up one page.
 
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
@@ -78,8 +78,27 @@ async fn find(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Result<Op
 
 pub(crate) async fn get(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Result<RootValue> {
     let Some((place, true)) = find(books, memory, name).await? else { return Ok(RootValue::default()) };
+    value_at(memory, place).await
+}
+
+async fn value_at(memory: &mut impl Memory, place: u64) -> Result<RootValue> {
     let value = place + NAME_BYTES..place + NAME_BYTES + VALUE_BYTES;
     Ok(RootValue::parse(&memory.read(&[value]).await?))
+}
+
+/// For a name that has no place. A removed root reads just like one that was never set, so it can give its place up.
+async fn removed_before(
+    books: &Books,
+    memory: &mut impl Memory,
+    name: &[u8],
+    vacant: u64,
+) -> Result<Option<u64>> {
+    for place in path(books, name).into_iter().take_while(|&place| place != vacant) {
+        if value_at(memory, place).await? == RootValue::default() {
+            return Ok(Some(place));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns false if every place on the name's path is taken, which needs many millions of names.
@@ -89,8 +108,9 @@ pub(crate) async fn set(
     name: &[u8],
     value: RootValue,
 ) -> Result<bool> {
-    let Some((place, known)) = find(books, memory, name).await? else { return Ok(false) };
+    let Some((mut place, known)) = find(books, memory, name).await? else { return Ok(false) };
     if !known {
+        place = removed_before(books, memory, name, place).await?.unwrap_or(place);
         memory.write(place, &[&[name.len() as u8], name].concat())?;
     }
     memory.write(place + NAME_BYTES, [value.addr, value.tag].map(u64::to_le_bytes).as_flattened())?;

@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use holdfast_wire::space::{MAX_SPACE_BYTES, RUN_BYTES};
 use rand::Rng;
 
-use super::{Cluster, MIB};
+use super::{Cluster, MIB, Try};
 use crate::block_on;
-use crate::heap::books::PAGE;
+use crate::heap::books::{Books, PAGE};
 use crate::heap::memory::Memory;
+use crate::heap::roots::{self, RootValue};
 
 #[test]
 fn a_small_block_takes_one_read_at_the_home_that_it_is_near() {
@@ -146,6 +147,49 @@ fn a_space_whose_last_room_is_at_a_home_that_is_down_is_not_called_full() {
     let mut attempt = cluster.begin(&process);
     let result = block_on(attempt.allocator.alloc(&mut attempt.memory, 10 * PAGE, None));
     assert!(matches!(result, Err(crate::Error::Unavailable(_))), "{result:?}");
+}
+
+fn set_root(cluster: &Cluster, attempt: &mut Try, name: &str, addr: u64) {
+    let value = RootValue { addr, tag: 0 };
+    assert!(block_on(roots::set(&cluster.books, &mut attempt.memory, name.as_bytes(), value)).unwrap());
+}
+
+#[test]
+fn names_that_are_removed_leave_their_room_to_others() {
+    let cluster = Cluster::new(MIB, 1);
+    let process = cluster.process();
+    for name in (0..5000).map(|nth| format!("job {nth}")) {
+        for addr in [1, 0] {
+            cluster.run(&process, |attempt| set_root(&cluster, attempt, &name, addr));
+        }
+    }
+    assert_eq!(cluster.store.borrow().pages.len() as u64, cluster.books.slots);
+}
+
+/// With one slot, some of the new names want the place of the old one.
+#[test]
+fn a_root_that_is_set_again_while_another_name_takes_its_place_is_not_lost() {
+    let mut conflicts = 0;
+    for (nth, first) in (0..64).flat_map(|nth| [(nth, 0), (nth, 1)]) {
+        let cluster = Cluster { books: Books::new(MIB, 1, 1), ..Cluster::new(MIB, 1) };
+        let process = cluster.process();
+        cluster.run(&process, |attempt| set_root(&cluster, attempt, "old", 0));
+        let roots = [(format!("new {nth}"), 1), ("old".to_owned(), 2)];
+        let tries = roots.each_ref().map(|(name, addr)| {
+            let mut attempt = cluster.begin(&process);
+            set_root(&cluster, &mut attempt, name, *addr);
+            attempt
+        });
+        assert!(tries[first].memory.commit());
+        if !tries[1 - first].memory.commit() {
+            conflicts += 1;
+            let (name, addr) = &roots[1 - first];
+            cluster.run(&process, |attempt| set_root(&cluster, attempt, name, *addr));
+        }
+        let listed = block_on(roots::list(&cluster.books, &mut cluster.begin(&process).memory)).unwrap();
+        assert_eq!(listed, roots.map(|(name, addr)| (name.into_bytes(), RootValue { addr, tag: 0 })));
+    }
+    assert!(conflicts > 0, "no name wanted that place");
 }
 
 /// In each round all the tries are open at once. Each allocates a block, and frees the oldest of everyone's.

@@ -146,4 +146,21 @@ proptest! {
         expected.retain(|_, value| (value.addr, value.tag) != (0, 0));
         prop_assert_eq!(block_on(roots::list(&books, &mut memory))?, expected.into_iter().collect::<Vec<_>>());
     }
+
+    /// Half of the sets remove their root, so names keep taking each other's places.
+    #[test]
+    fn so_they_do_while_names_come_and_go(sets in prop::collection::vec((0usize..800, 0u64..2), 0..3000)) {
+        let cluster = Cluster::new(MIB, 1);
+        let (books, mut memory) = (cluster.books, PlainTry::begin(&cluster.store));
+        let mut expected = BTreeMap::new();
+        for (number, addr) in sets {
+            let name = number.to_string().repeat(1 + number % 80).into_bytes();
+            let value = RootValue { addr, tag: 0 };
+            let before = expected.insert(name.clone(), value).unwrap_or_default();
+            prop_assert_eq!(block_on(roots::get(&books, &mut memory, &name))?, before);
+            prop_assert!(block_on(roots::set(&books, &mut memory, &name, value))?);
+        }
+        expected.retain(|_, value| value.addr != 0);
+        prop_assert_eq!(block_on(roots::list(&books, &mut memory))?, expected.into_iter().collect::<Vec<_>>());
+    }
 }
