@@ -12,4 +12,4 @@
 **Why it is not fixed.** A limit on the rate was not built. Until a handshake is over, a stranger looks like a member. So the limit would let a smaller flood keep out the nodes and programs that need a new link, which is worse than being slow.
 A firewall can tell them apart. A leader whose core is taken by another process is [load-causes-failover](bug-load-causes-failover.md).
 
-**Test.** None fails, since no promise was seen to break.
+**Test.** `a_strangers_first_message_is_not_answered_however_often_it_comes`, in the transport, repeats one first message 200 times and counts the signed answers. It is expected to fail. It shows the cause; the loss of rate depends on the machine.

@@ -33,4 +33,4 @@ and until the fence, 3 s, if its program is paused or cut off. Those were 0.4 s 
 
 ## What is left
 Where the link's queue overflows, the transport takes the lost packets for a bad link. It opens [hedged connections](lost-packets.md), which carry copies, and it may replace a connection that the others have starved for 0.8 s.
-So a read can take twice what the link needs. No fix was tried: both cure faults that are more common. The simulator's links lose nothing, and on real ones it shows only now and then, so it has no test.
+So a read can take twice what the link needs. No fix was tried: both cure faults that are more common. It can have no deterministic test. The simulator has neither TCP nor the transport, where the cause lies. On a real link it depends on which packets the kernel's queue drops, and it showed in one read of four.

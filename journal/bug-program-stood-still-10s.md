@@ -8,6 +8,6 @@
 
 **Fix.** A read counts only if it leaves no message unfinished, or once 4 KiB have gathered. Otherwise the dialler finds the link mute, and dials around it.
 
-**Test.** `so_is_one_that_crawls_either_way` in the transport.
+**Test.** `so_is_one_that_crawls_either_way` in the transport. The run itself can have none: without its logs there is no other cause to stage.
 
 **Cost.** On a path that gives one link under 5 KB/s, a message that takes over 0.8 s never arrives, since its link is replaced each time. A link that brings whole small messages, however late, is still kept.

@@ -8,6 +8,6 @@
 
 **Fix.** Each page that arrives first empties one that is waiting for that. Where a reader still needs its bytes, they go to the old versions, as for a write.
 
-**Test.** `slots_that_come_and_go_do_not_pile_up_while_a_log_is_applied` and `a_slot_that_takes_the_room_of_freed_pages_leaves_readers_their_bytes`, in the home's `state.rs`.
+**Test.** `slots_that_come_and_go_do_not_pile_up_while_a_log_is_applied` and `a_slot_that_takes_the_room_of_freed_pages_leaves_readers_their_bytes`, in the home's `state.rs`. At a leader, `a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers`.
 
 **Cost.** None that shows: a chore is done earlier.

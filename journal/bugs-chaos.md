@@ -64,7 +64,8 @@ a short run would notice.
 - The check of fences could not fail. A try that slept through a 10 s pause lost anyway: what it had read was overwritten, or another
   process had asked for its outcome and so closed it. One thread now reads only what nobody writes, and keeps its id to itself until it wakes.
 - The last bug is missed, we think, because constant reads keep every home's clock near the newest stamp. That kind is left to the
-  simulator and its `trap_06`.
+  simulator and its `trap_06`, and on real nodes to `rules::a_reader_sees_no_write_without_an_earlier_one_at_another_home`. That keeps its cluster quiet, and caught the
+  planted bug in three runs of three. Chaos would need a phase without load. Its miss can have no test that is expected to fail, since the real nodes are built without planted bugs.
 - Every register was at first on a page that changed constantly, so caches held next to nothing. The quiet registers were added for that.
 
 ## From the last check

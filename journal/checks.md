@@ -288,7 +288,7 @@ From the diffs; what was restored was also run. The testbed, the checker, `holdf
 
 | test | change and why | verdict |
 |---|---|---|
-| `room::a_section_over_all_homes_gets_its_turn_*` | Any failure of the section had failed the test. It now ends in `HF_UNKNOWN`, which counts as the known issue | **Weakened, and not restored:** the old demand fails. The README and [the bug's file](bug-large-try-loses-on-full-disk.md) say so. A cure needs leaders to know their followers' room in the log, and was not tried |
+| `room::a_section_over_all_homes_gets_its_turn_*` | Any failure of the section had failed the test. It now ends in `HF_UNKNOWN`, which counts as the known issue | **Weakened, and not restored:** the old demand fails. The README and [the bug's file](bug-large-try-loses-on-full-disk.md) say so. A cure needs leaders to know their followers' room in the log, and was not tried. `nor_is_it_left_in_doubt_there` now holds the old demand, and is expected to fail |
 | storms: a spoiled node keeps its marker beside a first node that has not heard of its removal | They no longer stop spoiling disks in that state | Stricter there, but **weakened** elsewhere: the marker also stayed if that first node was merely away, or was the first of two old disks. Restored: it stays only beside one that was spoiled earlier |
 | `copies::assert_apart` | 3.25 s for 1 s, since a fence now has a notice | Right for the two tests that need a fence, and a recorded cost. **Weakened** for `copies_of_a_fenced_or_joining_program_*`, which needs none. It has its 1 s again |
 | `fences::a_live_programs_prepare_is_refused_*` | Commits every 163 ms for every 245, so that four still send a prepare. Only the fenced epoch's prepares count | The second is right. The first **dropped the old moments**, which are back beside the new. They need three prepares, not four: a program without beats now stops after 0.75 s, a recorded cost |
@@ -345,7 +345,7 @@ Otherwise it is outvoted before it can be elected. The limits and the assertions
 |---|---|---|
 | `copies_that_cannot_be_one_are_refused` | became `a_part_and_then_its_whole_are_one_object`: the same programs must now save the right values | as strict |
 | `the_c_functions_see_a_write_through_a_kept_reference` | no longer expected to fail; four more cases | stricter |
-| `unseen.cpp` | if a stall makes its own process the executor, it attaches anew; only runs in a worker count | weaker for a while, and now as strict as at first. That last change has had no second reader |
+| `unseen.cpp` | if a stall makes its own process the executor, it attaches anew; only runs in a worker count | weaker for a while, and now as strict as at first. [Read again](#unseencpp) |
 | `node_line`, in the tests of `force` | follows the path that running.md now gives | as strict |
 | patterns on `ToHome` and `FromHome`; requests made by hand | they carry a voucher, and so reach the same code | as strict |
 | `a_plausible_time_that_was_never_issued_hides_no_commit` | no longer expected to fail; seven kinds of request | as strict for a confused program. A time that is forged on purpose has no test of its own now, and falls under one-key-no-roles |
@@ -356,3 +356,37 @@ Otherwise it is outvoted before it can be elected. The limits and the assertions
 | `a_command_that_was_paused_before_its_order_undoes_no_later_one` | no sleep | stricter |
 | `a_repair_does_not_end_a_dispute_by_spreading_the_wrong_entry` | no longer expected to fail | stricter |
 | `a_replica_that_has_missed_the_end_of_a_dispute_*` | drops the wrong replica's digests until the failover | the same assertions, but it **probably no longer guards** that replica's own doubt, since the voters now remember it too |
+
+### Rows W10 to W14
+These are the [weakened tests](known-rows.md) that no fix had touched.
+
+| | the weakening | verdict |
+|---|---|---|
+| W10 | A calm seed whose load dawdles for up to 6 s excused every slow section | Needed for writers: without it 43 of 150 calm seeds fail. A dawdler is itself slow, and [others wait behind it](bug-slow-body-holds-others.md). **Narrowed:** a read-only section that does not dawdle must now keep the 2 s there. 900 fresh calm seeds do, and 30 of 150 fail if the dawdlers are counted too. Seeds with single faults dawdle for 0.2 s at most, and were never excused |
+| W10 | No answer is judged after `force` in reckless seeds | Needed: that is now a salvage, which may lack commits and says so. It must still be readable, and `--forces` judges the real cluster |
+| W11 | The lone root's test copies its disk once the write is decided | Needed: an earlier copy can [wait for good](bug-lone-home-old-disk-locks.md), which the guarantees allow. That case has its own test |
+| W12 | The C test's call waits only once in its caller | Needed. A change fails a try that waits, so a body that always waits on a line that keeps changing commits only by luck. With the old body, two runs of three had not ended after 150 s. That a run which has waited commits is demanded on a quiet line |
+| W13 | A retry's round trips, 3 for 2 | Restored: the test demands 2 again |
+| W13 | Terms in office in 100 s, 4 for 3 | Follows a changed rule. Waits of 5, 25 and 50 s, as [documented](../docs/internals/peers.md), allow exactly four. The count is still exact |
+| W13 | Calls that make no crowd, 3 for 9 | Follows a changed rule (`65ac66e4`): a call also counts once for each that waits before it, so the fourth makes ten. Both sides of the threshold are still demanded |
+| W13 | A disk without jitter | The test was wrong, as judged [above](#four-changes-from-before-the-round) |
+| W14 | Smaller scopes of `reads` and `view` | The full searches never ended, and were not tried again. All five old scopes are now in `make test` as 20,000 random walks each, which find nothing, and do find a counterexample when a rule is left out. Walks prove nothing |
+
+### Tests that had not been seen to fail
+Each fix was taken out, a part at a time, and its tests were run.
+
+| taken out | what failed |
+|---|---|
+| a page's checksum at a read, or at a write | `a_bit_that_flips_in_memory_*`, for each |
+| the checksum of an old version, a prepared write, a prepare on its way, an entry, a waiting command, or an outcome and a result | at least one test for each, named for it |
+| [start-after-moves](bug-start-after-moves.md): making way, or keeping the readers' bytes | both of its tests; the second |
+| the same: a leader's handing over of its versions | **nothing** among the simulator's tests of moves and versions. `a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers` is new, and fails |
+| [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md): skipping freed pages, or writing those that are used again | its test, for each |
+| [going round a lost home](bug-others-wait-for-a-lost-home.md): the detour, or the other turnstile | `blocks_of_a_few_runs_*` and `so_do_large_blocks_*`, for each |
+| the same: the section's word on who answers | `blocks_of_a_few_runs_*` |
+| the same: asking all homes before "no room" | `a_space_whose_last_room_*` and `so_do_large_blocks_*` |
+| the same: a second peek, after the first has found a home silent | **nothing.** The exact search then goes round that home, so only conflicts are saved. No test was added |
+
+### unseen.cpp
+The file is younger than `b30b8ef7`, so it was compared with its first version, `bd43bf15`, by someone who wrote neither. It was read, not run. **It is as strict.**
+Every `CHECK` is the same, each case still needs three runs in a worker's executor, and the limit on the wait is the same. The only addition is that the process attaches anew if it has become the executor itself. Runs there never counted, and still do not.

@@ -36,10 +36,11 @@ A promise that is still broken keeps its words, and points to the README's [know
 | W1, W6 | Storms wake a twin beside an empty disk, and go on spoiling disks beside a removed founder. They still spare the states that no rule can tell. [More](bug-storms-spared-removed-founders.md). |
 | W2 | `latent-damage` spares only the last usable copy of a page or an entry. |
 | W5, W7, W8, W9 | Undone: no test excuses or demands a loss in a real cluster, and the model's walks change members. [One of its properties](bug-two-empty-disks-two-leaders.md) was narrowed. |
-| W10 | Early forgetting is excused only where minutes run quickly or the day is shortened. A load that dawdles is still excused from the 2 s. |
+| W10 | Early forgetting is excused only where minutes run quickly or the day is shortened. Where a load dawdles, [only its readers](checks.md#rows-w10-to-w14) are held to the 2 s. |
 | W16 | The outside check holds all common registers to P3, and failed writing tries to real time. Two new forgeries pass the former checker. The present one caught all twenty in a record of 230,000 commits. |
 | W17 | `make test` still runs low seeds, but each open bug has a test that is expected to fail. |
-| W3, W4, W11 to W15 | The list found them harmless or closed. They are unchanged. |
+| W11 to W14 | Each was [needed, or is back](checks.md#rows-w10-to-w14). |
+| W3, W4, W15 | The list found them harmless or closed. They are unchanged. |
 
 ## Flaky tests
 | | what became of it |

@@ -66,7 +66,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | A18 | The program's own heap was wound back | refused at a restart | [own-allocator-rewound](bug-own-allocator-rewound.md) | [`no_restart_winds_back_the_programs_own_heap`](../crates/ffi/tests/suite/plain/mod.rs), [`the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`](../crates/ffi/tests/suite/plain/mod.rs) |
 | A19 | A reference from `->` lost updates | fixed | [ptr-arrow-writeback](bug-ptr-arrow-writeback.md) | [`typed_pointers_with_gcc_and_clang`](../crates/ffi/tests/suite/cpp.rs), [`the_c_functions_see_a_write_through_a_kept_reference`](../crates/ffi/tests/suite/cpp.rs) |
 | A20 | Local pointers in the space | refused where the type is known; else known issue | [local-pointer](bug-local-pointer.md), [local-pointers-in-space](bug-local-pointers-in-space.md) | [`a_pointer_to_the_processs_own_memory_is_not_saved`](../crates/ffi/tests/suite/plain/mod.rs), [`a_local_pointer_that_is_copied_as_bytes_is_not_saved`](../crates/ffi/tests/suite/plain/mod.rs) † |
-| A21 | Chaos misses one planted bug | NOT DONE. The simulator catches it | [bugs-chaos](bugs-chaos.md#in-the-test-itself) | [`trap_06_unrelated_pages_keep_real_time_order`](../testing/sim/tests/suite/traps.rs) |
+| A21 | Chaos misses one planted bug | chaos still misses it; a test on real nodes catches it, as the simulator does | [bugs-chaos](bugs-chaos.md#in-the-test-itself) | [`trap_06_unrelated_pages_keep_real_time_order`](../testing/sim/tests/suite/traps.rs), [`a_reader_sees_no_write_without_an_earlier_one_at_another_home`](../crates/holdfast/tests/sections/rules.rs) |
 
 ## Security
 | | what it was | how it ended | journal | test |
@@ -74,7 +74,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | S1 | One key, and no roles | known issue | [one-key-no-roles](bug-one-key-no-roles.md) | [`a_program_cannot_pass_for_a_node`](../crates/io/transport/src/tests/wire.rs) † |
 | S2 | Metrics have no login | unchanged, and not promised | [running](../docs/operations/running.md#watching) |  |
 | S3 | Disks and backups are not encrypted | unchanged, and not promised | [running](../docs/operations/running.md#backups) |  |
-| S4 | Strangers' handshakes take a core | known issue, with no test | [handshake-cpu](bug-handshake-cpu.md) |  |
+| S4 | Strangers' handshakes take a core | known issue | [handshake-cpu](bug-handshake-cpu.md) | [`a_strangers_first_message_is_not_answered_however_often_it_comes`](../crates/io/transport/src/tests/strangers.rs) † |
 | S5 | Chosen keys made a map deep | fixed, but for maps of layout 1 | [unkeyed-map-hash](bug-unkeyed-map-hash.md) | [`keys_that_were_chosen_to_collide_make_a_map_no_deeper`](../crates/holdfast/tests/collections.rs) |
 | S6 | Programs shut the operator out | fixed | [full-node-refuses-operator](bug-full-node-refuses-operator.md) | [`a_node_that_is_full_of_programs_keeps_a_few_places_for_commands`](../crates/io/transport/src/tests/strangers.rs) |
 | S7 | TLS records are our own code | unchanged as a risk. Read again, and two holes fixed | [copy-reuses-nonces](bug-copy-reuses-nonces.md) | [`copies_do_not_seal_different_texts_with_one_nonce`](../crates/io/transport/src/tests/records.rs) |
@@ -123,7 +123,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | T7 | Undiagnosed seeds of `--calls` | NOT DONE. Fresh seeds still miss, as T5 | [plain-beside-callers](bug-plain-beside-callers.md) |  |
 | T8 | One busy line | known issue; impossible | [one-busy-line](bug-one-busy-line.md) | [`a_thousand_threads_share_one_line_within_the_bound`](../testing/sim/tests/suite/open.rs) † |
 | T9 | A leader that loses what it sends | known issue, with no test. Not reproduced | [outgoing-loss](bug-outgoing-loss.md) |  |
-| T10 | A leader on a narrow link | fixed for an heir; else known issue, with no test | [narrow-leader](bug-narrow-leader.md) | [`an_heir_whose_link_is_narrowed_keeps_nobody_waiting_for_long`](../testing/sim/tests/suite/limping.rs) |
+| T10 | A leader on a narrow link | fixed for an heir; known issue beside a busy line | [narrow-leader](bug-narrow-leader.md) | [`an_heir_whose_link_is_narrowed_keeps_nobody_waiting_for_long`](../testing/sim/tests/suite/limping.rs), [`nor_does_one_that_has_a_busy_line`](../testing/sim/tests/suite/limping.rs) † |
 | T11 | Erratic disks | known issue; impossible | [erratic-disks](bug-erratic-disks.md) | [`sections_on_one_line_keep_the_bound_while_all_disks_stall_at_random`](../testing/sim/tests/suite/open.rs) † |
 | T12 | A hiccup of slow disks | known issue; impossible | [erratic-disks](bug-erratic-disks.md) | [`sections_on_one_line_keep_the_bound_through_a_hiccup_of_slow_disks`](../testing/sim/tests/suite/open.rs) † |
 | T13 | Seeds with a limping machine | two causes in fresh seeds fixed; else known issue. The listed seeds were not staged | [limping-seeds](bug-limping-seeds.md) | [`a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound`](../testing/sim/tests/suite/open.rs) † |
@@ -134,7 +134,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | T18 | Overload | known issue; impossible | [overload](bug-overload.md) | [`threads_that_offer_more_than_the_links_carry_keep_the_bound`](../testing/sim/tests/suite/overload.rs) † |
 | T19 | Single misses on real machines | known issue, with no test | [unexplained-on-real-machines](bug-unexplained-on-real-machines.md) |  |
 | T20 | A slow body holds up others | known issue; impossible | [slow-body-holds-others](bug-slow-body-holds-others.md) | [`a_slow_section_holds_up_the_others_for_less_than_the_bound`](../testing/sim/tests/suite/open.rs) † |
-| T21 | C++ calls that throw slow the others | NOT DONE. It is a loss of speed only | [lambdas](lambdas.md#exceptions) |  |
+| T21 | C++ calls that throw slow the others | known issue | [throwing-calls-slow-others](bug-throwing-calls-slow-others.md) | [`one_thread_whose_calls_throw_leaves_the_others_half_their_rate`](../testing/sim/tests/suite/calls/sharing.rs) † |
 
 ## Other promises
 | | what it was | how it ended | journal | test |
@@ -150,7 +150,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | O9 | A short timeout blamed a healthy home | fixed earlier, and now tested | [short-timeout-unavailable](bug-short-timeout-unavailable.md) | [`a_read_with_a_short_timeout_behind_a_slow_section_does_not_blame_the_home`](../testing/sim/tests/suite/timeouts.rs) |
 | O10 | Load alone causes a failover | known issue; impossible | [load-causes-failover](bug-load-causes-failover.md) | [`a_leader_that_waits_for_a_core_keeps_its_home`](../testing/sim/tests/suite/overload.rs) † |
 | O11 | False conflicts after a failover | fixed; known issue after a restart | [false-conflicts](bug-false-conflicts.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md) | [`sections_on_different_lines_do_not_conflict_across_a_change_of_leader`](../testing/sim/tests/suite/versions.rs), [`sections_on_different_lines_do_not_conflict_across_a_restart_of_all_replicas`](../testing/sim/tests/suite/open.rs) † |
-| O12 | Small leaks | NOT DONE for null roots and maps' tables. An exit's leftovers are capped, as H9 | [heap](heap.md#roots) |  |
+| O12 | Small leaks | fixed for removed roots; known issue for maps' tables. An exit's leftovers are capped, as H9 | [null-root-keeps-room](bug-null-root-keeps-room.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md) | [`names_that_are_removed_leave_their_room_to_others`](../crates/holdfast/src/heap/tests/costs.rs), [`a_map_that_is_emptied_gives_its_tables_back`](../crates/holdfast/tests/collections.rs) † |
 
 ## Weakened tests
 | | what it was | how it ended | journal | test |
@@ -164,11 +164,11 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | W7 | The model's enemy was weakened | fixed, with one property narrowed | [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md) | [`five_bear_two_words_or_an_old_disk_beside_one`](../testing/model/tests/models/recovery.rs), [`random_walks_with_words_find_nothing`](../testing/model/tests/models/recovery.rs) |
 | W8 | Tests that demanded a wrong answer | fixed: turned round. Half of one is expected to fail, as L3 | [checks](checks.md#the-last-rounds-changed-tests) |  |
 | W9 | Excuses at the log's end | fixed. A disk whose end is unknown gets the operator's word | [last-frame](bug-last-frame.md) | [`nor_does_one_in_which_blocks_are_zeroed_and_the_end_record_is_damaged`](../crates/io/storage/tests/storage/histories.rs) |
-| W10 | The simulator's wide excuses | fixed for jumps of clocks; NOT DONE for a load that dawdles | [contradictions](contradictions.md#weakened-tests) |  |
-| W11 | The lone root's test avoids H24 | NOT DONE, but H24 has a test of its own | [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md) |  |
-| W12 | A waiting call waits only once | NOT DONE; judged minor |  |  |
-| W13 | Four tests with changed counts or jitter | NOT DONE; judged harmless |  |  |
-| W14 | Two smaller scopes of models | NOT DONE; the larger ones did not end |  |  |
+| W10 | The simulator's wide excuses | fixed for jumps of clocks, and for readers beside dawdlers; needed for writers | [checks](checks.md#rows-w10-to-w14) |  |
+| W11 | The lone root's test avoids H24 | needed, and H24 has a test of its own | [checks](checks.md#rows-w10-to-w14), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md) |  |
+| W12 | A waiting call waits only once | needed: the old test demanded what the header rules out | [checks](checks.md#rows-w10-to-w14) |  |
+| W13 | Four tests with changed counts or jitter | one restored, two follow changed rules, one was wrong | [checks](checks.md#rows-w10-to-w14) |  |
+| W14 | Two smaller scopes of models | back as random walks; still not searched in full | [checks](checks.md#rows-w10-to-w14) | [`walks_keep_real_time_order_through_an_election`](../testing/model/tests/models/reads.rs), [`so_it_does_on_walks_with_more_runs`](../testing/model/tests/models/calls.rs) |
 | W15 | Tests that were loosened and put back | fixed earlier |  |  |
 | W16 | The outside check missed a forgery | fixed | [contradictions](contradictions.md#weakened-tests) |  |
 | W17 | No failing seed in `make test` | fixed for each open bug that is staged. It still runs only low seeds | [README](../README.md#known-issues) | [`the_readmes_known_issues_are_the_tests_that_are_expected_to_fail`](../testing/structure/src/documents.rs) |

@@ -265,3 +265,17 @@ fn collections_of_layout_1_are_still_read_and_written() {
         Ok(())
     });
 }
+
+#[test]
+fn a_map_that_is_emptied_gives_its_tables_back() {
+    let (_cluster, space) = start();
+    let map = run(&space, |section| Map::<u64, u64>::create(section, 0));
+    let when_new = allocated(&space).len();
+    run(&space, |section| (0..2000).try_for_each(|key| map.insert(section, &key, &key).map(drop)));
+    run(&space, |section| (0..2000).try_for_each(|key| map.remove(section, &key).map(drop)));
+    assert_eq!(run(&space, |section| map.entries(section)), []);
+    let blocks = allocated(&space).len();
+    holdfast_known::known_issue("map-keeps-its-tables", "it keeps", || {
+        assert!(blocks <= when_new, "it keeps {blocks} blocks, and had {when_new} when it was new");
+    });
+}

@@ -146,3 +146,31 @@ fn a_collection_is_not_called_damaged_by_lines_that_are_out_of_date() {
         }
     });
 }
+
+/// Even at a tenth of a millisecond each, 80,000 frees have time for only 20,000 round trips within the bound of 2 s.
+///
+/// The blocks lie apart, and the process that frees them has no cache, so that nothing comes early by chance.
+#[test]
+fn many_frees_share_their_round_trips() {
+    const FREES: u32 = 200;
+    const APART: u32 = (STRIPE / PAGE) as u32;
+    let (cluster, space) = start();
+    let allocate = |section: &mut Section| {
+        (0..FREES * APART).map(|_| section.alloc(PAGE as usize, Addr::NULL)).collect()
+    };
+    let mut blocks: Vec<Addr> = space.run(allocate).unwrap();
+    blocks.sort();
+    let mut options = Options::default();
+    options.cache_mib = 0;
+    let other = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    let mut round_trips = 0;
+    let free_all = |section: &mut Section| {
+        let freed = blocks.iter().step_by(APART as usize).try_for_each(|&block| section.free(block));
+        round_trips += section.footprint().round_trips;
+        freed
+    };
+    other.run(free_all).unwrap();
+    holdfast_known::known_issue("many-frees-are-slow", "round trips for", || {
+        assert!(round_trips <= FREES / 4, "{round_trips} round trips for {FREES} frees");
+    });
+}

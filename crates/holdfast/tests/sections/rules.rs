@@ -252,3 +252,24 @@ fn a_body_cannot_commit_behind_runs_back() {
     }))));
     assert_eq!(current(&space, at(0)), 0);
 }
+
+/// Under load every home's clock follows the newest stamp, so this order can only go wrong in a quiet cluster.
+#[test]
+fn a_reader_sees_no_write_without_an_earlier_one_at_another_home() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let (earlier, beside_it, later) = (at(0), at(PAGE), at(STRIPE));
+    for round in 1..=20 {
+        set(&other, later, 2 * round);
+        // The home of `later` hears nothing of these times.
+        (0..3).for_each(|_| set(&space, beside_it, round));
+        let mut reader = space.begin_read_only().unwrap();
+        let begun = get(&mut reader, beside_it);
+        set(&space, earlier, round);
+        set(&other, later, 2 * round + 1);
+        // A busy machine can cost the reader its try.
+        if let (Ok(_), Ok(second), Ok(first)) = (begun, get(&mut reader, later), get(&mut reader, earlier)) {
+            assert!(first == round || second == 2 * round, "it saw {second} beside {first}");
+        }
+    }
+}

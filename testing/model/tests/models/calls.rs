@@ -56,7 +56,7 @@ mod view {
         Rule, Scope, Step,
     };
 
-    use crate::{assert_story, fails, holds};
+    use crate::{assert_story, broken_on_walks, fails, holds};
 
     const fn call(writes: &'static [usize]) -> Program {
         Program { reads: &[0, 1], writes }
@@ -93,6 +93,19 @@ mod view {
     #[ignore = "takes minutes; run with --release"]
     fn two_foreign_tries_hold() {
         holds(scope(const { &[call(&[0]), call(&[1]), foreign(&[0, 1]), foreign(&[1])] }), 4);
+    }
+
+    /// The states of these scopes do not fit in memory.
+    #[test]
+    fn so_it_does_on_walks_with_more_runs() {
+        const WALKS: u32 = 20_000;
+        let two_foreign = scope(const { &[call(&[0]), call(&[1]), foreign(&[0, 1]), foreign(&[1])] });
+        let longer = [BOTH, BENEATH, APART].map(|scope| Scope { runs: 4, ticks: 2, ..scope });
+        for scope in longer.into_iter().chain([Scope { runs: 3, ..two_foreign }]) {
+            assert_eq!(broken_on_walks(&scope, WALKS), None, "{scope:?}");
+            let careless = Scope { without: Some(Rule::ForeignPrepareRevokes), ..scope };
+            assert!(broken_on_walks(&careless, WALKS).is_some(), "{scope:?}");
+        }
     }
 
     #[test]

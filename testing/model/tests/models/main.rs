@@ -19,7 +19,10 @@ use std::time::Instant;
 use holdfast_model::cluster::{Budget, Rule, Rules};
 use holdfast_model::reads::tries::Program;
 use holdfast_model::{Counterexample, check};
-use stateright::Model;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use stateright::{Expectation, Model};
 
 /// The rules as they were when `stale-cache`, `stale-shipper`, `late-fenced-write` and `unheard-fence` were found.
 const FORMER_RULES: Rules = Rules::ALL
@@ -76,4 +79,27 @@ where
     let found = verdict.counterexample.unwrap_or_else(|| panic!("nothing fails in {scope:?}"));
     println!("{scope:?}\n  after {} states: {found:?}", verdict.states);
     found
+}
+
+/// For a scope with too many states to visit them all. Returns a property that breaks on one of the walks, which are the same each time.
+fn broken_on_walks<M: Model>(scope: &M, walks: u32) -> Option<&'static str> {
+    const MOST_STEPS: usize = 300;
+    let mut rng = SmallRng::seed_from_u64(0);
+    let mut properties = scope.properties();
+    properties.retain(|it| it.expectation == Expectation::Always);
+    for _ in 0..walks {
+        let mut state = scope.init_states().swap_remove(0);
+        for _ in 0..MOST_STEPS {
+            let mut actions = Vec::new();
+            scope.actions(&state, &mut actions);
+            actions.shuffle(&mut rng);
+            let mut successors = actions.into_iter().filter_map(|action| scope.next_state(&state, action));
+            let Some(next) = successors.find(|it| scope.within_boundary(it)) else { break };
+            state = next;
+            if let Some(broken) = properties.iter().find(|it| !(it.condition)(scope, &state)) {
+                return Some(broken.name);
+            }
+        }
+    }
+    None
 }

@@ -4,7 +4,7 @@ use holdfast_model::cluster::{Budget, Rule, Rules};
 use holdfast_model::reads::tries::Program::{self, ReadOnly};
 use holdfast_model::reads::{ONE_ORDER, SPANS_ARE_TRUE, Scope};
 
-use crate::{budget, fails, holds, quiet, writing};
+use crate::{broken_on_walks, budget, fails, holds, quiet, writing};
 
 /// Two tries count up one word, and a third looks.
 const COUNTER: &[Program] = &[writing(&[0], &[0]), writing(&[0], &[0]), ReadOnly(&[0])];
@@ -44,6 +44,20 @@ fn larger_scopes_hold() {
     holds(scope(SKEW, budget(1, 0)), 4);
     holds(scope(APART, budget(0, 0)), 4);
     holds(scope(const { &[SKEW[0], writing(&[], &[0]), ReadOnly(&[0, 1])] }, quiet(1)), 4);
+}
+
+/// With both an election and pulses, the search of all states does not end.
+#[test]
+fn walks_keep_real_time_order_through_an_election() {
+    const WALKS: u32 = 20_000;
+    let apart = scope(APART, budget(1, 0));
+    assert_eq!(broken_on_walks(&apart, WALKS), None);
+    for rule in [Rule::ProposalIsAboveTheStamp, Rule::NewLeaderInheritsLocks] {
+        assert!(
+            broken_on_walks(&Scope { rules: Rules::ALL.without(rule), ..apart }, WALKS).is_some(),
+            "{rule:?}"
+        );
+    }
 }
 
 #[test]

@@ -81,6 +81,7 @@ impl Worker {
         let mut open = self.client.begin(plan, false, self.program.true_time());
         let mut attempt = self.program.begin(if plan.read_only { Mode::ReadOnly } else { Mode::Writing });
         let mut began = self.program.true_time();
+        let brisk_reader_began = (plan.read_only && dawdling == 0).then_some(began);
         let mut begun = Ok(());
         loop {
             let (name, mut id) = (open.id(), None);
@@ -120,6 +121,9 @@ impl Worker {
                 );
             }
             if !matches!(result, Err(Failure::Conflict(_) | Failure::Fenced)) {
+                let took = brisk_reader_began.map_or(0, |began| self.program.true_time() - began);
+                let slowest = &mut self.program.books.borrow_mut().slowest_brisk_reader;
+                *slowest = took.max(*slowest);
                 return ending == Ending::Committed;
             }
             open = self.client.begin(plan, true, self.program.true_time());

@@ -463,6 +463,9 @@ impl<'a> Runner<'a> {
         if let Some(violation) = report.violations.iter().find(|violation| !excused(violation.anomaly)) {
             panic!("{:?}: {}", violation.anomaly, violation.explanation);
         }
+        // A reader has no turn to wait for, so the dawdlers are no excuse for it.
+        let took = self.world.books.borrow().slowest_brisk_reader;
+        assert!(self.regime != Regime::Calm || took <= 2 * SECOND, "SlowSection: a reader took {took} us");
         let timed = report.by_fault.into_iter().filter(|_| self.regime == Regime::OneAtATime);
         timed.map(|(kind, figures)| (kind, figures.slowest)).collect()
     }

@@ -39,6 +39,8 @@ pub struct Books {
     pub runs: Vec<super::ProcedureRun>,
     /// What the programs have seen.
     pub coverage: Coverage,
+    /// The longest that a read-only section has taken which did not dawdle itself.
+    pub slowest_brisk_reader: Micros,
     /// How many threads were started to run a single section.
     pub extra_threads: u16,
     /// The load is to finish its sections and begin no more.

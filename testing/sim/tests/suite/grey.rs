@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use holdfast_checker::{Event, Shape};
 use holdfast_client::Mode;
+use holdfast_known::known_issue;
 use holdfast_sim::load::Load;
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
@@ -142,6 +143,16 @@ fn losses_that_no_hand_over_cures_do_not_keep_homes_moving() {
         // Once in five seconds, for each of three groups.
         assert!(everywhere.iter().all(|&it| it <= 36) && at_two <= 36, "{everywhere:?}, {at_two}");
     }
+}
+
+/// All links are alike, so no node would make a better leader.
+#[test]
+fn a_slight_loss_that_all_suffer_causes_no_election() {
+    let [calm, lossy] = [0, 2].map(|percent| elections_under(Setup::new(5, 2, 5), true, |_| percent));
+    assert_eq!(calm, 0);
+    known_issue("slight-loss-moves-homes", "needless elections", || {
+        assert!(lossy == 0, "{lossy} needless elections in a minute");
+    });
 }
 
 #[test]

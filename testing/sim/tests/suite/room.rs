@@ -454,6 +454,26 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
     });
 }
 
+/// No machine fails, so however long it waits, it must learn what became of each try.
+#[test]
+fn nor_is_it_left_in_doubt_there() {
+    let results = [107, 100, 80, 60, 40].into_iter().map(|kibibytes_per_s| {
+        let (mut world, a) = with_logs_kept_full(kibibytes_per_s << 10);
+        let large = world.spawn(a, async move |program| {
+            loop {
+                if let Err(failure) = run(&program, Mode::Writing, spread_out).await {
+                    return failure;
+                }
+            }
+        });
+        world.run_until(120 * SECOND, |_| large.is_done()).then(|| world.finish(large))
+    });
+    let failure = results.flatten().next();
+    holdfast_known::known_issue("large-try-loses-on-full-disk", "Some(Unknown)", || {
+        assert_eq!(failure, None)
+    });
+}
+
 /// They need none of its lines. They get at least half as far as without it.
 #[test]
 fn and_the_small_ones_go_on_while_it_waits() {

@@ -588,7 +588,7 @@ pub fn add_to(bytes: &mut [u8], delta: i64) {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use holdfast_wire::message::Shipment;
     use holdfast_wire::ops::OpsBuilder;
     use holdfast_wire::space::{PAGES_PER_RUN, page_at};
@@ -845,7 +845,7 @@ mod tests {
     }
 
     /// The only part of a shipment, with a run of pages.
-    fn arrival(slot: SlotId, by_move: u64) -> SlotPart {
+    pub fn arrival(slot: SlotId, by_move: u64) -> SlotPart {
         let mut bytes = Vec::new();
         for page in (0..PAGES_PER_RUN).map(|nth| u64::from(slot) * PAGES_PER_RUN + nth) {
             encode(&Piece::Bytes { page, start: 0, time: Time(1), bytes: &[1] }, &mut bytes);

@@ -4,6 +4,7 @@ use std::net::TcpStream;
 use holdfast_wire::Peer;
 
 use super::{Process, cluster, deliver, numbered, run};
+use crate::tls::Credentials;
 use crate::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
 
 fn connect(cluster: &ClusterFile) -> TcpStream {
@@ -99,4 +100,29 @@ fn a_node_that_is_full_of_programs_keeps_a_few_places_for_commands() {
     };
     assert_eq!(admit_until_full(Endpoint::dial_only), 32);
     assert_eq!(admit_until_full(Endpoint::for_command), 34);
+}
+
+/// Each answer costs the node a key exchange and a signature. The message is made without the cluster's secret.
+#[test]
+fn a_strangers_first_message_is_not_answered_however_often_it_comes() {
+    const REPEATS: usize = 200;
+    const HANDSHAKE_RECORD: u8 = 22;
+    let ours = cluster(1);
+    let mut node = Process::node(&ours, 0);
+    let config = Credentials::new(&ClusterFile::create(ours.layout.clone()).unwrap().secret).client;
+    let mut first_message = Vec::new();
+    let mut tls = rustls::ClientConnection::new(config, "holdfast".try_into().unwrap()).unwrap();
+    tls.write_tls(&mut first_message).unwrap();
+    let is_answered = |_: &usize| {
+        let (mut stream, mut first_byte) = (connect(&ours), [0]);
+        stream.write_all(&first_message).unwrap();
+        run([&mut node], |_| {
+            !stream.read(&mut first_byte).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+        });
+        first_byte == [HANDSHAKE_RECORD]
+    };
+    let answers = (0..REPEATS).filter(is_answered).count();
+    holdfast_known::known_issue("handshake-cpu", "were answered", || {
+        assert!(answers < REPEATS / 2, "{answers} of {REPEATS} repeats were answered");
+    });
 }

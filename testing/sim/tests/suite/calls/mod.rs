@@ -52,6 +52,8 @@ const VISIT: ProcedureId = ProcedureId(8);
 const LOOK: ProcedureId = ProcedureId(9);
 /// Raises the word in the line after [`Z`], and then only reads [`Z`].
 const CONSULT: ProcedureId = ProcedureId(10);
+/// Is declined after its run, as a C++ call that throws.
+const THROW: ProcedureId = ProcedureId(11);
 /// Raises the words that its input names, and returns the last.
 const RAISE: ProcedureId = ProcedureId(20);
 const P3_BOUND: Micros = 5 * SECOND;
@@ -109,11 +111,15 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT, LOOK, CONSULT, RAISE]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK, DITHER, POP, ALLOCATE, VISIT, LOOK, CONSULT, THROW, RAISE]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
         if self.declines.get() {
+            return Ran::Declined;
+        }
+        if call.procedure == THROW {
+            _ = workspace.read(X, &mut [0; 8]);
             return Ran::Declined;
         }
         if self.is_stuck.get() {

@@ -122,3 +122,39 @@ fn a_large_section_that_adds_to_a_line_of_calls_soon_claims_it() {
         assert_eq!(world.finish(section), Ok(()));
     }
 }
+
+/// A C++ call that throws is declined by the executor. It then runs again in its caller, as a plain section that commits nothing.
+#[test]
+fn one_thread_whose_calls_throw_leaves_the_others_half_their_rate() {
+    let [alone, beside] = [false, true].map(|has_thrower| {
+        let (mut world, executor, other) = stage();
+        start_executor(&mut world, executor);
+        for _ in 0..16 {
+            world.spawn(executor, async |program| {
+                loop {
+                    _ = send_bump(program.clone(), || {}).await;
+                }
+            });
+        }
+        if has_thrower {
+            world.spawn(other, async |mut program| {
+                let shared = program.shared();
+                loop {
+                    let sent =
+                        send_call(&mut program, &shared, THROW, X, Bytes::new(), Vec::new(), || {}).await;
+                    assert_eq!(sent.map(value_of), Ok(None));
+                    let mut attempt = program.begin(Mode::Writing);
+                    while get(&mut attempt, X).await.is_err() || attempt.confirm_current().await.is_err() {
+                        attempt.retry().await.unwrap();
+                    }
+                }
+            });
+        }
+        world.run_for(3 * SECOND);
+        count(&mut world)
+    });
+    assert!(alone > 1000, "only {alone} calls without it");
+    holdfast_known::known_issue("throwing-calls-slow-others", "calls beside it", || {
+        assert!(beside >= alone / 2, "{beside} calls beside it, and {alone} without");
+    });
+}

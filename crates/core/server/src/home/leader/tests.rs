@@ -239,6 +239,23 @@ fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
     }
 }
 
+/// A leader keeps the versions itself, apart from the state.
+#[test]
+fn a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers() {
+    let Bench { mut leader, mut state, mut cx } = Bench::new(1);
+    let (read_at, freed_at) = (Time(START.0 + 1), Time(START.0 + 2));
+    (0..PAGES_PER_RUN).for_each(|page| state.pages.write(page, 0, &[7], Time(1)));
+    leader.retention.versions.set_readers(&Readers { horizon: read_at, older: Vec::new() }, usize::MAX);
+    state.pages.zero(0..PAGES_PER_RUN, freed_at, |_| true);
+    leader.apply(Command::Load(crate::home::state::tests::arrival(1, 1)), &mut state, &mut cx);
+    assert_eq!(state.pages.count(), PAGES_PER_RUN);
+    for page in 0..PAGES_PER_RUN {
+        let (extent, mut got) = (Extent { page, start: 0, len: 1 }, Vec::new());
+        assert!(leader.retention.versions.read_past(extent, read_at, &state.pages, &mut got));
+        assert_eq!(got, [7]);
+    }
+}
+
 #[test]
 fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     let mut bench = Bench::new(1);
