@@ -20,4 +20,7 @@ The first guesses were wrong. Leaving out the two tests that take gigabytes chan
 
 **Test.** In the testbed's `starting.rs`, `starting_nodes_does_not_fork_the_tests_process` counts the forks, and `a_node_ends_with_a_test_that_is_killed` guards what they were for.
 
+**A second reading** bore the cause out. In a C program of 2 GiB such a read failed four times of four beside threads that fork, and took 0.5 s beside threads that use `posix_spawn`. A timeout counts the process's own stalls, as the header says, and the C guide now warns of this one.
+On an overloaded machine the table's gap did not show. No test demands less than before.
+
 **Cost.** The tests need `setpriv`, which is part of every Debian.
