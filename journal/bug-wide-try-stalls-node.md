@@ -22,4 +22,4 @@ On real processes the case `many-frees` holds. In two runs of a program that fre
 Of two sections that each free 80,000 of 160,000 blocks, the first took 0.8 s and the second 7.2 s. Before the steps they took 0.8 and 9.5 s, side by side on a crowded machine.
 The time is in the second's body, which slept 70,415 times where the first slept twice: it finds the entries that the first wrote no longer cached, and fetches them one at a time.
 On that machine `holdfast chaos --faults large-free --homes 1 --large-mib 128` fails with and without the steps, since those allocations and frees do not end within three minutes. No other section took over 0.9 s.
-The round trips are the likely cause there too, but that was not measured. This is [open](bug-many-frees-are-slow.md).
+The round trips are the likely cause there too, but that was not measured. They were [counted and cut](bug-many-frees.md) later, and the rest is [open](bug-many-frees-are-slow.md).

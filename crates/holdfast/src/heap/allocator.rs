@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use holdfast_wire::space::RUN_BYTES;
 use rand::Rng;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::block::Block;
@@ -33,6 +34,8 @@ const MAX_GAPS_TRIED: usize = 4;
 const SPREAD_PART: u64 = 32;
 /// A try that has made this many blocks will probably make more, and fetches a patch's entries all at once.
 const BULK_BLOCKS: u64 = 2;
+/// A try that has freed this many blocks will probably free more, and may fetch a run's entries all at once.
+const BULK_FREES: usize = 32;
 /// How many of the blocks that it frees a try keeps in mind.
 const MAX_FREED: usize = 16;
 
@@ -140,6 +143,9 @@ pub(crate) struct Allocator {
     /// Where its blocks go when they need be near nothing.
     stripe: Option<u64>,
     blocks: u64,
+    frees: usize,
+    /// The runs in which it has freed blocks, after the first [`BULK_FREES`].
+    runs_freed_in: FxHashSet<u64>,
     /// The small blocks that it has freed. Taking one of those again reads nothing new.
     freed: SmallVec<[Bytes; 2]>,
     /// The blocks that it has taken from an executor's [`Workshop`].
@@ -171,6 +177,8 @@ impl Allocator {
             gaps_from: 0,
             stripe: None,
             blocks: 0,
+            frees: 0,
+            runs_freed_in: FxHashSet::default(),
             freed: SmallVec::new(),
             reused: SmallVec::new(),
         }
@@ -249,6 +257,9 @@ impl Allocator {
 
     /// Returns the block's length, if one started there.
     pub async fn free(&mut self, memory: &mut impl Memory, start: u64) -> Result<Option<u64>> {
+        if self.books().covers(start) && self.frees_neighbours(start) {
+            memory.bring_along(self.books().entries(&widen(&(start..start + 1), RUN_BYTES)));
+        }
         let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(None) };
         let len = len_of(&data);
         if len <= CELL && self.freed.len() < MAX_FREED {
@@ -256,6 +267,16 @@ impl Allocator {
         }
         Block::new(self.books(), data).release(memory)?;
         Ok(Some(len))
+    }
+
+    /// Counts a free. Returns whether the try has made many, and two or more to a run: for fewer, a run's entries would come in vain.
+    fn frees_neighbours(&mut self, start: u64) -> bool {
+        self.frees += 1;
+        if self.frees <= BULK_FREES {
+            return false;
+        }
+        self.runs_freed_in.insert(start / RUN_BYTES);
+        self.runs_freed_in.len() * 2 <= self.frees
     }
 
     /// What the next such `alloc` will probably read.

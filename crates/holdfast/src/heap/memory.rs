@@ -36,6 +36,9 @@ pub(crate) trait Memory {
     /// A hint that the range will be read, perhaps by other tries. It does not wait.
     fn fetch_ahead(&mut self, _range: Bytes) {}
 
+    /// A hint that the next read may as well bring those lines of the range that nobody is using. It waits for none of them.
+    fn bring_along(&mut self, _range: Bytes) {}
+
     /// Ends a run in an executor, so that it is made again in a moment.
     fn postpone(&mut self) -> Error {
         Error::Conflict(None)

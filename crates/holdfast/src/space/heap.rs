@@ -204,7 +204,7 @@ impl AsyncSection {
         if let Some(books) = self.space().0.heap.books_if_freeing.get()
             && let Some(header) = survey::header_of(*books, offset / GRANULE * GRANULE)
         {
-            self.attempt.bring_along(header.start);
+            self.attempt.bring_along(header.start, len_of(&header));
         }
     }
 
@@ -335,6 +335,10 @@ impl Memory for AsyncSection {
 
     fn fetch_ahead(&mut self, range: Bytes) {
         self.attempt.fetch_ahead(range.start, len_of(&range));
+    }
+
+    fn bring_along(&mut self, range: Bytes) {
+        self.attempt.bring_along(range.start, len_of(&range));
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -99,6 +99,32 @@ fn stats_count_sections_tries_round_trips_and_lines() {
     assert_eq!((warm.sections, warm.calls_sent, warm.fences), (3, 0, 0));
 }
 
+/// No cache helps, as after a commit that has changed so many lines that all seem write-hot.
+#[test]
+fn many_frees_take_a_round_trip_for_each_run_and_not_for_each_block() {
+    const RUNS: u64 = 64;
+    let (cluster, space) = start();
+    let blocks = Vec::from_iter((0..RUNS * STRIPE).step_by(2 * PAGE as usize).map(at));
+    for blocks in blocks.chunks(64) {
+        space.run(|section| blocks.iter().try_for_each(|&it| section.alloc_at(it, PAGE as usize))).unwrap();
+    }
+    let mut options = Options::default();
+    options.cache_mib = 0;
+    let freer = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    // A retry may claim, and then takes nothing unasked. So each try is a section's first.
+    let round_trips = loop {
+        let mut section = freer.begin().unwrap();
+        let freed = blocks.iter().try_for_each(|&block| section.free(block));
+        let round_trips = u64::from(section.footprint().round_trips);
+        match freed.and_then(|()| section.commit()) {
+            Ok(()) => break round_trips,
+            Err(error) => assert!(error.is_retryable(), "{error}"),
+        }
+    };
+    assert!(round_trips < 3 * RUNS, "{round_trips} round trips for {} blocks", blocks.len());
+    assert_eq!(space.run_read_only(|section| section.allocations()), Ok(Vec::new()));
+}
+
 /// The process is busy, so it believes its cached books for a moment. Nothing confirms a try that is run by hand.
 #[test]
 fn the_heap_refuses_nothing_by_books_that_are_out_of_date() {

@@ -28,8 +28,8 @@ pub struct LineUse {
     pub steps: u32,
     /// How many of those the cache has served in full.
     pub saved_trips: u32,
-    /// A line to bring along, if the read under way has to go to a home.
-    pub companion: Option<Lines>,
+    /// The offset and length of what to bring along, if the read under way has to go to a home.
+    pub companion: (u64, u64),
     /// How often a notice was too old for it.
     letdowns: usize,
     /// A home has subscribed some line for it.
@@ -173,9 +173,12 @@ impl<P: Port> Try<P> {
         }
     }
 
-    /// A hint: if the next read has to go to a home, the line at `offset` may be worth fetching at the same time.
-    pub fn bring_along(&mut self, offset: u64) {
-        self.this.lines.companion = Extent::split(offset.min(OFFSET_LIMIT - 1), 1).next().map(Lines::from);
+    /// A hint: if the next read has to go to a home, the range may be worth fetching at the same time. It may lie
+    /// in that read's page and in one other.
+    pub fn bring_along(&mut self, offset: u64, len: u64) {
+        if offset.checked_add(len).is_some_and(|end| end <= OFFSET_LIMIT) {
+            self.this.lines.companion = (offset, len);
+        }
     }
 
     fn lacking(&self, lines: Lines) -> Lines {

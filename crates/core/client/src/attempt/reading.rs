@@ -292,16 +292,23 @@ impl<P: Port> Try<P> {
     }
 
     fn ask_for_extras(&mut self, object: Extent, questions: &mut [Question]) {
-        let companion = self.this.lines.companion.take();
+        let (offset, len) = std::mem::take(&mut self.this.lines.companion);
         let [Question { query: Query::Read(read), .. }] = questions else { return };
         if !self.history.takes_extras() {
             return;
         }
         let (fetched, fetches) = self.this.reads.fetched(object.page);
         let rest = if fetches == FETCHES_BEFORE_WHOLE_PAGE { !fetched } else { 0 };
-        let rest = Lines { page: object.page, mask: rest };
-        let companion = companion.unwrap_or(Lines { mask: 0, ..rest });
-        read.extras = Some(Box::new(Extras { object, lines: [rest, companion] }));
+        let mut lines = [rest, 0].map(|mask| Lines { page: object.page, mask });
+        for Lines { page, mask } in Extent::split(offset, len).map(Lines::from) {
+            let mask = mask & !self.this.reads.fetched(page).0;
+            if page == object.page {
+                lines[0].mask |= mask;
+            } else {
+                lines[1] = Lines { page, mask };
+            }
+        }
+        read.extras = Some(Box::new(Extras { object, lines }));
     }
 
     async fn fetch_snapshot(&mut self, wanted: &[Extent], cacheable: bool) -> Result<(), Failure> {
