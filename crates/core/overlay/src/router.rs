@@ -82,6 +82,7 @@ fn goes_by_envelope(message: &Message) -> bool {
         Message::Replica(_)
             | Message::Nodes(_)
             | Message::Probe(_)
+            | Message::ExpectSilence(_)
             | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. }, _)
     )
 }

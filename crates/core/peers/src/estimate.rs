@@ -39,6 +39,20 @@ impl Peak {
     }
 }
 
+/// A node's word that it may fall silent, since a large message is about to take up one of its rounds.
+#[derive(Clone, Copy, Debug)]
+pub struct Announcement {
+    pub silence: Duration,
+    pub at: Now,
+}
+
+impl Announcement {
+    /// Whether it covers a silence that begins then. A large try may wait for its echo after its last piece.
+    pub fn covers(&self, begin: Now, timers: &Timers) -> bool {
+        begin < self.at + timers.outage
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Estimate {
     /// It is probed even while no packets are lost.
@@ -52,6 +66,7 @@ pub struct Estimate {
     round_trip: Duration,
     pub delay: Delay,
     pub lateness: Peak,
+    pub announcement: Option<Announcement>,
     /// As of the last beat.
     pub lags: bool,
     /// One bit for each sample of the kernel's counts, the latest lowest.
@@ -65,6 +80,12 @@ impl Estimate {
     pub fn overdue(&self, timers: &Timers, now: Now) -> Option<Duration> {
         let silence = Some(now - self.heard_at?).filter(|&silence| silence < timers.outage)?;
         Some(silence.saturating_sub(timers.late_heartbeat()))
+    }
+
+    /// For how long it has said that it may be silent, from when it was last heard.
+    pub fn announced_silence(&self, timers: &Timers) -> Option<Duration> {
+        let (announcement, heard_at) = self.announcement.zip(self.heard_at)?;
+        announcement.covers(heard_at, timers).then_some(announcement.silence)
     }
 
     #[inline]
@@ -88,8 +109,11 @@ impl Estimate {
     }
 
     /// Call once a beat. A queue lets few probes through, so the last trip counts until there is another, and so does one that is
-    /// still under way. A peer that is gone has no delay.
+    /// still under way. A peer that is gone has no delay, and a silence that it has announced is none either.
     pub fn sample_delay(&mut self, timers: &Timers, now: Now, reading: Now) {
+        if self.announced_silence(timers).is_some() && self.overdue(timers, now) > Some(Duration::ZERO) {
+            return;
+        }
         let next_left_by = self.answered.map_or(reading, |sent_at| sent_at + BEAT_INTERVAL + timers.tick);
         let under_way = reading.saturating_sub(next_left_by);
         let is_measured = self.is_probed() && self.overdue(timers, now).is_some();

@@ -11,7 +11,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
 use crate::delay::{lower_median, matters};
-use crate::estimate::{BAD_ONE_IN, Estimate, LAGGING_TRIPS, Peak};
+use crate::estimate::{Announcement, BAD_ONE_IN, Estimate, LAGGING_TRIPS, Peak};
 use crate::record::Record;
 
 /// A silence counts only once it is this many times as long as anything has lately been late.
@@ -20,6 +20,8 @@ const TIMES_LATENESS: u32 = 4;
 const SUSPECT_SAMPLES: u32 = 2;
 /// A node limps once its worst link has had this many, and its next worst one fewer.
 const LOSSY_SAMPLES: u32 = 4;
+/// A program's message of this size is granted a whole outage. It can name 200,000 pages, each of which has to be checked and locked.
+const BYTES_PER_OUTAGE: f64 = (4 << 20) as f64;
 
 /// One estimate for each node that this one deals with.
 #[derive(Debug)]
@@ -30,6 +32,8 @@ pub struct Estimates {
     reading: Now,
     /// Of this node's own rounds.
     own_lateness: Peak,
+    /// The last that this node has made.
+    announcement: Option<Announcement>,
     /// What everybody is granted, as of the last tick.
     common_lateness: Duration,
     /// The usual round trip, as of the last beat.
@@ -50,6 +54,7 @@ impl Estimates {
             peers: BTreeMap::new(),
             reading: Now::ZERO,
             own_lateness,
+            announcement: None,
             common_lateness: own_lateness.get(),
             common_delay: Duration::ZERO,
             period_ends_at: Now::ZERO,
@@ -97,6 +102,22 @@ impl Estimates {
         let answer =
             || Probe { sent_at: probe.sent_at, is_answer: true, ..self.probe(node, &self.peers[&node], now) };
         (!probe.is_answer).then(answer)
+    }
+
+    /// A piece of a message of so many bytes has come. If the round that handles the whole might pass for a failure, this tells
+    /// the peers beforehand. They would otherwise depose this node, and then each successor to which the try is sent again.
+    pub fn announce_silence(&mut self, message_bytes: u32, now: Now, mut send: impl FnMut(NodeId, Duration)) {
+        let silence = self.timers.outage.mul_f64((f64::from(message_bytes) / BYTES_PER_OUTAGE).min(1.0));
+        let is_told = |last: Announcement| silence <= last.silence && now < last.at + self.timers.retry;
+        if silence > self.timers.failover && !self.announcement.is_some_and(is_told) {
+            self.announcement = Some(Announcement { silence, at: now });
+            self.probed().for_each(|(node, _)| send(node, silence));
+        }
+    }
+
+    /// Takes a peer's announcement.
+    pub fn expect_silence(&mut self, node: NodeId, silence: Duration, now: Now) {
+        self.peers.entry(node).or_default().announcement = Some(Announcement { silence, at: now });
     }
 
     /// Takes the kernel's counts for one [`LinkSample::INTERVAL`].
@@ -170,6 +191,10 @@ impl Estimates {
 
     /// One slow link may be the fault of either end.
     fn judge_delays(&mut self, now: Now) {
+        // Its own long rounds make all its trips slow. If it is late in earnest, its followers still find that it lags.
+        if self.announcement.is_some_and(|it| it.covers(now, &self.timers)) {
+            return;
+        }
         let limps = self.record.limp(now) == Some(Limp::Late);
         let links =
             Vec::from_iter(self.probed().filter_map(|(_, peer)| peer.is_late(limps, &self.timers, now)));
@@ -205,11 +230,13 @@ impl Estimates {
     /// How long the node must be silent to count as gone: the failover time where all is punctual, and up to a stall where anything
     /// has lately been late. Where all is late all the time, a new leader's first answers take a round trip more, up to an outage.
     /// No more than one: steady delay makes no silence longer, and the election that follows takes several.
+    /// A silence that the node has announced is granted, also up to an outage.
     pub fn timeout(&self, node: NodeId) -> Duration {
         let own = self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.lateness.get());
         let Timers { failover, stall, outage, .. } = self.timers;
         let for_peaks = (own.max(self.common_lateness) * TIMES_LATENESS).clamp(failover, stall);
-        outage.min(for_peaks + self.common_delay)
+        let announced = self.peers.get(&node).and_then(|peer| peer.announced_silence(&self.timers));
+        outage.min(announced.unwrap_or_default().max(for_peaks + self.common_delay))
     }
 
     /// Shortens a wait for a silent program that allows for a stall, as far as the machines have lately been punctual.

@@ -5,10 +5,11 @@ use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Job, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
-use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::message::{Piece, ReplicaBody};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, Peer};
 
+use crate::limping::elections;
 use crate::stage::*;
 
 /// The start of a page of home 0.
@@ -78,6 +79,63 @@ fn no_round_sends_a_large_try_whole() {
         matches!(&message.body, ReplicaBody::Raft(raft) if raft.entries.iter().any(|it| it.data.len() >= 4 << 20))
     });
     known_issue("large-entry-stalls-node", "one entry", || assert!(large.is_none(), "it went as one entry"));
+}
+
+/// Node 0, which leads home 0 and the root, has had the last piece of a try of 4 MiB. All have long been on time.
+fn stage_large_try_arrived() -> (World, Peer, Job<Result<(), Failure>>) {
+    let (mut world, a, b) = stage_wide(None);
+    world.run_for(45 * SECOND);
+    let body = async |attempt: &mut Try<Program>| {
+        (0..1024).try_for_each(|nth| attempt.write(place(nth), &[1; PAGE_BYTES]))
+    };
+    let section = world.spawn(a, async move |program| run(&program, Mode::Writing, body).await);
+    let is_last = |it: &Piece| it.offset as usize + it.bytes.len() == it.whole_bytes as usize;
+    let last =
+        world.run_until_sent(SECOND, move |it| matches!(&it.message, Message::Piece(it) if is_last(it)));
+    assert_eq!(last.map(|it| it.to), Some(Peer::Node(0)));
+    (world, b, section)
+}
+
+/// The simulator counts no processor time, so pauses stand for the rounds in which the leader takes the try in.
+fn elections_for_rounds_of(rounds_ms: &[u64]) -> u64 {
+    let (mut world, _, section) = stage_large_try_arrived();
+    let before = elections(&world);
+    for round_ms in rounds_ms {
+        world.pause(Peer::Node(0));
+        world.run_for(round_ms * MILLI);
+        world.resume(Peer::Node(0));
+        world.run_for(world.setup.latency / 2);
+    }
+    assert_eq!(world.finish(section), Ok(()));
+    world.run_for(10 * SECOND);
+    elections(&world) - before
+}
+
+#[test]
+fn the_round_in_which_a_leader_takes_in_a_large_try_costs_no_election() {
+    for rounds_ms in [&[300][..], &[600], &[900], &[150; 4], &[120; 7]] {
+        assert_eq!(elections_for_rounds_of(rounds_ms), 0, "rounds of {rounds_ms:?} ms");
+    }
+}
+
+#[test]
+fn a_leader_that_dies_in_that_round_is_replaced_within_the_bound() {
+    let (mut world, b, _section) = stage_large_try_arrived();
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    let began = world.now();
+    write(&mut world, b, X, 1);
+    assert!(world.now() - began < 1_500 * MILLI, "it took {} us", world.now() - began);
+}
+
+#[test]
+fn one_that_dies_later_is_replaced_as_quickly_as_ever() {
+    let (mut world, b, section) = stage_large_try_arrived();
+    assert_eq!(world.finish(section), Ok(()));
+    world.run_for(2 * SECOND);
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    let began = world.now();
+    write(&mut world, b, X, 1);
+    assert!(world.now() - began < 500 * MILLI, "it took {} us", world.now() - began);
 }
 
 const PAGES: u64 = 400;

@@ -12,6 +12,8 @@ mod repair;
 mod replication;
 mod section;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{GroupId, HomeId, NodeId, Term};
@@ -84,6 +86,8 @@ pub enum Message {
     Piece(Piece),
     /// The piece with this [number](Piece::number) has arrived.
     PieceReceipt(u64),
+    /// Between two nodes, and never through the cells: the sender is receiving a message that may soon keep it silent for so long.
+    ExpectSilence(Duration),
 }
 
 impl Message {
