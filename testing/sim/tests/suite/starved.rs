@@ -569,14 +569,51 @@ fn sections_that_keep_retrying_at_a_lost_home_leave_a_healthy_line_to_the_others
 /// The line is busy, so first tries get turns at it. How many do is a matter of luck. They begin after the loss, so none is in doubt.
 #[test]
 fn so_do_first_tries_that_have_yet_to_find_the_home_lost() {
+    for (rivals, batches) in [(8, 1), (8, 3), (16, 1), (16, 3), (4, 3)] {
+        let (mut world, a, b) = stage();
+        lose_home_1(&mut world);
+        world.run_for(2 * SECOND);
+        keep_running(&mut world, b, rivals, 10 * MILLI, async |attempt, _| count_up(attempt).await);
+        world.run_for(200 * MILLI);
+        (0..batches).for_each(|_| _ = retry_patiently(&mut world, a, true));
+        demand_commits_for(&mut world, b, 3 * SECOND);
+    }
+}
+
+/// They find out at their commit.
+#[test]
+fn and_first_tries_that_only_write_there() {
+    for (rivals, batches) in [(8, 3), (16, 3), (4, 3)] {
+        let (mut world, a, b) = stage();
+        lose_home_1(&mut world);
+        world.run_for(2 * SECOND);
+        keep_running(&mut world, b, rivals, 10 * MILLI, async |attempt, _| count_up(attempt).await);
+        world.run_for(200 * MILLI);
+        (0..batches).for_each(|_| _ = retry_patiently(&mut world, a, false));
+        demand_commits_for(&mut world, b, 3 * SECOND);
+    }
+}
+
+/// Each program has to find out for itself.
+#[test]
+fn and_the_first_tries_of_many_programs() {
     holdfast_known::known_issue("retries-at-lost-home-block-line", "has not committed", || {
-        for (rivals, batches) in [(8, 1), (8, 3), (16, 1), (16, 3), (4, 3)] {
-            let (mut world, a, b) = stage();
+        for (rivals, programs, gap_ms) in [(8, 32, 10), (16, 32, 10), (8, 64, 10), (16, 64, 30)] {
+            let (mut world, _, b) = stage();
+            let programs = Vec::from_iter((0..programs).map(|_| world.attach()));
+            programs.iter().for_each(|&peer| assert_eq!(read(&mut world, peer, [X, Y]), Ok([0, 0])));
             lose_home_1(&mut world);
             world.run_for(2 * SECOND);
             keep_running(&mut world, b, rivals, 10 * MILLI, async |attempt, _| count_up(attempt).await);
             world.run_for(200 * MILLI);
-            (0..batches).for_each(|_| _ = retry_patiently(&mut world, a, true));
+            for peer in programs {
+                world.run_for(gap_ms * MILLI);
+                let body = async |attempt: &mut Try<Program>| {
+                    count_up(attempt).await?;
+                    get(attempt, Y).await
+                };
+                world.spawn(peer, async move |program| run(&program, Mode::Writing, body).await);
+            }
             demand_commits_for(&mut world, b, 3 * SECOND);
         }
     });

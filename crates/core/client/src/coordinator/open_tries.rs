@@ -282,6 +282,14 @@ impl OpenTries {
         is_stalled
     }
 
+    /// The try needs a home that seems lost, so it stands aside at once. Dozens of tries that each waited for their own stall would
+    /// hold a busy line of a healthy home one after another.
+    pub fn note_lost_home(&mut self, caller: Caller, clock: &Clock, router: &mut Router) {
+        if !caller.is_starved {
+            self.stand_aside(caller.number, clock, router);
+        }
+    }
+
     pub fn renew_claims(&mut self, clock: &Clock, router: &mut Router) {
         // An idle coordinator wakes only to beat, so this must be due at every beat.
         if clock.since(self.renewed_at) < CLAIM_LAPSE / 8 {

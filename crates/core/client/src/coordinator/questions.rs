@@ -99,6 +99,11 @@ impl<T> Rounds<T> {
             }
             send(question, request, clock, router);
         }
+        if let Some(caller) = round.caller
+            && round.asked.questions.iter().any(|it| !it.optional && router.seems_lost(it.home, clock))
+        {
+            tries.note_lost_home(caller, clock, router);
+        }
         self.rounds.insert(first, round);
     }
 

@@ -111,6 +111,13 @@ impl Router {
         self.shared.is_reachable(home)
     }
 
+    /// Whether the home's leader has been sought in vain for longer than a failover takes.
+    #[inline]
+    pub fn seems_lost(&self, home: HomeId, clock: &Clock) -> bool {
+        let is_long_ago = |at| clock.since(at) > clock.timeouts.alive_for().max(clock.timers().outage);
+        self.routes[home as usize].sought_since.is_some_and(is_long_ago)
+    }
+
     /// Sends to the home's leader, and returns the route's generation. Without a leader, looks for one.
     #[inline]
     pub fn send(&mut self, home: HomeId, request: HomeRequest, clock: &Clock) -> Option<u32> {

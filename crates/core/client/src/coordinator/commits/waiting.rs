@@ -97,6 +97,9 @@ impl<T> Waiting<T> {
                 router.probe(home, clock);
                 missing = Some(home);
                 is_needed |= len_bytes > 0;
+                if router.seems_lost(home, clock) {
+                    tries.note_lost_home(unsent.caller, clock, router);
+                }
             } else if stamper.last_round_trip() > clock.timeouts.alive_for() {
                 // Or it would seem silent again by the time that the next had answered.
                 router.probe(home, clock);
