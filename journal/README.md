@@ -86,6 +86,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## Bugs, by what found them
 - [bugs-simulator](bugs-simulator.md): the simulator, among them the ones that lost data
+- [slow-seeds](slow-seeds.md): the simulator's seeds that missed the 2 s under one fault
 - [bugs-members](bugs-members.md): restarts and old disks in the middle of a move of replicas
 - [bugs-calls](bugs-calls.md): calls and executors, in the model check, the simulator and fault runs
 - [bugs-chaos](bugs-chaos.md): fault runs on real processes
@@ -118,7 +119,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md),
-[refound-from-first-file](bug-refound-from-first-file.md), [rejected-majority](bug-rejected-majority.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md),
+[refound-from-first-file](bug-refound-from-first-file.md), [rejected-majority](bug-rejected-majority.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md),
 [short-waits-pile-up](bug-short-waits-pile-up.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
 [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
 [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
@@ -154,7 +155,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [gone-from-the-line](bug-gone-from-the-line.md), [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md),
 [hand-over-stalls](bug-hand-over-stalls.md), [hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
 [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [large-read-times-out](bug-large-read-times-out.md),
-[large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md), [late-machine-failover](bug-late-machine-failover.md),
+[large-entry-election](bug-large-entry-election.md), [large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md), [late-machine-failover](bug-late-machine-failover.md),
 [latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [library-replaced-before-define](bug-library-replaced-before-define.md), [local-pointer](bug-local-pointer.md),
 [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),
 [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md),

@@ -1,6 +1,6 @@
 # load-causes-failover: a leader that waits for a core is replaced (open)
 
-**How it shows.** On 16 busy machines, two leaders were [replaced after 230 ms of silence](peer-estimator.md#failover), with no fault. They got their homes back at once. [One large try](bug-large-entry-stalls-node.md) can do the same.
+**How it shows.** On 16 busy machines, two leaders were [replaced after 230 ms of silence](peer-estimator.md#failover), with no fault. They got their homes back at once. [One large try](bug-large-entry-stalls-node.md) can do the same, if its round takes over a second.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row O10.
 

@@ -114,21 +114,21 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 ## Time bounds
 | | what it was | how it ended | journal | test |
 |---|---|---|---|---|
-| T1 | A wide try stalled each replica | fixed; known issue that it can cost an election | [wide-try-stalls-node](bug-wide-try-stalls-node.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md) | [`no_replica_takes_in_more_than_a_few_thousand_pages_at_once`](../testing/sim/tests/suite/wide.rs), [`no_round_sends_a_large_try_whole`](../testing/sim/tests/suite/wide.rs) † |
+| T1 | A wide try stalled each replica | fixed; known issue that one long round remains, which costs an election if it takes over 1 s | [wide-try-stalls-node](bug-wide-try-stalls-node.md), [large-entry-election](bug-large-entry-election.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md) | [`no_replica_takes_in_more_than_a_few_thousand_pages_at_once`](../testing/sim/tests/suite/wide.rs), [`the_round_in_which_a_leader_takes_in_a_large_try_costs_no_election`](../testing/sim/tests/suite/wide.rs), [`no_round_sends_a_large_try_whole`](../testing/sim/tests/suite/wide.rs) † |
 | T2 | A returning machine's backlog | fixed earlier. Shown on nine nodes, and not again on 64 machines | [backlog-on-return](bug-backlog-on-return.md) | [`a_machine_that_comes_back_does_not_fill_the_links_with_its_backlog`](../testing/sim/tests/suite/limping.rs) |
 | T3 | The executor saturates | fixed for many lines; known issue for one | [executor-saturates](bug-executor-saturates.md) | [`calls_about_many_lines_go_back_to_their_callers_in_time`](../testing/sim/tests/suite/calls/saturated.rs), [`calls_about_one_line_keep_the_bound`](../testing/sim/tests/suite/calls/saturated.rs) † |
 | T4 | A call took 2.11 s with no fault | known issue, as T5. That run was not traced | [plain-beside-callers](bug-plain-beside-callers.md) |  |
 | T5 | Plain sections beside callers | known issue | [plain-beside-callers](bug-plain-beside-callers.md) | [`a_slow_section_that_adds_to_a_line_of_calls_keeps_the_bound`](../testing/sim/tests/suite/calls/places.rs) † |
 | T6 | Seed 4573 of `--calls` | known issue, as T5. That seed was not staged | [plain-beside-callers](bug-plain-beside-callers.md), [call-loses-its-place](bug-call-loses-its-place.md) |  |
-| T7 | Undiagnosed seeds of `--calls` | NOT DONE. Fresh seeds still miss, as T5 | [plain-beside-callers](bug-plain-beside-callers.md) |  |
+| T7 | Undiagnosed seeds of `--calls` | known issue, as T5: fresh seeds still miss so. The old seeds were not replayed | [plain-beside-callers](bug-plain-beside-callers.md), [slow-seeds](slow-seeds.md#calls) |  |
 | T8 | One busy line | known issue; impossible | [one-busy-line](bug-one-busy-line.md) | [`a_thousand_threads_share_one_line_within_the_bound`](../testing/sim/tests/suite/open.rs) † |
 | T9 | A leader that loses what it sends | known issue, with no test. Not reproduced | [outgoing-loss](bug-outgoing-loss.md) |  |
 | T10 | A leader on a narrow link | fixed for an heir; known issue beside a busy line | [narrow-leader](bug-narrow-leader.md) | [`an_heir_whose_link_is_narrowed_keeps_nobody_waiting_for_long`](../testing/sim/tests/suite/limping.rs), [`nor_does_one_that_has_a_busy_line`](../testing/sim/tests/suite/limping.rs) † |
 | T11 | Erratic disks | known issue; impossible | [erratic-disks](bug-erratic-disks.md) | [`sections_on_one_line_keep_the_bound_while_all_disks_stall_at_random`](../testing/sim/tests/suite/open.rs) † |
 | T12 | A hiccup of slow disks | known issue; impossible | [erratic-disks](bug-erratic-disks.md) | [`sections_on_one_line_keep_the_bound_through_a_hiccup_of_slow_disks`](../testing/sim/tests/suite/open.rs) † |
 | T13 | Seeds with a limping machine | two causes in fresh seeds fixed; else known issue. The listed seeds were not staged | [limping-seeds](bug-limping-seeds.md) | [`a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound`](../testing/sim/tests/suite/open.rs) † |
-| T14 | A limp and a death | fixed up to 200 ms; else known issue. NOT DONE for a leap of all round trips | [late-machine-failover](bug-late-machine-failover.md), [very-late-machine-failover](bug-very-late-machine-failover.md) | [`of_three_machines_one_is_late_and_the_leaders_machine_dies`](../testing/sim/tests/suite/limping.rs), [`beside_a_very_late_machine_a_failover_keeps_the_bound`](../testing/sim/tests/suite/limping.rs) † |
-| T15 | A section of 2.06 s with cells | NOT DONE: never traced | [bugs-simulator](bugs-simulator.md#half-a-million-seeds) |  |
+| T14 | A limp and a death | fixed up to 200 ms; else known issue, and so is a leap of all round trips | [late-machine-failover](bug-late-machine-failover.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [round-trips-leap](bug-round-trips-leap.md) | [`of_three_machines_one_is_late_and_the_leaders_machine_dies`](../testing/sim/tests/suite/limping.rs), [`beside_a_very_late_machine_a_failover_keeps_the_bound`](../testing/sim/tests/suite/limping.rs) †, [`leaders_keep_their_homes_when_all_round_trips_leap`](../testing/sim/tests/suite/overload.rs) † |
+| T15 | A section of 2.06 s with cells | fixed: traced to a section that was overtaken in line | [slow-seeds](slow-seeds.md#a-section-of-206-s), [overtaken-in-line](bug-overtaken-in-line.md) | [`two_hundred_programs_on_twenty_busy_lines_keep_the_bound`](../testing/sim/tests/suite/crowd.rs) |
 | T16 | A hand-over stalled for 3 s | fixed | [hand-over-stalls](bug-hand-over-stalls.md) | [`a_successor_that_dies_in_a_hand_over_stops_the_home_for_under_two_seconds`](../testing/sim/tests/suite/hand_overs.rs) |
 | T17 | Packet loss without BBR | known issue | [lossy-program](bug-lossy-program.md) | [`a_program_that_loses_a_fifth_of_its_packets_keeps_the_bound`](../testing/sim/tests/suite/open.rs) † |
 | T18 | Overload | known issue; impossible | [overload](bug-overload.md) | [`threads_that_offer_more_than_the_links_carry_keep_the_bound`](../testing/sim/tests/suite/overload.rs) † |
@@ -139,9 +139,9 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 ## Other promises
 | | what it was | how it ended | journal | test |
 |---|---|---|---|---|
-| O1 | A reader failed with no fault | fixed, if its cause was O2's. The two seeds were not traced | [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md) | [`a_young_reader_outlasts_a_hand_back`](../testing/sim/tests/suite/versions.rs) |
+| O1 | A reader failed with no fault | fixed: both seeds were traced to O2's cause | [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [slow-seeds](slow-seeds.md#two-readers) | [`a_young_reader_outlasts_a_hand_back`](../testing/sim/tests/suite/versions.rs) |
 | O2 | A reader lost at a change of leader | fixed; known issue after a restart | [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md) | [`a_reader_outlasts_a_change_of_leader`](../testing/sim/tests/suite/versions.rs), [`a_reader_outlasts_a_restart_of_all_replicas`](../testing/sim/tests/suite/open.rs) † |
-| O3 | A newcomer deposed a leader | NOT DONE: shown neither gone nor there. A reader now outlasts it | [bugs-simulator](bugs-simulator.md#a-newcomer-deposed-a-healthy-leader) |  |
+| O3 | A newcomer deposed a leader | gone with the rule that caused it, and now tested with late answers | [slow-seeds](slow-seeds.md#a-newcomer-and-late-answers) | [`nor_does_one_that_gets_some_accounts_late`](../testing/sim/tests/suite/grey.rs) |
 | O4 | 16 MiB in strewn pieces are refused | known issue, with no fix tried | [16-MiB-refused](bug-16-MiB-refused.md) | [`sixteen_mebibytes_commit_as_three_bytes_of_each_page`](../crates/holdfast/tests/sections/bytes.rs) † |
 | O5 | A copy in doubt gets `HF_FORGOTTEN` | known issue | [copy-gets-forgotten](bug-copy-gets-forgotten.md) | [`a_copy_in_doubt_gets_its_answer_however_long_it_was_away`](../testing/sim/tests/suite/copies.rs) † |
 | O6 | Outcomes forgotten after `force` | refused, as L32 | [forgotten-after-force](bug-forgotten-after-force.md) | [`an_order_to_force_the_witness_on_makes_it_forget_no_commit`](../testing/sim/tests/suite/doubts.rs) |

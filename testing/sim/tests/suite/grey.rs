@@ -409,6 +409,38 @@ fn a_replica_that_is_catching_up_does_not_depose_the_leader_after_a_hand_over() 
     }
 }
 
+/// Two followers' accounts are from before the hand-over, and the former leader's is from after it. So none says that it leads.
+#[test]
+fn nor_does_one_that_gets_some_accounts_late() {
+    for lead in (0..400).step_by(100) {
+        let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+        keep_busy(&mut world, a);
+        world.run_for(SECOND);
+        world.kill(Peer::Node(4), Death::PowerLoss);
+        world.run_for(100 * MILLI);
+        let is_late = |envelope: &Envelope| {
+            let Message::Replica(it) = &envelope.message else { return false };
+            let is_account = it.group == HOME && matches!(it.body, ReplicaBody::Account { .. });
+            is_account && matches!(envelope.from, Peer::Node(1 | 2))
+        };
+        // A replica that hears its leader does not probe.
+        let is_leaders = |it: &Envelope| is_raft(it, "append") || is_raft(it, "ping");
+        world.intercept(move |it| it.to == Peer::Node(4) && (is_leaders(it) || is_late(it)));
+        world.start(4);
+        world.run_for(100 * MILLI + lead * MILLI);
+        let term = |world: &World| world.replicas()[&HOME].iter().map(|(_, it)| it.term).max().unwrap();
+        let before = term(&world);
+        lose_packets(&mut world, &[0], 700 * MILLI);
+        let late = Vec::from_iter(world.intercepted().iter().filter(|it| is_late(it)).cloned());
+        assert!(!late.is_empty());
+        for account in late {
+            world.deliver(&account);
+            world.run_for(10 * MILLI);
+        }
+        assert_eq!(term(&world), before + 1, "{lead} ms later");
+    }
+}
+
 #[test]
 fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
     let (mut world, ..) = stage();

@@ -84,6 +84,23 @@ fn a_leader_that_waits_for_a_core_keeps_its_home() {
     });
 }
 
+/// Each link falls silent once, for as long as it has become slower.
+#[test]
+fn leaders_keep_their_homes_when_all_round_trips_leap() {
+    let elections_at = |late_ms| {
+        let (mut world, ..) = stage();
+        world.run_for(45 * SECOND);
+        let before = elections(&world);
+        world.nodes().for_each(|node| world.limp(&[Peer::Node(node)], Limp::Late(late_ms * MILLI)));
+        world.run_for(5 * SECOND);
+        elections(&world) - before
+    };
+    assert_eq!(elections_at(150), 0);
+    known_issue("round-trips-leap", "were replaced", || {
+        assert_eq!(elections_at(300), 0, "they were replaced")
+    });
+}
+
 /// Node 0 is late, and has just lost its home to node 1.
 fn stage_heir() -> World {
     let (mut world, ..) = stage_with(Setup::new(6, 6, 3));
