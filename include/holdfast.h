@@ -33,10 +33,10 @@ typedef enum hf_status {
   HF_OK = 0,
   HF_CONFLICT = 1,    /* lost to another section or to a failover: retry */
   HF_FENCED = 2,      /* open while this node was fenced; the node rejoins by itself: retry */
-  HF_UNAVAILABLE = 3, /* a home could not be reached within the timeout */
+  HF_UNAVAILABLE = 3, /* a home or the root could not be reached within the timeout */
   HF_UNKNOWN = 4,     /* a commit's answer was lost: all or nothing happened; ask hf_outcome */
   HF_INVALID = 5,     /* bad argument, address outside the space, double free, section too large */
-  HF_NO_SPACE = 6,    /* the space or a home's disk is full */
+  HF_NO_SPACE = 6,    /* the space is full, or a home's memory or disk */
   HF_DENIED = 7,      /* the cluster file's secret is not this cluster's */
   HF_FORGOTTEN = 8,   /* from hf_outcome: too old to know; never a guess */
   HF_CANCELLED = 9    /* for a body to return from hf_run: drop the writes, and do not retry */
@@ -144,7 +144,8 @@ hf_status hf_run(hf_space *space, unsigned flags,
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
 /* For a binding that keeps copies of a section's bytes, as holdfast.hpp does. From now until the
  * section ends, the observer hears of these, and may read and write meanwhile (and hears of that
- * too). A section has one observer.
+ * too). A section has one observer, and a later call replaces it. So never make this call on the
+ * section of a holdfast::Section, which would then miss writes.
  * *space_bytes is hf_space_bytes, which a procedure has no other way to ask. */
 typedef enum hf_event {
   HF_BEFORE_ACCESS, /* hf_read, hf_write or hf_add of this range */
@@ -160,13 +161,14 @@ hf_status hf_observe(hf_section *section, hf_observer observer, void *arg, uint6
 int hf_is_in_body(void);
 
 /* A procedure is a body that can run in any process that has defined the same function under the
- * same name, with the same output_len, and had the same builds of the executable and of all libraries
- * loaded then. Code that was made at run time runs only in its own process, as does any beside a
- * library with no build id. A procedure must get all that it needs from `input` and the space, and
- * have no effect but through `section` and `output`: it may run many times, also on a thread of the
- * library's, until hf_detach returns. It sees that process's `arg` and variables. Whoever holds the
- * cluster file can send it any input. It returns as hf_run's body does. Input and output may each
- * have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
+ * same name, with the same output_len and floating-point mode, and had the same builds of the
+ * executable and of all libraries loaded then. A call from a thread in another mode runs in that
+ * thread. Code that was made at run time runs only in its own process, as does any beside a library
+ * with no build id. A procedure must get all that it needs from `input` and the space, and have no
+ * effect but through `section` and `output`: it may run many times, also on a thread of the library's,
+ * until hf_detach returns. It sees that process's `arg` and variables. Whoever holds the cluster file
+ * can send it any input. It returns as hf_run's body does. Input and output may each have 64 KiB, and
+ * are aligned to 16 bytes; output starts as zeroes.
  * If it returns an HF_CONFLICT of its own on the library's thread, the call runs in its caller's. */
 typedef hf_status (*hf_procedure)(hf_section *section, const void *input, size_t input_len,
                                   void *output, void *arg);
