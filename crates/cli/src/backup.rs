@@ -32,8 +32,8 @@ const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast
 
 /// Copy the whole space, as of one moment, into a file, while programs go on
 ///
-/// Under heavy writes, or if a leader changes, it makes further passes over what has changed meanwhile, until one is
-/// short enough to be read at a single moment. Programs are never held up.
+/// Under heavy writes, or if a restarted replica comes to lead, it makes further passes over what has changed meanwhile,
+/// until one is short enough to be read at a single moment. Programs are never held up.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast backup --cluster cluster.toml --out monday.backup")]
 pub struct BackupArgs {

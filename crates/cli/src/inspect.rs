@@ -7,7 +7,7 @@ use holdfast_storage::{RealDisk, inspect};
 
 /// Check a stopped node's directory against its checksums. Changes nothing, and fails if it finds damage
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  holdfast inspect --dir /var/lib/holdfast")]
+#[command(after_help = "Example:\n  holdfast inspect --dir /var/lib/holdfast/node0")]
 pub struct Args {
     /// The directory that was given to `holdfast node`
     #[arg(long)]

@@ -68,7 +68,7 @@ enum Command {
     Bench(bench::Args),
     /// Put a throwaway cluster under load and faults, and check every promise
     #[command(after_help = "Examples:
-  holdfast chaos                                   every fault once, in about ten minutes
+  holdfast chaos                                   every fault once, in 15 minutes or more
   holdfast chaos --faults kill-leader,old-disk     only these
   holdfast chaos --seconds 3600 --seed 7           for an hour")]
     Chaos(holdfast_chaos::Args),

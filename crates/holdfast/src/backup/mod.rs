@@ -2,7 +2,7 @@
 //!
 //! [`take`] drives a [`Copier`] through as many read-only sections as it needs, while another thread writes the
 //! file. With luck the first lasts to the end. But the homes keep old versions for a reader only while they
-//! fit their memory budget, and a new leader has none; then further passes catch up on what has changed.
+//! fit their memory budget, and a replica that has restarted has none; then further passes catch up on what has changed.
 
 mod file;
 mod restore;

@@ -5,7 +5,7 @@ use serde::{Serialize, Serializer};
 
 /// The version of everything in `docs/reference/disk-format.md`.
 pub(crate) const FORMAT: u32 = 19;
-/// It lacks only some kinds of log command, and a last field of checkpoints. So its directories are read as they are, once they are marked with [`FORMAT`].
+/// It lacks only some kinds of record and command, a checksum, and some last fields. So its directories are read as they are, once they are marked with [`FORMAT`].
 pub(crate) const FORMER_FORMAT: u32 = 18;
 
 /// Whose a directory is. A node refuses any directory but its own, so that it never votes with another's log.
