@@ -6,6 +6,6 @@
 
 **Cause.** Not known. All were at or near full load, so they may be [overload](bug-overload.md). Those on contended data may have been [overtaken in line](bug-overtaken-in-line.md), which is fixed. Neither is shown.
 
-**Why it is open.** The runs kept no record of their slow sections' steps, and they need machines that one sandbox cannot stand in for. They have not been repeated. `HOLDFAST_LOG_SLOW_MS=2000` would tell where such a section waits.
+**Why it is open.** The runs kept no record of their slow sections' steps, and they need machines that a single one cannot stand in for. They have not been repeated. `HOLDFAST_LOG_SLOW_MS=2000` would tell where such a section waits.
 
 **Test.** None, since there is no cause to stage.
