@@ -445,7 +445,13 @@ fn two_bodies_under_one_name_never_run_each_others_calls() {
     type Pointer = fn(&mut Section, &i64) -> Result<[i64; 2]>;
     type Boxed = Box<dyn Fn(&mut Section, &i64) -> Result<[i64; 2]> + Send + Sync>;
     let (_cluster, [one, two, _]) = start_three();
+    let capturing = |body: i64| {
+        move |section: &mut Section, input: &i64| {
+            next_as::<0>(section, input).map(|[_, is_executor]| [body, is_executor])
+        }
+    };
     let pairs = [
+        [one.define("captures", capturing(0)), two.define("captures", capturing(1))],
         [one.define("items", next_as::<0>), two.define("items", next_as::<1>)],
         [one.define("pointers", next_as::<0> as Pointer), two.define("pointers", next_as::<1> as Pointer)],
         [

@@ -85,6 +85,18 @@ where
     }
 }
 
+/// What a closure has captured. Its padding counts too, which at worst keeps two processes from sharing an executor.
+fn captures_of<F>(body: &F) -> Vec<u8> {
+    // The compiler must not know that this copies padding, which has no value in Rust.
+    let copy: unsafe extern "C" fn(_, _, _) -> _ = std::hint::black_box(libc::memcpy);
+    let mut bytes = vec![0_u8; size_of::<F>()];
+    if !bytes.is_empty() {
+        // SAFETY: both are of this length.
+        unsafe { copy(bytes.as_mut_ptr().cast(), std::ptr::from_ref(body).cast(), bytes.len()) };
+    }
+    bytes
+}
+
 /// How a call's run in its caller's thread ended.
 enum Here {
     Done(Result<()>),
@@ -97,7 +109,8 @@ impl Space {
     ///
     /// The body must get all that it needs from its input and its section, and have no other effect: it may run many times, and
     /// on a thread of the library's in any process that has defined this very closure, with the same builds of the program and its
-    /// libraries. So it must capture only what is the same in all of those. It may see the writes of whole earlier
+    /// libraries, and with the same bytes as captures. So it should capture only plain values with no padding. What a captured
+    /// pointer leads to is not compared, and must be the same in all of those. It may see the writes of whole earlier
     /// calls that are not yet saved. Its own are saved only if those are. An error or a panic drops its writes, and harms no
     /// other call. A body that owns a clone of the space keeps the process attached for good.
     pub fn define<I: Pod, O: Pod, F>(&self, name: &str, body: F) -> Result<Procedure<I, O>>
@@ -106,6 +119,9 @@ impl Space {
     {
         check_call_input(size_of::<I>())?;
         let code = code_of(&body);
+        // A function pointer's bytes differ between processes, and `code` says it all.
+        let is_pointer = (&body as &dyn Any).is::<fn(&mut Section, &I) -> Result<O>>();
+        let captures = if is_pointer { Vec::new() } else { captures_of(&body) };
         let body = move |section: &mut Section, input: &[u8], output: &mut [u8]| {
             let input = bytemuck::try_pod_read_unaligned(input)
                 .map_err(|_| Error::Invalid("the call's input is not of the procedure's type".into()))?;
@@ -118,13 +134,13 @@ impl Space {
             stays_in_caller: false,
             state: None,
         };
-        let defined = self.define_checked(name.as_bytes(), raw)?;
+        let defined = self.define_checked(name.as_bytes(), raw, &captures)?;
         Ok(Procedure { space: self.clone(), defined, types: PhantomData })
     }
 
     /// [`Space::define`] over bytes, for other languages.
     pub fn define_raw(&self, name: &[u8], procedure: RawProcedure) -> Result<()> {
-        self.define_checked(name, procedure).map(drop)
+        self.define_checked(name, procedure, &[]).map(drop)
     }
 
     /// [`Procedure::call`] by name. `output` is asked for room of the procedure's length, which is written only on success.
@@ -140,9 +156,9 @@ impl Space {
         self.call(&defined, about, input, output(defined.raw.output_len)?)
     }
 
-    fn define_checked(&self, name: &[u8], procedure: RawProcedure) -> Result<Arc<Defined>> {
+    fn define_checked(&self, name: &[u8], procedure: RawProcedure, captures: &[u8]) -> Result<Arc<Defined>> {
         self.refuse_if_inherited()?;
-        self.0.calls.registry.define(name, procedure)
+        self.0.calls.registry.define(name, procedure, captures)
     }
 
     fn call(&self, procedure: &Defined, about: Addr, input: &[u8], output: &mut [u8]) -> Result<()> {

@@ -102,7 +102,7 @@ impl Registry {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn define(&self, name: &[u8], raw: RawProcedure) -> Result<Arc<Defined>> {
+    pub fn define(&self, name: &[u8], raw: RawProcedure, captures: &[u8]) -> Result<Arc<Defined>> {
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
             return Err(Error::Invalid(format!("a procedure's name must have 1 to {MAX_NAME_BYTES} bytes")));
         }
@@ -112,6 +112,8 @@ impl Registry {
         hash.update(&(raw.output_len as u64).to_le_bytes());
         let float_mode = FloatMode::of_this_thread();
         hash.update(&float_mode.0.to_le_bytes());
+        hash.update(&captures.len().to_le_bytes());
+        hash.update(captures);
         hash.update(name);
         let defined = Arc::new(Defined { id: ProcedureId(hash.digest128()), raw, float_mode });
         let mut definitions = self.0.write().unwrap_or_else(PoisonError::into_inner);
