@@ -13,14 +13,17 @@ Even with no restart, the runtime or the library could allocate between the twin
 And nothing that the program did not ask for comes from its allocator while a body runs:
 
 - The runtime takes all its memory from the C library's own heap.
-- So does `libholdfast.so`, in a program that has the runtime. It knows that by a weak name, which the loader settles for good. Other programs lend it their allocator as before, since a leak checker must see its blocks.
+- So does `libholdfast.so`, on x86-64, unless a sanitizer is loaded, which must see all blocks. jemalloc, tcmalloc and mimalloc replace that heap too, and so still serve it.
 - The C library takes from `malloc` for each thread-local variable with a destructor. So the library's are made before the body.
-- The loader takes from `malloc` when the runtime asks it about a function, which happens once for each. If `malloc` is the program's own, that try starts again.
+- The loader takes from `malloc` when the runtime asks it about a function, which happens once for each. So does the start of a lane's thread. If `malloc` is the program's own, that try starts again.
 
 **What the fix leaves to the program.** A `new`, a `throw` or a static's initialiser in the middle of taking from the pool allocates as it would with no section. An initialiser cannot start again, so there the loader's memory counts as its own.
-If `libholdfast.so` was loaded before the first library with plain pointers, it keeps the program's `malloc`.
 
-**Test.** `no_restart_winds_back_the_programs_own_heap`, for each kind of write. `the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`, and `nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc`.
+**Bugs of this fix.** A tester of the C++ interface found three, on real processes. The library at first used the C library's heap only if it saw the runtime, which `--exclude-libs` hides. A lane that started inside a block took from the pool.
+And with `-fsanitize=leak` every program with plain pointers crashed, since that replaces `__libc_memalign` but not `__libc_free`. Blocks are now aligned by hand.
+
+**Test.** `no_restart_winds_back_the_programs_own_heap`, for each kind of write. `the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`, and `nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc`. `with_the_leak_sanitizer`.
 
 **Cost.** The watch takes 100 to 200 bytes for each line of 64 bytes that a try writes to outside its frames, but for long writes to blocks that it has allocated. So a large `memset` of older memory needs up to four times its size, where it needed its size.
+Long moves and fills of older memory take about 18 times the processor time: 5,000 inserts and erases at the front of a vector of 200,000 numbers took 1.3 s, against 0.07.
 A program with a `malloc` of its own has one more try for each library function that it first calls through a pointer, or at all if it is built with `-no-pie`. See also the other entry.

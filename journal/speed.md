@@ -83,7 +83,7 @@ The first row and the last four ran while sections still woke each other.
 | the compute node under `chrt -b` | 68,452 | the same | One run, so perhaps luck. Woken threads then pre-empt nobody. That too is the program's choice. |
 | glibc's allocator in the compute node | 44,415; 184 us there | 43,301 and 50,506; 159 to 165 us | What a C program gets. |
 
-`libholdfast.so` keeps the program's allocator, [unless it uses plain pointers](bug-own-allocator-rewound.md). The command's, mimalloc, makes 1.5 MiB resident for each thread unless huge pages are
+`libholdfast.so` brings no allocator, and [uses the C library's](bug-own-allocator-rewound.md). The command's, mimalloc, makes 1.5 MiB resident for each thread unless huge pages are
 turned off for the whole process, which is not a library's decision either.
 
 ## Whole pages

@@ -1,36 +1,54 @@
-//! Keeping out of the program's allocator, if it uses plain pointers.
+//! Keeping out of the program's allocator, for the sake of plain pointers.
 //!
 //! There any load or store may lead into this library, even one in the middle of the program's own taking from the pool behind
-//! its `malloc`. So the library then uses the C library's heap, as the runtime does. Other programs lend it their allocator, since
-//! a sanitizer has to see all blocks. Plain pointers mix with none that does.
+//! its `malloc`. So the library uses the C library's heap, as the runtime does. It does so in every program, since a linker can hide
+//! the runtime, and a loader bring it later. Only a sanitizer's `malloc` is used, since that has to see all blocks.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::arch::asm;
+use std::ffi::c_int;
 
 /// What the C library gives to any block that is at least so long.
 const LEAST_ALIGNMENT: usize = 16;
 
+// Not `__libc_memalign`, which some tools replace without these.
 unsafe extern "C" {
     fn __libc_malloc(len: usize) -> *mut u8;
-    fn __libc_memalign(alignment: usize, len: usize) -> *mut u8;
     fn __libc_calloc(count: usize, len: usize) -> *mut u8;
     fn __libc_realloc(block: *mut u8, len: usize) -> *mut u8;
     fn __libc_free(block: *mut u8);
 }
 
 /// The loader settles this before any of the library's code runs, and for good.
-fn has_runtime() -> bool {
+fn has_sanitizer() -> bool {
     let function: usize;
     // SAFETY: it reads the loader's entry for a weak name, which is null if nothing defines that.
     unsafe {
         asm!(
-            ".weak holdfast_plain_register",
-            "mov {}, qword ptr [rip + holdfast_plain_register@GOTPCREL]",
+            ".weak __sanitizer_get_allocated_size",
+            "mov {}, qword ptr [rip + __sanitizer_get_allocated_size@GOTPCREL]",
             out(reg) function,
             options(pure, nomem, nostack, preserves_flags),
         );
     }
     function != 0
+}
+
+/// A block with more than the least alignment lies within a longer one, whose address is in the word before it.
+fn take_from_libc(layout: Layout, take: impl Fn(usize) -> *mut u8) -> *mut u8 {
+    if layout.align() <= LEAST_ALIGNMENT {
+        return take(layout.size().max(layout.align()));
+    }
+    let outer = take(layout.size() + layout.align());
+    if outer.is_null() {
+        return outer;
+    }
+    // SAFETY: this skips at least `LEAST_ALIGNMENT` bytes, and at most what was added.
+    unsafe {
+        let block = outer.add(layout.align() - outer.addr() % layout.align());
+        block.cast::<*mut u8>().sub(1).write(outer);
+        block
+    }
 }
 
 struct Heap;
@@ -43,46 +61,46 @@ unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's terms are these allocators' too.
         unsafe {
-            if !has_runtime() {
+            if has_sanitizer() {
                 System.alloc(layout)
-            } else if layout.align() <= LEAST_ALIGNMENT.min(layout.size()) {
-                __libc_malloc(layout.size())
             } else {
-                __libc_memalign(layout.align(), layout.size())
+                take_from_libc(layout, |len| __libc_malloc(len))
+            }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        unsafe {
+            if has_sanitizer() {
+                System.alloc_zeroed(layout)
+            } else {
+                take_from_libc(layout, |len| __libc_calloc(1, len))
             }
         }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        unsafe { if has_runtime() { __libc_free(block) } else { System.dealloc(block, layout) } }
-    }
-
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: as above, and only a new block is written to.
+        // SAFETY: as above, and the block was made with this layout.
         unsafe {
-            if !has_runtime() {
-                return System.alloc_zeroed(layout);
+            if has_sanitizer() {
+                System.dealloc(block, layout)
+            } else if layout.align() <= LEAST_ALIGNMENT {
+                __libc_free(block)
+            } else {
+                __libc_free(block.cast::<*mut u8>().sub(1).read())
             }
-            if layout.align() <= LEAST_ALIGNMENT {
-                return __libc_calloc(1, layout.size().max(layout.align()));
-            }
-            let block = self.alloc(layout);
-            if !block.is_null() {
-                block.write_bytes(0, layout.size());
-            }
-            block
         }
     }
 
     unsafe fn realloc(&self, old: *mut u8, layout: Layout, len: usize) -> *mut u8 {
         // SAFETY: as above. The caller vouches that `len` makes a layout, and the copy fits both blocks.
         unsafe {
-            if !has_runtime() {
+            if has_sanitizer() {
                 return System.realloc(old, layout, len);
             }
-            if layout.align() <= LEAST_ALIGNMENT.min(len) {
-                return __libc_realloc(old, len);
+            if layout.align() <= LEAST_ALIGNMENT {
+                return __libc_realloc(old, len.max(layout.align()));
             }
             let block = self.alloc(Layout::from_size_align_unchecked(len, layout.align()));
             if !block.is_null() {
@@ -94,8 +112,16 @@ unsafe impl GlobalAlloc for Heap {
     }
 }
 
-/// The runtime calls this before a block's body runs. It is not in the header.
+// These two are for the runtime, and are not in the header.
+
+/// Called before a block's body runs.
 #[unsafe(no_mangle)]
 pub extern "C" fn holdfast_prepare_thread() {
     holdfast::prepare_thread();
+}
+
+/// Whether this thread has started a lane since it was prepared. For that the C library takes from `malloc`.
+#[unsafe(no_mangle)]
+pub extern "C" fn holdfast_has_started_lane() -> c_int {
+    holdfast::has_started_lane().into()
 }

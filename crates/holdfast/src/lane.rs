@@ -93,6 +93,7 @@ impl Lane {
         timeout_us: Arc<AtomicU64>,
         claim_bound: ClaimBound,
     ) -> Result<Arc<Lane>> {
+        HAS_STARTED_LANE.set(true);
         let endpoint = Endpoint::dial_only(cluster).map_err(|error| Error::Unavailable(error.to_string()))?;
         let coordinator = Coordinator::new(config, cache, Now::ZERO);
         let lane = Arc::new(Lane {
@@ -282,9 +283,16 @@ thread_local! {
     /// What this thread's last section left for its next.
     static SPARE_SCRATCH: Cell<Option<Scratch>> = const { Cell::new(None) };
     static SPARE_MAILBOX: Cell<Option<Arc<Mailbox>>> = const { Cell::new(None) };
+    static HAS_STARTED_LANE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread has begun to start a lane since [`prepare_thread`](crate::prepare_thread).
+pub fn has_started_lane() -> bool {
+    HAS_STARTED_LANE.get()
 }
 
 pub(crate) fn prepare_thread() {
+    HAS_STARTED_LANE.set(false);
     let _ = SPARE_SCRATCH.try_with(|_| {});
     let _ = SPARE_MAILBOX.try_with(|_| {});
 }

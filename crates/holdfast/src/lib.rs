@@ -39,6 +39,8 @@ pub use space::{
 };
 
 pub use id::SectionId;
+#[doc(hidden)]
+pub use lane::has_started_lane;
 pub use options::{ClaimBound, Direct, Options};
 pub use space::Space;
 pub use typed::{Plain, Ptr, fingerprint, is_gapless};

@@ -6,12 +6,15 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <cstdlib>
 #include <cstring>
 
+#include "calls.hpp"
 #include "exceptions.hpp"
 
 // In libholdfast.so, for this runtime alone.
 extern "C" void holdfast_prepare_thread();
+extern "C" int holdfast_has_started_lane();
 
 namespace holdfast::plain {
 namespace {
@@ -167,8 +170,8 @@ hf_status Block::Inverse::apply(hf_section *section) const {
   __builtin_unreachable();
 }
 
-void Block::start_again() {
-  if (is_for_good()) return;
+void Block::after_malloc() {
+  if (is_for_good() || are_in_one_module(reinterpret_cast<void *>(std::malloc), reinterpret_cast<void *>(__libc_malloc))) return;
   section();
   leave(HF_CONFLICT);
 }
@@ -234,6 +237,7 @@ hf_section *Block::section() {
   has_used_space_ = true;
   if (section_) return section_;
   require(hf_begin(space_in_use(), static_cast<unsigned>(mode_), &section_));
+  if (holdfast_has_started_lane()) after_malloc();
   return section_;
 }
 

@@ -49,8 +49,9 @@ class Block {
   // If this thread is running another's call, this ends the run and sends the call back to its caller.
   static void decline_if_executing();
 
-  // Undoes this try and begins another. It returns only in a static's initialiser, which cannot be left.
-  void start_again();
+  // Call when the C library has taken from `malloc` on our behalf. If that is the program's own, the try may be in the middle of
+  // taking from its pool, and so starts again. Only a static's initialiser cannot.
+  void after_malloc();
 
   // This thread's. Only twins and stand-ins may ask.
   static Block &current() {

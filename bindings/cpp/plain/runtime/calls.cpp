@@ -8,7 +8,6 @@
 #include <link.h>
 
 #include <atomic>
-#include <cstdlib>
 #include <mutex>
 #include <utility>
 
@@ -167,22 +166,17 @@ void before_unseen_call(const char *name) {
   Block::current().before_unseen_reads(name ? name : "a function through a pointer");
 }
 
-// The loader takes from `malloc`, even if that is the program's own and the try is in the middle of taking from its pool.
-// The next try finds the function in a table.
-void after_asking_loader() {
-  if (!are_in_one_module(reinterpret_cast<void *>(std::malloc), reinterpret_cast<void *>(__libc_malloc))) Block::current().start_again();
-}
-
 __attribute__((noinline)) void *resolve(void *function, const char *name, bool only_reads) {
   if (!function) refuse({"a section called a null pointer"});
   const Symbol symbol(function);
   if (!name) name = symbol.name;
+  // The loader takes from `malloc`. The next try finds the function in a table.
   const bool asks_loader = symbol.is_stub || !name;
   void *instead = symbol.is_stub ? twins.find(behind_stub(symbol.name)) : nullptr;
   if (!instead) instead = find_stand_in(function, name);
   if (!instead && only_reads) {
     readers.insert(function, function);
-    if (asks_loader) after_asking_loader();
+    if (asks_loader) Block::current().after_malloc();
     return function;
   }
   if (!instead) {
@@ -191,7 +185,7 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
     return function;
   }
   twins.insert(function, instead);
-  if (asks_loader) after_asking_loader();
+  if (asks_loader) Block::current().after_malloc();
   return instead;
 }
 

@@ -62,6 +62,14 @@ static void in_a_threads_first_section() {
   take_around([=] { work_for_the_runtime(word); });
 }
 
+// Open sections fill the first lane, so the block's own starts the second.
+static void while_a_lane_is_started() {
+  CHECK(setenv("HOLDFAST_LANES", "2", true) == 0 && setenv("HOLDFAST_SECTIONS_PER_LANE", "1", true) == 0);
+  const holdfast::Section open(ours());
+  long *const word = reinterpret_cast<long *>(fresh(8));
+  take_around([=] { ++*word; });
+}
+
 // The loader knows no name for the `strrchr` that the C library has picked.
 const char *(*volatile find_last)(const char *, int) = strrchr;
 static void while_a_function_is_looked_up() {
@@ -70,4 +78,4 @@ static void while_a_function_is_looked_up() {
   });
 }
 
-MAIN(CASE(in_a_threads_first_section), CASE(while_a_function_is_looked_up))
+MAIN(CASE(in_a_threads_first_section), CASE(while_a_lane_is_started), CASE(while_a_function_is_looked_up))

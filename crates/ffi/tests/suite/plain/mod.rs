@@ -198,12 +198,23 @@ fn the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing() {
 
 #[test]
 fn nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc() {
-    for_each(&["-O2", "-O2 -no-pie -fno-pie"], |cluster, options| {
+    for_each(&["-O2 -Wl,--exclude-libs,ALL", "-O2 -no-pie -fno-pie"], |cluster, options| {
         let binary = build(cluster, options, &program("cpp/plain_thread_pool.cpp"));
-        for case in ["in_a_threads_first_section", "while_a_function_is_looked_up"] {
+        for case in ["in_a_threads_first_section", "while_a_lane_is_started", "while_a_function_is_looked_up"]
+        {
             run(cluster, &binary, &[case]);
         }
     });
+}
+
+/// It replaces only some of the C library's own names for its heap. Its search for leaks needs `ptrace`, which may be forbidden.
+#[test]
+fn with_the_leak_sanitizer() {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, "-O2 -fsanitize=leak", &in_repository("examples/queue/shared.cpp"));
+    let line =
+        format!("LSAN_OPTIONS=detect_leaks=0 '{}' '{}'", binary.display(), cluster.cluster_file().display());
+    assert_eq!(shell(&cluster, &line), "1300\n");
 }
 
 /// GCC knows that a gather only reads if the instruction set is on its command line.
