@@ -181,8 +181,9 @@ fn a_block_that_fits_goes_round_an_allocation_in_doubt() {
         }
         let (id, block) = in_doubt.expect("no commit was sent");
         cluster.kill(leader);
-        other.set_timeout(Duration::from_secs(60));
+        other.set_timeout(Duration::from_secs(10));
         blocks.extend([LEN; 5].map(|len| other.run(|section| section.alloc(len, Addr::NULL)).unwrap()));
+        other.set_timeout(Duration::from_secs(60));
         cluster.start_node(leader);
         blocks.extend((other.outcome(id).unwrap() != frees).then_some(block));
         blocks.sort();
