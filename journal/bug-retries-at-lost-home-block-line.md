@@ -10,7 +10,7 @@ Another program needed only the first word. After a minute it made 4 to 19 commi
 **Cause.** A try that had run out of time counted as a loss like any other. So each retry claimed the word ahead of all younger sections, and gave it up only after waiting 0.3 s for the lost home. The threads did so in turn, which took up to 10 s.
 The fix for [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md) made that worse: after a minute each such section was starved, and kept its claim for its whole bound.
 
-**Fix.** If a try has ended in `HF_UNAVAILABLE` at a home that is still out of reach, the next takes neither claims nor turns, and is not starved. The section keeps its age and what it has learnt, so after any other loss it claims as before.
+**Fix.** If a try has ended in `HF_UNAVAILABLE` at a home that is still out of reach, the next takes neither claims nor turns, and is not starved. The section keeps its age and what it has learnt, so after any other loss it claims as before. That left [a gap](bug-outage-retry-claims-again.md), which is fixed too.
 
 **Test.** `starved::sections_that_keep_retrying_at_a_lost_home_leave_a_healthy_line_to_the_others`, in the simulator's suite. It also demands that they all commit once the home is back.
 

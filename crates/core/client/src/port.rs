@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::{
-    BatchPart, CallId, CallOutcome, FromExecutor, HomeReply, HomeRequest, Period, ProcedureId, Read, Refusal,
-    RequestId, ToExecutor,
+    BatchPart, CallId, CallOutcome, Claim, FromExecutor, HomeReply, HomeRequest, Period, ProcedureId, Read,
+    Refusal, RequestId, ToExecutor, When,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::prefetch::warm;
@@ -329,6 +329,13 @@ pub(super) enum Whose {
 }
 
 impl Query {
+    /// If it is a read, it takes no place in line from now on.
+    pub fn give_up_claim(&mut self) {
+        if let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = self {
+            *claim = Claim::Never;
+        }
+    }
+
     pub fn is_small_read(&self) -> bool {
         matches!(self, Query::Read(read) if read.extents.iter().all(|extent| usize::from(extent.len) < PAGE_BYTES))
     }

@@ -566,6 +566,71 @@ fn sections_that_keep_retrying_at_a_lost_home_leave_a_healthy_line_to_the_others
     }
 }
 
+/// Counts [`X`] up, works for so long, and counts [`Z`] up. Without claims it loses to a quicker one before it gets further.
+async fn count_both_up(attempt: &mut Try<Program>, work: Micros) -> Result<(), Failure> {
+    count_up(attempt).await?;
+    attempt.port().sleep(work).await;
+    let count = get(attempt, Z).await?;
+    attempt.write(Z, &(count + 1).to_le_bytes())
+}
+
+/// Starts so many sections while home 1 is lost and the lines are idle, and then a thread of the other program that keeps those
+/// busy. Each section runs [`count_both_up`] and then `rest`, and retries until it commits.
+fn retry_beside_a_rival(
+    sections: usize,
+    rest: impl AsyncFn(&mut Try<Program>) -> Result<(), Failure> + Clone + 'static,
+) -> (World, Peer, Vec<Job<()>>) {
+    let (mut world, a, b) = stage();
+    lose_home_1(&mut world);
+    world.run_for(2 * SECOND);
+    let patient = Vec::from_iter((0..sections).map(|_| {
+        let rest = rest.clone();
+        world.spawn(a, async move |program| {
+            let once = async |attempt: &mut Try<Program>| {
+                count_both_up(attempt, 20 * MILLI).await?;
+                rest(attempt).await?;
+                attempt.commit().await
+            };
+            let mut attempt = program.begin(Mode::Writing);
+            while once(&mut attempt).await.is_err() {
+                attempt.retry().await.unwrap();
+            }
+        })
+    }));
+    world.run_for(5 * SECOND);
+    keep_running(&mut world, b, 1, 5 * MILLI, async |attempt, _| count_both_up(attempt, 0).await);
+    (world, b, patient)
+}
+
+/// The retry that claims nothing loses before it gets to the lost home, so the next one claims. The longer outage lasts until they
+/// count as starved.
+#[test]
+fn so_do_those_that_lose_a_conflict_on_their_way_to_it() {
+    for (reads_y, lasts) in [(true, 80 * SECOND), (false, 15 * SECOND)] {
+        let (mut world, b, patient) = retry_beside_a_rival(32, async move |attempt| match reads_y {
+            true => get(attempt, Y).await.map(drop),
+            false => attempt.write(Y, &[1]),
+        });
+        demand_commits_for(&mut world, b, lasts);
+        assert!(!patient.iter().any(|it| it.is_done()));
+        start_all(&mut world, [3, 4]);
+        assert!(world.run_until(10 * SECOND, |_| patient.iter().all(|it| it.is_done())), "some keep losing");
+    }
+}
+
+/// Its claims must not depend on that home's return.
+#[test]
+fn a_section_that_no_longer_needs_the_lost_home_gets_its_busy_line() {
+    let needs_y = Rc::new(Cell::new(true));
+    let seen = needs_y.clone();
+    let (mut world, _, patient) = retry_beside_a_rival(1, async move |attempt| match seen.get() {
+        true => get(attempt, Y).await.map(drop),
+        false => Ok(()),
+    });
+    needs_y.set(false);
+    assert!(world.run_until(5 * SECOND + P6_BOUND, |_| patient[0].is_done()), "it keeps losing");
+}
+
 /// The line is busy, so first tries get turns at it. How many do is a matter of luck. They begin after the loss, so none is in doubt.
 #[test]
 fn so_do_first_tries_that_have_yet_to_find_the_home_lost() {

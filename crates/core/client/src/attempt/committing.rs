@@ -127,6 +127,7 @@ impl<P: Port> Try<P> {
         if shares.iter().all(|&(home, _)| home != id.witness) {
             shares.push((id.witness, 0));
         }
+        self.stand_aside_in_outage(shares.iter().map(|&(home, _)| home));
         let read_at = self.this.reads.read().next().map(|_| self.read_at());
         // This is how things stand if the program drops the future that awaits the answer.
         self.this.state = State::Failed(Failure::Unknown);

@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::Claim;
 use holdfast_wire::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
 use holdfast_wire::time::Now;
@@ -50,6 +51,8 @@ pub struct History {
     claims: bool,
     /// The next try may, even if its process limps.
     pub has_right_to_claim: bool,
+    /// A try ran out of time at this home, which has been out of reach at each retry since.
+    pub lost_home: Option<HomeId>,
     first_lost_at: Option<Now>,
     uses: FxHashMap<PageNo, Use>,
     /// The lines on which tries lost.

@@ -528,10 +528,13 @@ impl<P: Port> Try<P> {
             Some(_) => Ok(()),
         };
         let is_call = age.is_of_call();
-        let expects_outage = matches!(
-            self.this.state,
-            State::Failed(Failure::Unavailable(GroupId::Home(home))) if !self.shared.is_reachable(home)
-        );
+        let is_lost = |&home: &HomeId| !self.shared.is_reachable(home);
+        let just_lost = match self.this.state {
+            State::Failed(Failure::Unavailable(GroupId::Home(home))) => Some(home).filter(is_lost),
+            _ => None,
+        };
+        self.history.lost_home = just_lost.or(self.history.lost_home.filter(is_lost));
+        let expects_outage = just_lost.is_some();
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
         self.this = Progress::new(&self.shared, mode, age, self.port.now(), self.this.take_scratch());
@@ -635,8 +638,21 @@ impl<P: Port> Try<P> {
         Ok(answered)
     }
 
+    /// Call before waiting for these homes. In an outage that has cost the section a whole timeout already, the try gives up its
+    /// claims at once if one of them is out of reach, where another waits until it has stalled. Returns whether it did.
+    fn stand_aside_in_outage(&mut self, mut homes: impl Iterator<Item = HomeId>) -> bool {
+        let will_wait = self.history.lost_home.is_some() && homes.any(|home| !self.shared.is_reachable(home));
+        if will_wait {
+            self.port.tell(Note(News::StandsAside(self.this.caller.number)));
+        }
+        will_wait
+    }
+
     async fn ask_once(&mut self, mut asked: Questions) -> Result<Questions, Failure> {
         self.this.round_trips += 1;
+        if self.stand_aside_in_outage(asked.questions.iter().filter(|it| !it.optional).map(|it| it.home)) {
+            asked.questions.iter_mut().for_each(|question| question.query.give_up_claim());
+        }
         asked.may_lose = self.this.chosen_deadline.is_none();
         // A call's earlier fetches may have used up its time behind slow sections. That says nothing against this home.
         // Time that went on a stamp or on sheer size would go the same way in each retry.

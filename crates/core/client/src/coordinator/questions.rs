@@ -111,9 +111,7 @@ impl<T> Rounds<T> {
     pub fn give_up_claims(&mut self) {
         let yielding = self.rounds.values_mut().filter(|round| round.caller.is_none_or(|it| !it.is_starved));
         for question in yielding.flat_map(|round| &mut round.asked.questions) {
-            if let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = &mut question.query {
-                *claim = Claim::Never;
-            }
+            question.query.give_up_claim();
         }
     }
 
