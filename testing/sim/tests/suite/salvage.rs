@@ -318,3 +318,23 @@ fn a_node_that_is_told_twice_to_go_on_as_the_root_does_not_end() {
     start_the_rest(&mut world);
     assert_eq!(fresh_read(&mut world), Ok([1, 1]));
 }
+
+#[test]
+fn a_salvage_does_not_carry_on_a_restart() {
+    let (mut world, _) = stage_nodes(3);
+    let view = world.view().unwrap().clone();
+    world.order_restart(&view);
+    let is_restarting = |world: &World| world.view().is_some_and(|view| !view.restart_roll.is_empty());
+    assert!(world.run_until(SECOND, is_restarting));
+    kill(&mut world, 0..3);
+    world.begin_salvage();
+    start_all(&mut world, 0..3);
+    let processes = |world: &World| [0, 1, 2].map(|node| world.node(node).map(|it| it.process()));
+    let started = processes(&world);
+    assert!(
+        world.run_until(5 * SECOND, is_restarting),
+        "the scenario needs an order that has outlasted the cluster"
+    );
+    world.run_for(15 * SECOND);
+    assert_eq!(processes(&world), started, "a node has restarted");
+}

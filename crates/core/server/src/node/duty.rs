@@ -13,10 +13,10 @@ impl Node {
         self.has_restarted() == Some(false) || self.should_reread_disk() || self.cx.health.must_reread_disk
     }
 
-    /// None unless it is this node's turn.
+    /// None unless it is this node's turn. A salvage's node lets its turn pass: while it was away, `force` would advise leaving its disk out.
     fn has_restarted(&self) -> Option<bool> {
         let Duty::Restarting { since } = self.cx.view.duty(self.cx.me()) else { return None };
-        Some(self.cx.identity.registered_at? >= since)
+        Some(self.cx.identity.registered_at? >= since || self.cx.shared.is_salvage)
     }
 
     /// Has its replicas hand over, as an unfit node's do.
