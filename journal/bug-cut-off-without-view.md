@@ -13,4 +13,7 @@ So each replica of the root also reports the orders in its log, applied or not (
 
 **Cost.** One more field in a node's status (wire version 38). A command whose first look reaches no node that has the last order refuses, and has to be run again. It cannot tell that order from one that was given behind a cut, and its message now claims no more than that.
 
-**Where a command begins.** With the first answer that it gets. One that is paused before, or hears nobody for up to [3 s](bug-stall-passes-for-no-cluster.md), acts as one that was started that much later.
+**A gap in that fix.** A tester delayed one node's answer by 0.7 s. The first look waited for it, and it told of a `restart --cancel` that had come meanwhile, which so passed for earlier. The `restart` went on.
+Now only the first majority of the root's caught-up voters to answer counts, since it has every earlier order. `an_answer_that_comes_after_a_majority_of_the_root_shows_no_earlier_order` tests that.
+
+**Where a command begins.** When a majority of the root has answered it, or else when its first look ends, a second after it asked. One that is paused before, or hears nobody for up to [3 s](bug-stall-passes-for-no-cluster.md), acts as one that was started that much later.

@@ -75,6 +75,22 @@ impl GivenWord {
     }
 }
 
+/// The orders that a survey shows to have been given before it.
+///
+/// It waits a second for a silent node, whose answer may then tell of a later order. The first majority of the root to answer
+/// has every earlier one, so the answers after those do not count.
+pub(crate) fn earlier_tickets(survey: &Survey, first_logs: &[(NodeId, Vec<u64>)]) -> Vec<u64> {
+    let members = &survey.view.root.members;
+    let majority = members.len() / 2 + 1;
+    let counts = |node: NodeId| members.contains(&node) && survey.status_of(node).is_some();
+    let first = Vec::from_iter(first_logs.iter().filter(|(node, _)| counts(*node)).take(majority));
+    if first.len() == majority {
+        return first.into_iter().flat_map(|(_, tickets)| tickets).copied().collect();
+    }
+    let logged = survey.statuses().flat_map(|it| &it.logged_tickets);
+    logged.copied().chain([survey.view.last_ticket]).collect()
+}
+
 impl Operator {
     /// Sets up networking only. No node is dialled until the first survey.
     pub fn new(cluster: &ClusterFile) -> Result<Operator, EndpointError> {
@@ -96,11 +112,9 @@ impl Operator {
     /// A look that an order may rest on. The first sets the outset, however little it shows: to a command that is cut off, an
     /// order that it could not see and one that came later look alike.
     pub fn look_before_order(&mut self) -> Result<(Survey, Status), SurveyError> {
+        self.surveyor.first_logs.clear();
         let (survey, status) = self.look()?;
-        self.outset.get_or_insert_with(|| {
-            let logged = survey.statuses().flat_map(|it| &it.logged_tickets);
-            logged.copied().chain([survey.view.last_ticket]).collect()
-        });
+        self.outset.get_or_insert_with(|| earlier_tickets(&survey, &self.surveyor.first_logs));
         Ok((survey, status))
     }
 

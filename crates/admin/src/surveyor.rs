@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
 use holdfast_wire::identity::{History, Kinship};
 use holdfast_wire::view::orders::Duty;
-use holdfast_wire::{Layout, Message, NodeId, Peer, View};
+use holdfast_wire::{GroupId, Layout, Message, NodeId, Peer, View};
 
 use crate::{Answer, Status, Survey};
 
@@ -50,6 +50,8 @@ pub struct Surveyor {
     history: History,
     /// The histories whose views have accounted for every node of the cluster file. They go before any majority.
     complete: Vec<History>,
+    /// What the root's caught-up voters have answered first, in the order of arrival: the tickets in each one's log.
+    pub(crate) first_logs: Vec<(NodeId, Vec<u64>)>,
     /// Asks every node for its view, and not only a few.
     pub asks_all_for_views: bool,
     /// How much longer than usual a silent node is waited for.
@@ -67,6 +69,7 @@ impl Surveyor {
             view,
             history: History::default(),
             complete: Vec::new(),
+            first_logs: Vec::new(),
             asks_all_for_views: false,
             patience: Duration::ZERO,
         })
@@ -151,6 +154,14 @@ impl Surveyor {
                 let (node, answer) = match event {
                     Event::Message(Peer::Node(node), Message::Status(mut status)) => {
                         has_view |= status.view.is_some();
+                        let votes_in_root = status.replicas.iter().any(|it| {
+                            it.group == GroupId::Root
+                                && it.standing.is_confirmed()
+                                && it.members.voters.contains(&node)
+                        });
+                        if votes_in_root && self.first_logs.iter().all(|(known, _)| *known != node) {
+                            self.first_logs.push((node, status.logged_tickets.clone()));
+                        }
                         if let Some(view) = &status.view
                             && view.accounts_for(self.first_view.nodes.len())
                             && !self.complete.contains(&view.history)

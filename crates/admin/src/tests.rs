@@ -210,3 +210,18 @@ fn a_step_that_keeps_failing_is_named_with_its_cause() {
     assert!(text.contains("its copy of home 0 to node 2 has failed 3 times: writes outran it"), "{text}");
     assert!(text.contains("its checkpoint of home 0 has failed once: it did not fit"), "{text}");
 }
+
+/// Order 7 is given while the survey waits for node 2.
+#[test]
+fn an_answer_that_comes_after_a_majority_of_the_root_shows_no_earlier_order() {
+    let mut view = Scene::new(3, 3, 1).survey.view;
+    view.last_ticket = 7;
+    let logs = [(0, vec![4]), (1, vec![4, 5]), (2, vec![7])];
+    let answer = |(node, logged_tickets)| {
+        Answer::Status(Box::new(NodeStatus { node, logged_tickets, ..Default::default() }))
+    };
+    let survey = Survey { view, answers: logs.clone().map(answer).into() };
+    assert_eq!(crate::operator::earlier_tickets(&survey, &logs), [4, 4, 5]);
+    // After a power loss none has caught up, and any log may be the only one with the last order.
+    assert!(crate::operator::earlier_tickets(&survey, &[]).contains(&7));
+}
