@@ -2,15 +2,18 @@
 //!
 //! Such a node is the same process as before, and has forgotten what it promised since. Many hypervisors then change the machine's
 //! generation id. Linux does not show the id, but from 5.18 on it notes each change in its log, which not every process may read.
+//! The right is checked only when the log is opened. So whoever starts the node can open it, and hand it over as the standard input.
 
 use std::os::fd::OwnedFd;
 
 use holdfast_wire::Now;
 use holdfast_wire::timers::Timers;
-use rustix::fs::{Mode, OFlags, SeekFrom, open, seek};
-use rustix::io::{Errno, read};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom, fcntl_setfl, fstat, major, minor, open, seek};
+use rustix::io::{Errno, fcntl_dupfd_cloexec, read};
 
 const KERNEL_LOG: &str = "/dev/kmsg";
+/// Its major and minor number, on every Linux.
+const KERNEL_LOG_DEVICE: (u32, u32) = (1, 11);
 /// Each read gives one record, and fails if that does not fit.
 const LONGEST_RECORD_BYTES: usize = 8192;
 /// A record of the kernel's own begins with its level, 5. No process can write one whose first number is below 8.
@@ -56,7 +59,15 @@ impl Snapshots {
 
 /// What is there already is from before this process, and must not make it restart again.
 fn open_at_its_end() -> rustix::io::Result<OwnedFd> {
-    let log = open(KERNEL_LOG, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    let is_handed_over = fstat(std::io::stdin()).is_ok_and(|it| {
+        FileType::from_raw_mode(it.st_mode) == FileType::CharacterDevice
+            && (major(it.st_rdev), minor(it.st_rdev)) == KERNEL_LOG_DEVICE
+    });
+    let log = match is_handed_over {
+        true => fcntl_dupfd_cloexec(std::io::stdin(), 0)?,
+        false => open(KERNEL_LOG, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?,
+    };
+    fcntl_setfl(&log, OFlags::NONBLOCK)?;
     seek(&log, SeekFrom::End(0))?;
     Ok(log)
 }

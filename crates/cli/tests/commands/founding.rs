@@ -137,6 +137,27 @@ fn the_systemd_unit_keeps_the_marker_where_it_lasts() {
     assert_none_is_founded(&mut cluster);
 }
 
+/// The node has no right to open the log there. It shares the open file, and so its flags, with whoever has opened it.
+#[test]
+fn the_systemd_unit_hands_the_node_the_kernels_log() {
+    let unit = include_str!("../../../../packaging/holdfast@.service");
+    let path =
+        unit.lines().find_map(|line| line.strip_prefix("StandardInput=file:")).expect("it has no input");
+    assert!(unit.contains(&format!("\nDeviceAllow={path} r\n")), "PrivateDevices forbids the opening");
+    let Ok(log) = fs::File::open(path) else {
+        return holdfast_testbed::skip("the right to read the kernel's log");
+    };
+    let mut cluster = Cluster::create(1, 1, |_| {});
+    let mut node = command(cluster.folder(), "node --cluster cluster.toml --id 0 --dir data");
+    let _node = Background(node.stdin(log.try_clone().unwrap()).stderr(Stdio::null()).spawn().unwrap());
+    cluster.wait_healthy();
+    let flags = rustix::fs::fcntl_getfl(&log).unwrap();
+    assert!(
+        flags.contains(rustix::fs::OFlags::NONBLOCK),
+        "the node does not watch the log that it was handed"
+    );
+}
+
 #[test]
 fn up_refuses_a_folder_whose_nodes_were_emptied() {
     let mut cluster = Cluster::start(1, 1);
