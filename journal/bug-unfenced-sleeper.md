@@ -16,13 +16,25 @@ To take away the root's grace would not do: a live program needs that time to fi
 **Fix, for a program whose clock stood still.** Its clock now [counts a suspension](bug-late-fenced-write.md), but a hypervisor can still stop it. So each stamp brings a reading from every replica of the root that confirmed it
 (`Membership::compare_clocks`). Two majorities share a replica. If all the shared ones have gained 4 s on the program since it asked for the earlier stamp, beyond half as much again as its own time, that was a long silence.
 Counting from the ask, a slow link cannot look like that. A node's readings are its machine's uptime, so a restart of its process hides nothing.
-If the shared ones have all rebooted, or none is shared because the root's members were replaced, nobody can tell how long it was. Then the tries that were open at the earlier stamp fail too.
+If the shared ones have all rebooted, or none is shared because the root's members were replaced, nobody can tell how long it was. Then all open tries fail too.
 
-**Still open.** No clock that the program can compare saw the pause. If every machine was stopped, this is to all of them the run in which none was, and no fix can exist. A machine that has rebooted, and shows within a few seconds the uptime that it showed before,
-looks like one that was stopped. And a try that had no stamp before a reboot looks like the first of a program that was merely idle meanwhile, which has done nothing to be fenced for. The try commits. It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
+**Fix, for what that comparison missed.** Four pauses still passed, the last two of them found by reading it again:
+- The machines rebooted, and showed the uptime that they had before. A reading now names its boot, by the kernel's boot id.
+- They rebooted before the try had a stamp. Such tries were spared, so as not to fail the first try of a program that had been idle through the reboot.
+- The program had been idle for a minute. The allowance for drift is half of the time since the last stamp, and hid the pause.
+- The program had never had a stamp, so there was nothing to compare with.
+
+The last three have one cure. A program takes a stamp as it attaches, and another whenever its last is 4 s old. So an idle one has seen a reboot before its next try begins, and no try needs to be spared.
+
+**Still open, and no fix can exist.** The clocks of the program and of the root's machines all stood still. If every machine was stopped, this is to all of them the run in which none was, and in that run the try must commit.
+It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
+One replica's clock that stood still with the program's is enough, if it confirmed both stamps. That looks like a run in which the others' clocks jumped. Failing the try there would be safe, but any one clock's jump would then fail the open tries of every program.
 
 **Test.** `fences::a_try_that_was_open_through_a_long_silence_does_not_commit_though_no_fence_came` and `fences::nor_does_one_whose_prepare_was_on_its_way`.
-For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still` and `fences::nor_does_one_if_the_roots_machines_rebooted_meanwhile`. For the rest, `fences::nor_does_one_if_every_clock_stood_still` and `fences::nor_does_one_that_had_read_nothing_by_then` are expected to fail.
+For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still` and `fences::nor_does_one_if_the_roots_machines_rebooted_meanwhile`. 
+For the four, `nor_does_one_if_the_rebooted_machines_show_the_uptime_that_they_had`, `nor_does_one_that_had_read_nothing_by_then` and `nor_does_one_of_a_program_that_had_been_idle`, with `a_program_that_was_idle_through_a_reboot_commits_its_next_try` for the harmless run.
+`fences::nor_does_one_if_every_clock_stood_still` is expected to fail.
 
 **Cost.** A program cannot tell being cut off from an outage of the root. So after an outage of over 4 s, the writing tries that were open through it run again, and a program that was in mid-commit gets a new epoch.
 Each answer to an ask for a stamp has a reading (wire version 38). If the clocks of a majority of the root jump ahead together, open writing tries run again. So does one that is open between two stamps whose only common replicas have rebooted.
+A reading has up to five more bytes. An attach needs a majority of the root to answer, and an idle program asks the root's replicas for a stamp every 4 s.

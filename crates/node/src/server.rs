@@ -101,6 +101,7 @@ impl Server {
         }
 
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
+        config.boot = holdfast_transport::boot();
         config.added.clone_from(&cluster.added);
         config.may_found = !note.history.is_founded()
             && markers.as_ref().is_some_and(|markers| may_found(&cluster, markers, is_first_start));

@@ -28,6 +28,8 @@ pub struct Config {
     pub may_found: bool,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
+    /// Names the boot of the machine that the driver's clock counts from.
+    pub boot: u32,
     /// All that the node may use. Its homes take no new pages once the data and the budget come to this.
     pub memory_limit_bytes: u64,
     /// For old versions and for the log that lagging followers need, beyond the data itself.
@@ -79,6 +81,7 @@ impl Config {
             note: Note::default(),
             may_found: true,
             seed,
+            boot: 0,
             memory_limit_bytes: u64::MAX,
             memory_budget_bytes: USUAL_BUDGET_BYTES,
             chunk_bytes: 256 << 10,

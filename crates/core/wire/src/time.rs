@@ -27,6 +27,23 @@ impl Reading {
     }
 }
 
+/// For how long a machine has been up, and since which of its boots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uptime {
+    /// Differs after each boot.
+    pub boot: u32,
+    /// Of the clock that began with that boot.
+    pub reading: Reading,
+}
+
+impl Uptime {
+    /// None if the machine has rebooted in between, or has gone back.
+    pub fn since(self, earlier: Uptime) -> Option<Now> {
+        (self.boot == earlier.boot && self.reading >= earlier.reading)
+            .then(|| self.reading.since(earlier.reading))
+    }
+}
+
 const TIE_BREAK_BITS: u32 = 16;
 /// More stamps than thousands of failovers skip, or a dozen forced roots.
 const MAX_LEAP: u64 = 1 << 36;

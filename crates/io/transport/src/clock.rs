@@ -13,6 +13,14 @@ pub fn uptime() -> Duration {
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
+/// Names the boot that [`uptime`] counts from. Where the kernel does not tell, each start of a process passes for a boot.
+pub fn boot() -> u32 {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    id.get(..8)
+        .and_then(|it| u32::from_str_radix(it, 16).ok())
+        .unwrap_or_else(|| crate::unique_number() as u32)
+}
+
 #[cfg(test)]
 mod tests {
     use std::process::Command;
@@ -21,6 +29,11 @@ mod tests {
 
     const CENTURY_S: u64 = 100 * 365 * 24 * 3_600;
     const IN_NAMESPACE: &str = "HOLDFAST_TEST_WAS_SUSPENDED";
+
+    #[test]
+    fn the_boot_has_one_name_while_it_lasts() {
+        assert_eq!(boot(), boot());
+    }
 
     /// It runs itself again in a time namespace whose clocks are those of a machine that was suspended for a century.
     #[test]

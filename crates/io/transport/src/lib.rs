@@ -37,7 +37,7 @@ mod threads;
 mod tls;
 mod waker;
 
-pub use clock::uptime;
+pub use clock::{boot, uptime};
 pub use cluster_file::{
     ClusterFile, ClusterFileError, ClusterId, InvalidLayout, check_layout, split_address,
 };

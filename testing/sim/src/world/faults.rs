@@ -32,8 +32,11 @@ impl World {
     pub fn try_start(&mut self, id: NodeId) -> Result<(), TooLittleMemory> {
         assert!(!self.is_up(Peer::Node(id)), "node {id} is up already");
         self.say(format_args!("*** n{id} starts"));
-        self.machines[id as usize].process = Process::new(&self.setup, &mut self.rng);
+        let machine = &mut self.machines[id as usize];
+        let former = std::mem::replace(&mut machine.process, Process::new(&self.setup, &mut self.rng));
+        machine.boots += u32::from(machine.process.clock.read(self.now) != former.clock.read(self.now));
         let mut config = self.setup.node_config(id, self.rng.random());
+        config.boot = self.machines[id as usize].boots;
         self.recall_note(&mut config);
         config.may_found = !self.has_markers && !self.is_salvage;
         let identity = self.identity(id);

@@ -135,6 +135,8 @@ struct Machine {
     drive: Drive,
     /// While it is down: whether its kernel is up to refuse connections.
     refuses: bool,
+    /// How often its clock has begun anew.
+    boots: u32,
     /// As its directory holds it.
     note: Note,
     /// No other note can be written, as on a full disk.
@@ -144,7 +146,15 @@ struct Machine {
 impl Machine {
     fn new(setup: &Setup, rng: &mut SmallRng) -> Machine {
         let (process, drive) = (Process::new(setup, rng), Drive::new(rng.random(), setup.disk_latency));
-        Machine { process, node: None, drive, refuses: true, note: Note::default(), note_is_stuck: false }
+        Machine {
+            process,
+            node: None,
+            drive,
+            refuses: true,
+            boots: 0,
+            note: Note::default(),
+            note_is_stuck: false,
+        }
     }
 }
 

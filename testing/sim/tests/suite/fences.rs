@@ -1032,10 +1032,75 @@ fn nor_does_one_if_the_roots_machines_rebooted_meanwhile() {
     });
 }
 
-/// It has no stamp yet, so it looks like the first try of a program that was idle during the reboot.
+/// It has no stamp of its own yet.
 #[test]
 fn nor_does_one_that_had_read_nothing_by_then() {
-    known_issue("unfenced-sleeper", "the try has committed", || assert_no_commit_after_a_reboot(write_both));
+    assert_no_commit_after_a_reboot(write_both);
+}
+
+/// Their clocks were ten seconds ahead, which is just what the reboot takes from them.
+#[test]
+fn nor_does_one_if_the_rebooted_machines_show_the_uptime_that_they_had() {
+    let (mut world, a, b) = stage();
+    world.nodes().for_each(|node| world.jump_clock(Peer::Node(node), 10 * SECOND));
+    world.run_for(5 * SECOND);
+    write(&mut world, a, Z, 1);
+    let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
+    [X, Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
+    let paused_at = world.now();
+    world.pause(a);
+    lose_all_power(&mut world);
+    world.run_for(10 * SECOND);
+    start_all(&mut world, 0..5);
+    await_whole(&mut world);
+    world.thaw(a, paused_at);
+    world.run_for(1_500 * MILLI);
+    assert!(!is_fenced(&world), "the scenario needs a root that has not got round to the fence");
+    _ = commit(&mut world, a, attempt);
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
+}
+
+/// The program has needed no stamp before the pause: not yet, or not for a minute.
+#[test]
+fn nor_does_one_of_a_program_that_had_been_idle() {
+    for has_worked in [false, true] {
+        let (mut world, _, b) = stage();
+        let a = world.attach();
+        world.perform(a, async |program| load::join(&program).await);
+        if has_worked {
+            write(&mut world, a, Z, 1);
+            world.run_for(60 * SECOND);
+        }
+        let attempt = write_both(&mut world, a);
+        let paused_at = world.now();
+        world.pause(a);
+        world.nodes().for_each(|node| world.pause(Peer::Node(node)));
+        world.run_for(10 * SECOND);
+        world.nodes().for_each(|node| world.resume(Peer::Node(node)));
+        world.thaw(a, paused_at);
+        _ = commit(&mut world, a, attempt);
+        assert_eq!(
+            read(&mut world, b, [X, Y]),
+            Ok([0, 0]),
+            "the try has committed; has worked: {has_worked}"
+        );
+    }
+}
+
+#[test]
+fn a_program_that_was_idle_through_a_reboot_commits_its_next_try() {
+    let (mut world, a, b) = stage();
+    world.nodes().for_each(|node| world.jump_clock(Peer::Node(node), 3_600 * SECOND));
+    world.run_for(5 * SECOND);
+    write(&mut world, a, Z, 1);
+    lose_all_power(&mut world);
+    world.run_for(10 * SECOND);
+    start_all(&mut world, 0..5);
+    await_whole(&mut world);
+    world.run_for(1_500 * MILLI);
+    let attempt = write_both(&mut world, a);
+    _ = commit(&mut world, a, attempt);
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
 }
 
 /// To every process, this is the run in which nothing was paused.

@@ -474,12 +474,12 @@ fn nor_is_it_left_in_doubt_there() {
     });
 }
 
-/// They need none of its lines. They get at least half as far as without it.
+/// They need none of its lines. They get at least half as far as without it. At any one speed of the disks they may be lucky.
 #[test]
 fn and_the_small_ones_go_on_while_it_waits() {
-    let [alone, beside] = [false, true].map(|is_large_asking| {
+    let small_commits = |kibibytes_per_s: u64, is_large_asking| {
         let commits = Rc::default();
-        let (mut world, a) = with_small_commits_counted(100 << 10, &commits);
+        let (mut world, a) = with_small_commits_counted(kibibytes_per_s << 10, &commits);
         commits.set(0);
         if is_large_asking {
             world.spawn(a, async move |program| {
@@ -490,10 +490,13 @@ fn and_the_small_ones_go_on_while_it_waits() {
         }
         world.run_for(30 * SECOND);
         commits.get()
-    });
-    assert!(alone > 16, "they stand still even without it: {alone} commits");
+    };
     holdfast_known::known_issue("large-try-loses-on-full-disk", "the small ones wait too", || {
-        assert!(beside >= alone / 2, "the small ones wait too: {beside} commits for {alone}");
+        for speed in [110, 120, 100, 130, 140] {
+            let [alone, beside] = [false, true].map(|is_large_asking| small_commits(speed, is_large_asking));
+            assert!(alone > 16, "they stand still even without it: {alone} commits");
+            assert!(beside >= alone / 2, "the small ones wait too: {beside} commits for {alone}");
+        }
     });
 }
 

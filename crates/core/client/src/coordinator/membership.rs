@@ -16,7 +16,7 @@ use std::time::Duration;
 use holdfast_wire::copies::Voice;
 use holdfast_wire::ids::{Epoch, GroupId, NodeId};
 use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
-use holdfast_wire::time::{Now, Reading};
+use holdfast_wire::time::{Now, Uptime};
 use holdfast_wire::view::View;
 use holdfast_wire::view::restores::Purpose;
 
@@ -57,8 +57,8 @@ pub struct Membership {
     in_touch_at: Now,
     /// A try that began before this was open through a silence that is long enough for a fence.
     stale_before: Now,
-    /// The clocks of those who confirmed the last stamp, when that was asked for, and when it came.
-    compared: (Vec<(NodeId, Reading)>, Now, Now),
+    /// The clocks of those who confirmed the last stamp, and when that was asked for. None until the first.
+    compared: Option<(Vec<(NodeId, Uptime)>, Now)>,
     /// It has ended `last_epoch` itself, and the root may not know.
     has_resigned: bool,
     /// How many nodes it has asked in its search.
@@ -89,7 +89,7 @@ impl Membership {
             heard_any_node_at: now,
             in_touch_at: now,
             stale_before: Now::ZERO,
-            compared: (Vec::new(), now, now),
+            compared: None,
             has_resigned: false,
             searched: 0,
             shared,
@@ -155,23 +155,28 @@ impl Membership {
 
     /// Like [`Membership::note_touch`], for a silence through which this process's clock stood still. Any two stamps were confirmed by
     /// some of the same nodes, whose clocks have then gained on it. Counting from the earlier ask, no slow message can look like that.
-    pub fn compare_clocks(&mut self, readings: Vec<(NodeId, Reading)>, asked_at: Now, clock: &Clock) -> bool {
-        let (earlier, since, came_at) =
-            std::mem::replace(&mut self.compared, (readings, asked_at, clock.now()));
-        let most = clock.since(since) * 3 / 2 + self.fence_after + clock.timers().outage;
-        let gone_by = self.compared.0.iter().filter_map(|&(node, reading)| {
-            earlier.iter().find(|it| it.0 == node && it.1 <= reading).map(|it| reading.since(it.1))
+    pub fn compare_clocks(&mut self, readings: Vec<(NodeId, Uptime)>, asked_at: Now, clock: &Clock) -> bool {
+        let is_unexplained = self.compared.as_ref().is_some_and(|(earlier, since)| {
+            let most = clock.since(*since) * 3 / 2 + self.fence_after + clock.timers().outage;
+            let mut gone_by = (readings.iter()).flat_map(|&(node, now)| {
+                earlier.iter().filter(move |it| it.0 == node).filter_map(move |it| now.since(it.1))
+            });
+            // One node's clock may have jumped. If all those machines have rebooted or been replaced, nobody can tell how long it was.
+            gone_by.all(|time| time > most)
         });
-        // One node's clock may have jumped.
-        let stale_before = match gone_by.min() {
-            _ if self.purpose.is_restore() || earlier.is_empty() => return false,
-            Some(least) if least <= most => return false,
-            Some(_) => clock.now(),
-            // Those machines have rebooted or been replaced, so nobody can tell for how long the tries from before have been open.
-            None => came_at,
-        };
-        self.stale_before = self.stale_before.max(stale_before);
-        true
+        self.compared = Some((readings, asked_at));
+        let is_long = is_unexplained && !self.purpose.is_restore();
+        if is_long {
+            self.stale_before = clock.now();
+        }
+        is_long
+    }
+
+    /// Even an idle program compares clocks now and then. Otherwise the allowance for their drift would grow until it hid a pause,
+    /// and a try would be taken for stale because of a reboot long before it began.
+    pub fn is_comparison_due(&self, clock: &Clock) -> bool {
+        let interval = self.fence_after + clock.timers().outage;
+        self.epoch.is_some() && self.compared.as_ref().is_none_or(|(_, since)| clock.since(*since) > interval)
     }
 
     pub fn is_stale(&self, began: Now) -> bool {
@@ -344,7 +349,7 @@ impl Membership {
     }
 }
 
-/// The requests that wait for an epoch, with their deadlines.
+/// The requests that wait for an epoch, with their deadlines. They also wait for a first stamp, whose clocks the next is compared with.
 pub struct Joiners<T>(Vec<(T, Now)>);
 
 impl<T> Joiners<T> {
@@ -363,7 +368,7 @@ impl<T> Joiners<T> {
         membership: &Membership,
         completions: &mut Completions<T>,
     ) {
-        match membership.epoch.filter(|_| membership.knows_time) {
+        match membership.epoch.filter(|_| membership.knows_time && membership.compared.is_some()) {
             Some(_) => completions.push(ticket, Ok(Done::Nothing)),
             None if membership.shared.cache.history.is_over() => {
                 completions.push(ticket, Err(Failure::OtherHistory))

@@ -710,6 +710,12 @@ impl<T> Coordinator<T> {
         }
     }
 
+    fn want_comparison(&mut self) {
+        if self.membership.is_comparison_due(&self.clock) && !self.stamper.is_wanted() {
+            self.stamper.want();
+        }
+    }
+
     fn has_writes_on_their_way(&self) -> bool {
         self.membership.epoch().is_some_and(|epoch| self.voting.may_yet_commit(epoch))
     }
@@ -730,6 +736,7 @@ impl<T> Coordinator<T> {
             self.clock.since(answer.asked_at).saturating_sub(self.router.outbox.backlog.queueing()),
         );
         self.shared.cache.leaps.note_lease(stamp, answer.lease);
+        self.joiners.sweep(&self.membership, &self.clock, &mut self.completions);
         self.serve_stamp_waiters();
         self.send_echoes();
         self.recheck_commits(Lack::Stamp);
@@ -740,6 +747,7 @@ impl<T> Coordinator<T> {
             assert_eq!(self.tries.len(), 0, "a try has outlived its epoch");
             self.router.draw_gateways(epoch, &self.clock);
             self.outcomes.begin_epoch(epoch, &self.clock);
+            self.want_comparison();
             self.clock.sweep_now();
         }
     }
@@ -811,6 +819,7 @@ impl<T> Coordinator<T> {
         if is_in_question || (!self.calls.is_idle() && self.lateness.is_stale(self.clock.now())) {
             self.stamper.want();
         }
+        self.want_comparison();
         let open_tries = || {
             let floor = self.stamper.floor(!self.stamp_waiters.is_empty());
             let future = floor.unwrap_or_else(|| self.shared.latest());

@@ -16,7 +16,7 @@ use holdfast_overlay::Tally;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, NodeId};
 use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
-use holdfast_wire::time::{Now, Reading, Time};
+use holdfast_wire::time::{Now, Time, Uptime};
 use holdfast_wire::view::View;
 
 use super::clock::Clock;
@@ -78,7 +78,7 @@ pub struct Answer {
     pub stamp: Option<Time>,
     /// The end of the stamp's lease.
     pub lease: Time,
-    pub readings: Vec<(NodeId, Reading)>,
+    pub readings: Vec<(NodeId, Uptime)>,
 }
 
 impl Stamper {

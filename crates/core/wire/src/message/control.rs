@@ -11,7 +11,7 @@ use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
-use crate::time::{Reading, Time};
+use crate::time::{Time, Uptime};
 use crate::view::census::Holdings;
 use crate::view::orders::Order;
 use crate::view::restores::Purpose;
@@ -119,8 +119,8 @@ pub struct Mandate {
     pub term: Term,
     /// Must be the entry that [`Grant::voters`] names for this replica, or its word does not count.
     pub admitted_at: Position,
-    /// Of the replica's clock.
-    pub reading: Reading,
+    /// Of the replica's machine.
+    pub reading: Uptime,
 }
 
 /// The root's leader's answer to a request for a stamp. It is believed only once a majority has confirmed the
@@ -145,7 +145,7 @@ pub struct Grant {
     /// them until well over [`MAX_ECHO_AGE`](super::MAX_ECHO_AGE) after it was asked for.
     pub at_risk: Vec<Epoch>,
     /// The [`Mandate::reading`]s of those who confirmed it. Whoever counts them fills this in.
-    pub readings: Vec<(NodeId, Reading)>,
+    pub readings: Vec<(NodeId, Uptime)>,
 }
 
 /// A compute node's sign of life.
