@@ -17,6 +17,7 @@ Nodes and programs also read `CLOCK_MONOTONIC`, which stands still while a machi
 
 **Still open, and no fix can exist.** A hypervisor can stop all of a guest's clocks, or slow them by more than a tenth. The home then takes an old prepare for young, and applies the write, unless a try that began after the fence has looked there.
 To a home that is cut off from the root, this run is the same as one in which no time has passed and the program lives, and there P5 makes it accept. To have it ask the root first only moves the gap: it may be stopped just after the answer.
+So would a challenge to the program for every prepare, which was not built: whichever message lets the home accept, it may be stopped just before it handles that one.
 The root could hold the fence back until every home has heard, but then one home that is cut off would block all fences, against P3.
 
 **Test.** In `fences`: `nor_is_it_just_after` and `nor_when_copies_are_found_out` (copies), `a_beat_that_the_root_has_not_logged_lets_no_prepare_out`, `nor_does_one_that_a_relay_answers_while_the_fence_is_being_logged`,
