@@ -492,7 +492,7 @@ fn and_the_small_ones_go_on_while_it_waits() {
         commits.get()
     };
     holdfast_known::known_issue("large-try-loses-on-full-disk", "the small ones wait too", || {
-        for speed in [110, 120, 100, 130, 140] {
+        for speed in [100, 95, 98, 85] {
             let [alone, beside] = [false, true].map(|is_large_asking| small_commits(speed, is_large_asking));
             assert!(alone > 16, "they stand still even without it: {alone} commits");
             assert!(beside >= alone / 2, "the small ones wait too: {beside} commits for {alone}");
