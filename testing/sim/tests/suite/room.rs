@@ -457,7 +457,7 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
 /// No machine fails, so however long it waits, it must learn what became of each try.
 #[test]
 fn nor_is_it_left_in_doubt_there() {
-    let results = [107, 100, 80, 60, 40].into_iter().map(|kibibytes_per_s| {
+    let results = [95, 107, 100, 80, 60, 40].into_iter().map(|kibibytes_per_s| {
         let (mut world, a) = with_logs_kept_full(kibibytes_per_s << 10);
         let large = world.spawn(a, async move |program| {
             loop {
