@@ -2,7 +2,7 @@
 
 **Fixed where the pass knows the type ([local-pointer](bug-local-pointer.md)). Open for the rest.**
 
-**How it shows.** A pointer to the process's own memory is saved, and the next process crashes on it or reads nonsense. That is still so if it is written by `hf_write`, in a struct through `holdfast::Ptr`, or by a block as a number, in a union, by `memcpy`, or in a `std::copy` so short that the compiler makes a store of numbers of it.
+**How it shows.** A pointer to the process's own memory is saved, and the next process crashes on it or reads nonsense. That is still so if it is written by `hf_write`, in a struct through `holdfast::Ptr`, or by a block as a number, in a union, or by `memcpy`.
 A block is refused even then if the pointer leads into memory that its try has allocated and kept.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row A20.
@@ -16,6 +16,7 @@ In Rust, `Plain` keeps pointers out.
 Two places know the type, and each was tried:
 
 - *`std::copy` and its kin, in a block.* That is fixed. The pass marks their `memmove` with the element's pointers before anything is optimised. The program's own `memcpy` is left alone, since a header may be followed by any bytes.
+  A tester found that GCC trimmed such a copy if its length was known, so that the wrong words were checked, and that `std::ranges::copy` had no mark. The length is now hidden from the optimiser, also outside blocks.
 - *A struct through `Ptr`.* C++ cannot list members, but an aggregate can be made from values that turn into any type, and those that become pointers can leave a mark. That was built, and run on some forty kinds of struct.
   It finds plain members, also in arrays and bases. It sees nothing in a class with constructors, nor in any struct that has a `std::optional`. And under GCC it takes an anonymous union for its first member, so it would refuse the numbers
   or stale bytes of a right program. So it was not kept. Refusing such structs when they are compiled would also stop those whose pointers lead into the space.

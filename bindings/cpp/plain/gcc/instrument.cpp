@@ -684,7 +684,7 @@ void instrument(function *twin) {
 // types sure: the optimiser puts any pointer in the place of an equal one. So the call's own type takes the list of pointers along.
 void mark_copies_of_pointers(cgraph_node *function) {
   const char *const file = DECL_SOURCE_FILE(function->decl);
-  if (!file || !endswith(file, "/bits/stl_algobase.h")) return;
+  if (!file || !(endswith(file, "/bits/stl_algobase.h") || endswith(file, "/bits/ranges_algobase.h"))) return;
   for (const cgraph_edge *edge = function->callees; edge; edge = edge->next_callee) {
     gcall *const call = edge->call_stmt;
     if (!gimple_call_builtin_p(call, BUILT_IN_MEMMOVE) || !POINTER_TYPE_P(TREE_TYPE(gimple_call_arg(call, 0)))) continue;
@@ -697,12 +697,17 @@ void mark_copies_of_pointers(cgraph_node *function) {
     gimple_call_set_fntype(call, type);
 
     // GCC folds functions that differ only in such a type. So each list also leaves a statement that does nothing.
-    const tree digest = size_constant(iterative_hash(rows.data(), TREE_STRING_LENGTH(table), 0));
-    vec<tree, va_gc> *inputs = nullptr;
-    vec_safe_push(inputs, build_tree_list(build_tree_list(NULL_TREE, build_string(2, "X")), digest));
-    gasm *const difference = gimple_build_asm_vec("", inputs, nullptr, nullptr, nullptr);
-    gimple_asm_set_volatile(difference, true);
+    // The length passes through it, since GCC would trim a copy of known length, or make stores of numbers of it.
     push_cfun(function->get_fun());
+    const tree len = create_tmp_reg(size_type_node);
+    const tree digest = size_constant(iterative_hash(rows.data(), TREE_STRING_LENGTH(table), 0));
+    vec<tree, va_gc> *inputs = nullptr, *outputs = nullptr;
+    vec_safe_push(outputs, build_tree_list(build_tree_list(NULL_TREE, build_string(3, "=r")), len));
+    vec_safe_push(inputs, build_tree_list(build_tree_list(NULL_TREE, build_string(2, "0")), gimple_call_arg(call, 2)));
+    gimple_call_set_arg(call, 2, len);
+    vec_safe_push(inputs, build_tree_list(build_tree_list(NULL_TREE, build_string(2, "X")), digest));
+    gasm *const difference = gimple_build_asm_vec("", inputs, outputs, nullptr, nullptr);
+    gimple_asm_set_volatile(difference, true);
     Builder(call).add(difference);
     pop_cfun();
   }

@@ -132,7 +132,6 @@ static void one_in_a_class_with_padding_at_its_end() {
   atomically([&] { holder->padded = padded_with(holder); });
 }
 
-// The compiler must not know it, or a short copy becomes a store of numbers.
 std::size_t three = 3;
 template <class T>
 __attribute__((noipa)) static void copy_three(const T *from, T *to) { std::copy(from, from + three, to); }
@@ -163,7 +162,21 @@ __attribute__((noipa)) static void copy_with_payload(const Link *from, Link *to,
   std::copy_n(reinterpret_cast<const char *>(from), len, reinterpret_cast<char *>(to));
 }
 
+struct Leg {
+  long cents;
+  const void *next;
+};
+// GCC would drop the first word from this copy.
+__attribute__((noipa)) static void copy_and_overwrite(const Leg *from, Leg *to) {
+  std::copy_n(from, 12, to);
+  to[0].cents = 0;
+}
+
 static void numbers_that_are_copied_are_not_taken_for_pointers() {
+  Leg *const legs = *in_space<Leg[12]>();
+  const std::vector<Leg> right(12, {static_cast<long>(at(&global)), nullptr}), wrong(12, {7, &global});
+  atomically([&] { copy_and_overwrite(right.data(), legs); });
+  CHECK(is_refused("own memory", [&] { atomically([&] { copy_and_overwrite(wrong.data(), legs); }); }));
   Link *const links = *in_space<Link[3]>();
   long *const numbers = *in_space<long[3]>();
   const std::vector<Link> older_links(three, {&global});
