@@ -777,6 +777,37 @@ fn short_waits_see_a_change_through_faults() {
     }
 }
 
+/// The wait for a second home lasts through its loss, or was left half answered at its failover.
+#[test]
+fn a_home_that_has_answered_is_watched_again_whatever_becomes_of_another() {
+    for is_lost in [true, false] {
+        let (mut world, a, b) = stage();
+        let mut attempt = world.perform(a, async |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            get(&mut attempt, X).await.unwrap();
+            get(&mut attempt, Y).await.unwrap();
+            assert!(!wait_briefly(&mut attempt, 1).await);
+            attempt
+        });
+        if is_lost {
+            lose_home_1(&mut world);
+        } else {
+            let leader = world.leader(GroupId::Home(1)).unwrap();
+            world.kill(Peer::Node(leader), Death::PowerLoss);
+            world.run_for(3 * SECOND);
+            write(&mut world, b, X, 1);
+        }
+        let wait = world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_secs(60)).await);
+        if is_lost {
+            world.run_for(5 * SECOND);
+            write(&mut world, b, X, 1);
+        }
+        assert!(world.run_until(500 * MILLI, |_| wait.is_done()), "the change was not seen: {is_lost}");
+        assert_eq!(world.finish(wait), Ok(true));
+    }
+}
+
+/// No one home's list is long.
 #[test]
 fn a_try_that_ends_withdraws_its_long_lists() {
     let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
@@ -790,7 +821,7 @@ fn a_try_that_ends_withdraws_its_long_lists() {
     });
     world.perform(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);
-        for page in 1..=2_000 {
+        for page in 1..=400 {
             get(&mut attempt, page * Z).await.unwrap();
         }
         assert!(!wait_briefly(&mut attempt, 1).await);

@@ -298,6 +298,9 @@ impl<T> Round<T> {
         if needed().next().is_none() {
             return (expired || late_by > clock.timeouts.for_optional()).then_some(Ok(()));
         }
+        if !expired && self.watches_only_lost_homes(router) {
+            return Some(Ok(()));
+        }
         if expired {
             let culprit = needed().min_by_key(|question| router.is_alive(question.home, clock))?;
             // A home's word that a read is queued holds until it would have been repeated.

@@ -5,7 +5,7 @@
 //! outlives its deadline, and the try's next wait goes on with it. Once the try has ended or read more, it is withdrawn.
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::message::{HomeReply, HomeRequest, LEAST_PIECE_BYTES, RequestId};
+use holdfast_wire::message::{HomeReply, HomeRequest, LEAST_PIECE_BYTES, MAX_WATCH, RequestId};
 use holdfast_wire::space::Lines;
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
@@ -67,9 +67,14 @@ impl Kept {
         let (first, round) = self.take(number)?;
         let asked = &round.asked.questions;
         let is_same = asked.iter().map(watched).eq(wanted.iter().map(watched));
-        // A home that has answered watches no longer, and must not have to wait for a lost one to be asked again.
-        let is_stuck = round.unanswered < asked.len()
-            && asked.iter().any(|it| it.answer.is_none() && !router.is_reachable(it.home));
+        // A home that has answered watches no longer, and must not have to wait for one that is lost, or that must be asked anew.
+        let is_behind = |it: &Question| {
+            !router.is_reachable(it.home)
+                || it.sent_on != Some(router.generation(it.home))
+                || clock.since(round.deadline) > MAX_WATCH
+        };
+        let is_stuck =
+            round.unanswered < asked.len() && asked.iter().any(|it| it.answer.is_none() && is_behind(it));
         if is_same && (round.has_failed() || !is_stuck) {
             return Some((first, round));
         }
@@ -126,6 +131,14 @@ impl<T> Round<T> {
         )
     }
 
+    /// Whether it is a round of watches that should end, so that the homes that have answered are asked again.
+    pub(super) fn watches_only_lost_homes(&self, router: &Router) -> bool {
+        let asked = &self.asked.questions;
+        watched(&asked[0]).is_some()
+            && self.unanswered < asked.len()
+            && asked.iter().all(|it| it.answer.is_some() || !router.is_reachable(it.home))
+    }
+
     fn has_failed(&self) -> bool {
         self.asked.questions.iter().any(|it| matches!(it.answer, Some(HomeReply::Failed(..))))
     }
@@ -137,12 +150,14 @@ fn watched(question: &Question) -> Option<(HomeId, &[Lines])> {
     Some((question.home, lines))
 }
 
-/// Replaces each list with an empty one. A short list costs its home less than that message would.
+/// Replaces each list with an empty one. Lists that are short even together cost the homes less than those messages would.
 fn withdraw(first: RequestId, round: &Round<()>, clock: &Clock, router: &mut Router) {
+    let lists = round.asked.questions.iter().filter_map(watched);
+    if lists.map(|(_, lines)| size_of_val(lines)).sum::<usize>() < LEAST_PIECE_BYTES {
+        return;
+    }
     for (request, question) in (first..).zip(&round.asked.questions) {
-        if let (&Query::Watch { read_at, at, ref lines }, None) = (&question.query, &question.answer)
-            && size_of_val(&lines[..]) >= LEAST_PIECE_BYTES
-        {
+        if let (&Query::Watch { read_at, at, .. }, None) = (&question.query, &question.answer) {
             router.outbox.backlog.withdraw(request);
             router.send(question.home, HomeRequest::Watch { request, read_at, at, lines: Vec::new() }, clock);
         }
