@@ -12,7 +12,7 @@ The next knew nothing of the outage. It claimed the cursor, and held it for 0.3 
 The fix for [first tries](bug-retries-at-lost-home-block-line.md#first-tries) does much the same, but spares starved sections, which these all are after a minute.
 To claim nothing for the whole outage would have been simpler. But a section that no longer needs that home would then lose a busy line until the home was back.
 
-**Test.** `starved::so_do_those_that_lose_a_conflict_on_their_way_to_it`, in the simulator's suite, for reads and for writes at the lost home. `a_section_that_no_longer_needs_the_lost_home_gets_its_busy_line` guards against the simpler fix.
+**Test.** `starved::so_do_those_that_lose_a_conflict_on_their_way_to_it`, in the simulator's suite, for reads and for writes at the lost home. The fix for first tries passes that too, but not `so_does_one_that_has_retried_until_it_is_starved`. `a_section_that_no_longer_needs_the_lost_home_gets_its_busy_line` guards against the simpler fix.
 On real processes the other program's slowest section now took 0.43 s, in one run.
 
 **Cost.** Such a try still holds the line while its body runs, once for each timeout, as it would with no fault. One that is under way when the home returns may lose once more. No format changed.

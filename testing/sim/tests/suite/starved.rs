@@ -602,19 +602,30 @@ fn retry_beside_a_rival(
     (world, b, patient)
 }
 
-/// The retry that claims nothing loses before it gets to the lost home, so the next one claims. The longer outage lasts until they
-/// count as starved.
+/// The retry that claims nothing loses before it gets to the lost home, so the next one claims.
 #[test]
 fn so_do_those_that_lose_a_conflict_on_their_way_to_it() {
-    for (reads_y, lasts) in [(true, 80 * SECOND), (false, 15 * SECOND)] {
+    for reads_y in [true, false] {
         let (mut world, b, patient) = retry_beside_a_rival(32, async move |attempt| match reads_y {
             true => get(attempt, Y).await.map(drop),
             false => attempt.write(Y, &[1]),
         });
-        demand_commits_for(&mut world, b, lasts);
+        demand_commits_for(&mut world, b, 15 * SECOND);
         assert!(!patient.iter().any(|it| it.is_done()));
         start_all(&mut world, [3, 4]);
         assert!(world.run_until(10 * SECOND, |_| patient.iter().all(|it| it.is_done())), "some keep losing");
+    }
+}
+
+/// A starved section would hold the line for its whole bound, which is half a second or more.
+#[test]
+fn so_does_one_that_has_retried_until_it_is_starved() {
+    let (mut world, b, _) = retry_beside_a_rival(1, async |attempt| get(attempt, Y).await.map(drop));
+    world.run_for(55 * SECOND);
+    let until = world.now() + 25 * SECOND;
+    while world.now() < until {
+        demand_commit(&mut world, b, 250 * MILLI, count_up);
+        world.run_for(50 * MILLI);
     }
 }
 
