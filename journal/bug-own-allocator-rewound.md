@@ -13,14 +13,14 @@ Even with no restart, the runtime or the library could allocate between the twin
 And nothing that the program did not ask for comes from its allocator while a body runs:
 
 - The runtime takes all its memory from the C library's own heap.
-- So does `libholdfast.so`, on x86-64, unless a sanitizer is loaded, which must see all blocks. jemalloc, tcmalloc and mimalloc replace that heap too, and so still serve it.
+- So does `libholdfast.so`, on x86-64, unless a sanitizer is loaded, which must see all blocks. An allocator that also replaces the `__libc_` names still serves it. Debian's jemalloc does not.
 - The C library takes from `malloc` for each thread-local variable with a destructor. So the library's are made before the body.
 - The loader takes from `malloc` when the runtime asks it about a function, which happens once for each. So does the start of a lane's thread. If `malloc` is the program's own, that try starts again.
 
 **What the fix leaves to the program.** A `new`, a `throw` or a static's initialiser in the middle of taking from the pool allocates as it would with no section. An initialiser cannot start again, so there the loader's memory counts as its own.
 
 **Bugs of this fix.** A tester of the C++ interface found three, on real processes. The library at first used the C library's heap only if it saw the runtime, which `--exclude-libs` hides. A lane that started inside a block took from the pool.
-And with `-fsanitize=leak` every program with plain pointers crashed, since that replaces `__libc_memalign` but not `__libc_free`. Blocks are now aligned by hand.
+And with `-fsanitize=leak` every program with plain pointers crashed, since that replaces `__libc_memalign` but not `__libc_free`. Blocks are now aligned by hand. Another tester found [a fourth](bug-libc-heap-first-use-races.md).
 
 **Test.** `no_restart_winds_back_the_programs_own_heap`, for each kind of write. `the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`, and `nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc`. `with_the_leak_sanitizer`.
 

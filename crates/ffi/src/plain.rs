@@ -34,6 +34,15 @@ fn has_sanitizer() -> bool {
     function != 0
 }
 
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = set_up_heap;
+
+/// The C library sets its heap up at the first use, with no lock. If `malloc` is replaced, that could be two threads' first calls here.
+extern "C" fn set_up_heap() {
+    drop(std::hint::black_box(Box::new(0_u8)));
+}
+
 /// A block with more than the least alignment lies within a longer one, whose address is in the word before it.
 fn take_from_libc(layout: Layout, take: impl Fn(usize) -> *mut u8) -> *mut u8 {
     if layout.align() <= LEAST_ALIGNMENT {

@@ -30,6 +30,13 @@ fn signals_destructors_and_exit_handlers() {
 }
 
 #[test]
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+fn threads_may_make_the_first_calls_of_a_program_with_its_own_malloc() {
+    let cluster = Cluster::start(1, 1);
+    run(&cluster, &compile_c(&cluster, "own_malloc"), &[]);
+}
+
+#[test]
 fn a_program_that_only_links_to_the_library_is_left_alone() {
     let cluster = Cluster::create(1, 1, |_| ());
     let source = program("c/bystander.c");
