@@ -15,10 +15,9 @@ The call returns by the clock, so nothing slowed the sender. And a wait that was
 
 **Fix.** The coordinator keeps a try's round of watches past its deadline, and goes on taking its answers (`questions/watches.rs`). The try's next wait takes it up, if the lines are the same.
 If they are not, or the try ends, and the lists are long together, each is dropped from the backlog, and replaced at its home by an empty one under the same id. Homes already let a repeat replace a watch, so the protocol is as it was.
-A round that waits only for a lost home is begun afresh, so that the others go on watching.
 
 **What a tester found in it.** Length was judged home by home, so on 24 homes nothing was withdrawn. And a home that had answered was not asked again before all had, so a wait missed a change there:
-for a second if a half-answered round was taken up after another home's failover, and for a whole outage in one long wait. Such rounds are now begun afresh. The test is `a_home_that_has_answered_is_watched_again_whatever_becomes_of_another`.
+for a second if a half-answered round was taken up after another home's failover, and for a whole outage in one long wait. That is [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md).
 
 **Test.** In the simulator's `starved`: `many_short_waits_cost_the_homes_about_as_much_as_a_long_one`, `short_waits_on_a_narrow_link_leave_nothing_for_the_next_section_to_wait_behind`,
 `short_waits_see_a_change_although_their_list_takes_longer_to_arrive` and `a_try_that_ends_withdraws_its_long_lists`. `short_waits_see_a_change_through_faults` guards what the fix could have broken.

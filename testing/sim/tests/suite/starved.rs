@@ -840,3 +840,71 @@ fn a_try_that_ends_withdraws_its_long_lists() {
     world.run_for(100 * MILLI);
     assert_eq!(lists.take().into_values().collect::<Vec<_>>(), [0, 0]);
 }
+
+async fn read_x_and_y(program: &Program) -> Try<Program> {
+    let mut attempt = program.begin(Mode::Writing);
+    get(&mut attempt, X).await.unwrap();
+    get(&mut attempt, Y).await.unwrap();
+    attempt
+}
+
+/// A home ends a watch after a second.
+#[test]
+fn a_long_wait_sees_a_change_at_one_home_while_another_is_lost() {
+    for change_after in [1_100 * MILLI, 2_500 * MILLI, 7 * SECOND] {
+        let (mut world, a, b) = stage();
+        let mut attempt = world.perform(a, async |program| read_x_and_y(&program).await);
+        lose_home_1(&mut world);
+        let wait = world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_secs(60)).await);
+        world.run_for(change_after);
+        assert!(!wait.is_done());
+        write(&mut world, b, X, 1);
+        assert!(world.run_until(100 * MILLI, |_| wait.is_done()), "the wait sleeps on");
+        assert_eq!(world.finish(wait), Ok(true));
+    }
+}
+
+#[test]
+fn a_wait_sees_a_change_since_the_last_one_whose_watch_another_home_has_lost() {
+    let (mut world, a, b) = stage();
+    world.intercept(|it| matches!(it.message, Message::ToHome(1, HomeRequest::Watch { .. }, _)));
+    let mut attempt = world.perform(a, async |program| {
+        let mut attempt = read_x_and_y(&program).await;
+        assert!(!wait_briefly(&mut attempt, 1).await);
+        attempt
+    });
+    assert!(!world.stop_intercepting().is_empty());
+    world.run_for(3 * SECOND);
+    write(&mut world, b, X, 1);
+    let changed = world.perform(a, async move |_| attempt.wait_for_change(Duration::from_millis(100)).await);
+    assert_eq!(changed, Ok(true));
+}
+
+/// The homes' seconds end at different times, so some watch is always out.
+#[test]
+fn a_long_wait_asks_each_home_once_a_second_and_repeats_a_lost_watch() {
+    let (mut world, a, b) = stage();
+    let is_watch = |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Watch { .. }, _));
+    let is_at_home_1 = move |it: &Envelope| is_watch(it) && matches!(it.message, Message::ToHome(1, ..));
+    world.intercept(is_at_home_1);
+    let wait = world.spawn(a, async |program| {
+        read_x_and_y(&program).await.wait_for_change(Duration::from_secs(60)).await
+    });
+    world.run_for(300 * MILLI);
+    world.stop_intercepting().iter().for_each(|it| world.deliver(it));
+    let sent = Rc::new(Cell::new(0));
+    let count = Rc::clone(&sent);
+    world.intercept(move |it| {
+        count.set(count.get() + u32::from(is_watch(it)));
+        false
+    });
+    world.run_for(20 * SECOND);
+    assert!((30..=42).contains(&sent.get()), "{} watches were sent", sent.get());
+    world.stop_intercepting();
+    world.intercept(is_at_home_1);
+    assert!(world.run_until(2 * SECOND, |world| !world.intercepted().is_empty()));
+    world.stop_intercepting();
+    write(&mut world, b, Y, 1);
+    assert!(world.run_until(2 * SECOND, |_| wait.is_done()));
+    assert_eq!(world.finish(wait), Ok(true));
+}

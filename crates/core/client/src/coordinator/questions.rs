@@ -46,6 +46,8 @@ pub struct Round<T> {
     unanswered: usize,
     /// When the answers could first be expected.
     due_at: Now,
+    /// The same for each question, once some watch of the round has been renewed. Then `due_at` is the earliest.
+    each_due_at: Vec<Now>,
     /// Set once they have been sent again.
     resend_at: Option<Now>,
     /// When a home last said that one of them waits behind another section.
@@ -261,6 +263,7 @@ impl<T> Round<T> {
             asked,
             unanswered,
             due_at: clock.now(),
+            each_due_at: Vec::new(),
             resend_at: None,
             queued_at: None,
             queued: Vec::new(),
@@ -290,16 +293,16 @@ impl<T> Round<T> {
         if self.caller.is_some_and(|caller| live != Some(caller.epoch)) {
             return Some(Err(Failure::Fenced));
         }
+        let expired = clock.has_passed(self.deadline);
+        if !expired {
+            self.renew_watches(first, clock, router);
+        }
         let late_by = clock.since(self.due_at);
         let longest_resend = clock.timeouts.longest_resend();
-        let expired = clock.has_passed(self.deadline);
         let needed =
             || self.asked.questions.iter().filter(|question| question.answer.is_none() && !question.optional);
         if needed().next().is_none() {
             return (expired || late_by > clock.timeouts.for_optional()).then_some(Ok(()));
-        }
-        if !expired && self.watches_only_lost_homes(router) {
-            return Some(Ok(()));
         }
         if expired {
             let culprit = needed().min_by_key(|question| router.is_alive(question.home, clock))?;
@@ -328,7 +331,9 @@ impl<T> Round<T> {
             if question.answer.is_some() || question.optional {
                 continue;
             }
-            question.is_overdue |= resend;
+            let is_late =
+                self.each_due_at.get((request - first) as usize).is_none_or(|&at| clock.has_passed(at));
+            question.is_overdue |= resend && is_late;
             if question.sent_on != Some(router.generation(question.home)) {
                 send(question, request, clock, router);
             } else if question.is_overdue {
@@ -342,7 +347,7 @@ impl<T> Round<T> {
                     Some(_) => {}
                 }
             }
-            if late_by > clock.timeouts.suspect_after() {
+            if is_late && late_by > clock.timeouts.suspect_after() {
                 router.probe(question.home, clock);
             }
             if self.caller.is_some_and(|caller| {

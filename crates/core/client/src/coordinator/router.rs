@@ -14,7 +14,7 @@ use std::time::Duration;
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, Term, TryKey};
 use holdfast_wire::message::{Decision, HomeRequest, MAX_ECHO_AGE, Message, RequestId};
-use holdfast_wire::time::{Now, Reading};
+use holdfast_wire::time::{Now, Reading, Time};
 use holdfast_wire::view::{View, ViewUpdate};
 
 use super::clock::Clock;
@@ -106,9 +106,8 @@ impl Router {
             && route.heard_at.is_some_and(|at| clock.since(at) < clock.timeouts.alive_for())
     }
 
-    /// False once the home has been sought in vain for a while.
-    pub fn is_reachable(&self, home: HomeId) -> bool {
-        self.shared.is_reachable(home)
+    pub fn latest_seen(&self) -> Time {
+        self.shared.latest_seen()
     }
 
     /// Whether the home's leader has been sought in vain for longer than a failover takes.

@@ -3,6 +3,8 @@
 //! A home keeps a watch for a second, however soon the program stops waiting. A thread that waits 10 ms at a time would leave a
 //! hundred copies of its list there, and on a narrow link it would queue them faster than they leave. So a round of watches
 //! outlives its deadline, and the try's next wait goes on with it. Once the try has ended or read more, it is withdrawn.
+//!
+//! A home that has answered watches no longer. It is asked again without regard to the others, which may be lost.
 
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{HomeReply, HomeRequest, LEAST_PIECE_BYTES, MAX_WATCH, RequestId};
@@ -10,7 +12,7 @@ use holdfast_wire::space::Lines;
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
-use super::{Round, Rounds};
+use super::{Round, Rounds, send};
 use crate::coordinator::clock::Clock;
 use crate::coordinator::completions::Completions;
 use crate::coordinator::open_tries::OpenTries;
@@ -65,17 +67,7 @@ impl Kept {
         router: &mut Router,
     ) -> Option<(RequestId, Round<()>)> {
         let (first, round) = self.take(number)?;
-        let asked = &round.asked.questions;
-        let is_same = asked.iter().map(watched).eq(wanted.iter().map(watched));
-        // A home that has answered watches no longer, and must not have to wait for one that is lost, or that must be asked anew.
-        let is_behind = |it: &Question| {
-            !router.is_reachable(it.home)
-                || it.sent_on != Some(router.generation(it.home))
-                || clock.since(round.deadline) > MAX_WATCH
-        };
-        let is_stuck =
-            round.unanswered < asked.len() && asked.iter().any(|it| it.answer.is_none() && is_behind(it));
-        if is_same && (round.has_failed() || !is_stuck) {
+        if round.asked.questions.iter().map(watched).eq(wanted.iter().map(watched)) {
             return Some((first, round));
         }
         withdraw(first, &round, clock, router);
@@ -123,20 +115,44 @@ impl<T> Rounds<T> {
 impl<T> Round<T> {
     /// Returns the old ticket too.
     pub(super) fn with_ticket<U>(self, new: U) -> (Round<U>, T) {
-        let Round { ticket, caller, asked, unanswered, due_at, resend_at, queued_at, queued, deadline } =
-            self;
-        (
-            Round { ticket: new, caller, asked, unanswered, due_at, resend_at, queued_at, queued, deadline },
-            ticket,
-        )
+        let round = Round {
+            ticket: new,
+            caller: self.caller,
+            asked: self.asked,
+            unanswered: self.unanswered,
+            due_at: self.due_at,
+            each_due_at: self.each_due_at,
+            resend_at: self.resend_at,
+            queued_at: self.queued_at,
+            queued: self.queued,
+            deadline: self.deadline,
+        };
+        (round, self.ticket)
     }
 
-    /// Whether it is a round of watches that should end, so that the homes that have answered are asked again.
-    pub(super) fn watches_only_lost_homes(&self, router: &Router) -> bool {
-        let asked = &self.asked.questions;
-        watched(&asked[0]).is_some()
-            && self.unanswered < asked.len()
-            && asked.iter().all(|it| it.answer.is_some() || !router.is_reachable(it.home))
+    /// In a round of watches, asks again each home that has said that nothing changed.
+    pub(super) fn renew_watches(&mut self, first: RequestId, clock: &Clock, router: &mut Router) {
+        let questions = &mut self.asked.questions;
+        if self.unanswered == questions.len() || watched(&questions[0]).is_none() {
+            return;
+        }
+        self.each_due_at.resize(questions.len(), self.due_at);
+        for ((request, question), due_at) in (first..).zip(questions).zip(&mut self.each_due_at) {
+            if let (Query::Watch { at, .. }, Some(HomeReply::Confirmed { .. })) =
+                (&mut question.query, &question.answer)
+            {
+                *at = router.latest_seen();
+                *due_at = clock.now() + MAX_WATCH + clock.timers().retry;
+                question.answer = None;
+                self.unanswered += 1;
+                send(question, request, clock, router);
+            }
+        }
+        let earliest = *self.each_due_at.iter().min().expect("a round has a question");
+        if earliest > self.due_at {
+            self.due_at = earliest;
+            self.resend_at = None;
+        }
     }
 
     fn has_failed(&self) -> bool {
