@@ -144,8 +144,8 @@ hf_status hf_run(hf_space *space, unsigned flags,
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
 /* For a binding that keeps copies of a section's bytes, as holdfast.hpp does. From now until the
  * section ends, the observer hears of these, and may read and write meanwhile (and hears of that
- * too). A section has one observer, and a later call replaces it. So never make this call on the
- * section of a holdfast::Section, which would then miss writes.
+ * too). A section has one observer for all its tries: a second call is HF_INVALID, and fails the
+ * try. A holdfast::Section makes this call at its first `->`.
  * *space_bytes is hf_space_bytes, which a procedure has no other way to ask. */
 typedef enum hf_event {
   HF_BEFORE_ACCESS, /* hf_read, hf_write or hf_add of this range */

@@ -3,7 +3,7 @@
 
 use std::ffi::c_void;
 
-use holdfast::{Addr, Section};
+use holdfast::{Addr, Error, Section};
 
 use crate::handle::{
     Event, Handle, Observer, ObserverFunction, Out, SectionHandle, cleared, null, with_section_briefly,
@@ -18,10 +18,18 @@ pub unsafe extern "C" fn hf_observe(
     space_bytes: Out<u64>,
 ) -> Status {
     let observe = |open: &mut Section| {
-        *cleared(space_bytes, "space_bytes", 0)? = open.space().len_bytes();
+        let space_bytes = cleared(space_bytes, "space_bytes", 0)?;
         let function = function.ok_or_else(|| null("observer"))?;
         // SAFETY: see the crate's rule.
-        unsafe { Handle::open(section, "section") }?.observer.set(Some(Observer { function, arg }));
+        let observer = &unsafe { Handle::open(section, "section") }?.observer;
+        // One that was replaced would never write back the copies that it keeps.
+        if observer.get().is_some() {
+            let why = "this section has an observer already; in C++, `->` on a holdfast::Ptr needs to be its only one";
+            return Err(Error::Invalid(why.into()));
+        }
+        observer.set(Some(Observer { function, arg }));
+        // Only now: holdfast.hpp takes this for the sign that it observes.
+        *space_bytes = open.space().len_bytes();
         Ok(())
     };
     // SAFETY: see the crate's rule.

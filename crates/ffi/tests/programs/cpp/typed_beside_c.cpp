@@ -84,5 +84,33 @@ static void nor_does_one_to_a_block_that_c_has_freed() {
   no_change_outlives([](Section &section, Tallies array) { OK(hf_free(section.handle(), array.at(section, 0).addr())); });
 }
 
+static void ignore(hf_event, hf_addr, std::size_t, void *) {}
+
+static void a_second_observer_loses_no_write() {
+  const Ptr<Tally> tally(fresh(sizeof(Tally)));
+  Section section(ours());
+  const holdfast::Using scope(section);
+  std::uint64_t space_bytes;
+  long &total = tally->total;
+  const hf_status observed = hf_observe(section.handle(), ignore, nullptr, &space_bytes);
+  total = 5;
+  const bool is_committed = hf_commit(section.handle()) == HF_OK;
+  const bool is_write_lost = is_committed && peek(tally.addr()) != 5;
+  CHECK(!is_write_lost);
+  CHECK(observed == HF_INVALID);
+}
+
+static void an_arrow_is_refused_in_each_try_of_a_section_that_the_program_observes() {
+  const Ptr<Tally> tally(fresh(sizeof(Tally)));
+  Section section(ours());
+  const holdfast::Using scope(section);
+  std::uint64_t space_bytes;
+  OK(hf_observe(section.handle(), ignore, nullptr, &space_bytes));
+  THROWS(holdfast::Invalid, tally->total = 5);
+  section.retry();
+  THROWS(holdfast::Invalid, tally->total = 5);
+}
+
 MAIN(CASE(each_adds_one), CASE(a_kept_reference_and_a_kept_handle_take_turns), CASE(c_ends_the_tries),
-     CASE(a_change_to_a_destroyed_array_does_not_reach_the_next), CASE(nor_does_one_to_a_block_that_c_has_freed))
+     CASE(a_change_to_a_destroyed_array_does_not_reach_the_next), CASE(nor_does_one_to_a_block_that_c_has_freed),
+     CASE(a_second_observer_loses_no_write), CASE(an_arrow_is_refused_in_each_try_of_a_section_that_the_program_observes))
