@@ -12,12 +12,7 @@ Another is the line with that district's marks, which a free locks too. A search
 The process begins its searches there until all homes answer. This only chooses where: taking a place reads and validates the same books as ever.
 If there is no room further on, it waits as before, since the place in doubt may yet be free. A district is 4 MiB for each home.
 
-## What is left
-
-A tester found on real processes that a block in doubt of 16 MiB for each home, or more, still stops others. Its marks share a line that spans 1 GiB for each home, and every block beneath reads that.
-In a space no larger than that, not even a small block can be allocated until the home is back. In a larger one, each process takes about 150 s to step past it. Doubling the step should mend the second. That was not tried, and neither has a test.
-
-## Test and cost
+**What is left.** A block in doubt of 16 MiB for each home, or more, [can still stop others](bug-huge-block-in-doubt.md).
 
 **Test.** `faults::a_block_that_fits_goes_round_an_allocation_in_doubt`, with an allocation in doubt and with a free.
 

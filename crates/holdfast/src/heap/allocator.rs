@@ -30,6 +30,8 @@ const MAX_STRIPES_TRIED: u64 = 8;
 const MAX_PATCHES_TRIED: usize = 32;
 /// How many gaps found by peeking may turn out to be taken, before the search is made exact.
 const MAX_GAPS_TRIED: usize = 4;
+/// Each step past books that are in doubt is this many times as long as the last.
+const STEP_GROWTH: u64 = 4;
 /// Large blocks that are made at the same time spread over at most this part of the space.
 const SPREAD_PART: u64 = 32;
 /// A try that has made this many blocks will probably make more, and fetches a patch's entries all at once.
@@ -410,6 +412,8 @@ impl Allocator {
     /// Takes its turn for the gap at `start`, or for one in a later district if that one's books are in doubt. Returns which.
     async fn take_turn_past_doubt(&self, memory: &mut impl Memory, mut start: u64, len: u64) -> Result<u64> {
         let books = self.books();
+        // A huge block locks a line that speaks for hundreds of districts, so the steps grow.
+        let mut step = books.district_bytes();
         loop {
             if !seems_in_doubt(books, memory, turnstile(books, memory, start).as_slice()).await? {
                 take_turn(books, memory, start).await?;
@@ -417,14 +421,18 @@ impl Allocator {
                     return Ok(start);
                 }
             }
-            let from = (start + 1).next_multiple_of(books.district_bytes());
-            let Some(further) =
-                survey::find_gap(books, memory, Sight::Peek, len, alignment(len), from).await?
-            else {
-                return take_turn(books, memory, start).await.map(|()| start);
+            start = loop {
+                let from = (start + 1).next_multiple_of(step);
+                match survey::find_gap(books, memory, Sight::Peek, len, alignment(len), from).await? {
+                    Some(further) => {
+                        self.heap.past_doubt.store(from, Ordering::Relaxed);
+                        break further;
+                    }
+                    None if step > books.district_bytes() => step /= STEP_GROWTH,
+                    None => return take_turn(books, memory, start).await.map(|()| start),
+                }
             };
-            self.heap.past_doubt.store(from, Ordering::Relaxed);
-            start = further;
+            step *= STEP_GROWTH;
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The heap and the roots on plain memory. `cargo test -p holdfast heap -- --nocapture` prints the costs.
 
 mod costs;
+mod doubt;
 mod model;
 mod plain;
 

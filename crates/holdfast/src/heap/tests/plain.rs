@@ -18,6 +18,8 @@ pub struct Store {
     pub pages: Pages,
     pub homes: u64,
     pub down: Option<u64>,
+    /// The lines that tries in doubt have locked.
+    in_doubt: FxHashSet<u64>,
     commits: u64,
     written_at: FxHashMap<u64, u64>,
 }
@@ -38,6 +40,8 @@ pub struct PlainTry {
     lines_fetched: FxHashSet<u64>,
     pub round_trips: u64,
     pub bytes_moved: u64,
+    /// How often it has waited briefly for a locked line, and given up.
+    pub vain_waits: u64,
     pub homes: BTreeSet<u64>,
 }
 
@@ -55,6 +59,15 @@ fn gather(layers: &[&Pages], ranges: &[Bytes]) -> Vec<u8> {
 }
 
 impl Change {
+    /// Zeroed pages are left out: they hold no books.
+    fn lines(&self) -> Bytes {
+        match self {
+            Change::Write(offset, bytes) => lines(&(*offset..offset + bytes.len() as u64)),
+            Change::Add(offset, _) => lines(&(*offset..offset + 8)),
+            Change::Zero(_) => 0..0,
+        }
+    }
+
     /// Applies it to `pages`, which lie over `below`.
     fn apply(&self, pages: &mut Pages, below: &Pages) {
         match self {
@@ -90,6 +103,7 @@ impl PlainTry {
             lines_fetched: FxHashSet::default(),
             round_trips: 0,
             bytes_moved: 0,
+            vain_waits: 0,
             homes: BTreeSet::new(),
         }
     }
@@ -104,14 +118,21 @@ impl PlainTry {
         store.commits += 1;
         for change in &self.changes {
             change.apply(&mut store.pages, &Pages::new());
-            let written = match change {
-                Change::Write(offset, bytes) => *offset..offset + bytes.len() as u64,
-                Change::Add(offset, _) => *offset..offset + 8,
-                Change::Zero(_) => continue,
-            };
-            store.written_at.extend(lines(&written).map(|line| (line, store.commits)));
+            store.written_at.extend(change.lines().map(|line| (line, store.commits)));
         }
         true
+    }
+
+    /// Loses this home in the middle of the commit, so that what the try has written stays locked.
+    pub fn leave_in_doubt(&self, home: u64) {
+        let store = &mut *self.store.borrow_mut();
+        store.down = Some(home);
+        store.in_doubt.extend(self.changes.iter().flat_map(Change::lines));
+    }
+
+    fn is_in_doubt(&self, ranges: &[Bytes]) -> bool {
+        let locked = &self.store.borrow().in_doubt;
+        !locked.is_empty() && ranges.iter().flat_map(lines).any(|line| locked.contains(&line))
     }
 
     fn homes_of(&self, ranges: &[Bytes]) -> Vec<u64> {
@@ -155,10 +176,19 @@ impl Memory for PlainTry {
     }
 
     async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()> {
+        if self.is_in_doubt(ranges) {
+            return Err(Error::Unavailable("a line is in doubt".into()));
+        }
         let new_lines = ranges.iter().flat_map(lines).filter(|&line| self.lines_fetched.insert(line)).count();
         self.round_trips += u64::from(new_lines > 0);
         self.bytes_moved += (new_lines * LINE_BYTES) as u64;
         Ok(())
+    }
+
+    async fn prefetch_briefly(&mut self, ranges: &[Bytes]) -> Result<bool> {
+        let is_in_doubt = self.is_in_doubt(ranges);
+        self.vain_waits += u64::from(is_in_doubt);
+        Ok(!is_in_doubt)
     }
 
     async fn reach(&mut self, ranges: &[Bytes]) -> Result<bool> {
