@@ -320,6 +320,9 @@ fn setback_in_words(&(group, setback, times): &(GroupId, Setback, u32)) -> Strin
             (catching_up, "the pages do not fit on its disk, so make room there or free some")
         }
         Setback::AwaitsCheckpoint => (catching_up, "it has no room until its checkpoints have been written"),
+        Setback::CopyRefusedInDispute => {
+            (catching_up, "it is too far behind to decide the dispute, and takes no copy until it is emptied")
+        }
     };
     let times = if times == 1 { "once".into() } else { format!("{times} times") };
     format!("{step} has failed {times}: {why}")

@@ -173,6 +173,10 @@ fn a_disputed_home_comes_with_the_ways_out() {
     scene.of_home_0(0).comparisons.is_disputed = true;
     let text = scene.status().to_string();
     assert!(text.contains("with empty directories") && text.contains("holdfast force"), "{text}");
+    assert!(
+        text.contains("one at a time") && text.contains("first any that is gone or too far behind"),
+        "{text}"
+    );
 }
 
 #[test]

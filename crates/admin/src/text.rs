@@ -93,8 +93,13 @@ impl Status {
             writeln!(f, "  Start each of its nodes that is down, with its own disk: it may decide.")?;
             writeln!(
                 f,
-                "  Otherwise start the nodes that you know to be wrong with empty directories, or salvage the right one:"
+                "  Otherwise, if you know which is right, start others with empty directories, one at a time:"
             )?;
+            writeln!(
+                f,
+                "  first any that is gone or too far behind, then the wrong ones. Let each catch up before the next."
+            )?;
+            writeln!(f, "  Or salvage the right one:")?;
             writeln!(f, "      holdfast force --help\n")?;
         }
         if !self.awaited.is_empty() {

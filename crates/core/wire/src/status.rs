@@ -92,6 +92,8 @@ pub enum Setback {
     LacksDisk,
     /// It has long taken no entries, since a checkpoint has yet to free the room for them.
     AwaitsCheckpoint,
+    /// It is behind the leader's log, and takes no copy, since its own state may be the right side of a dispute.
+    CopyRefusedInDispute,
 }
 
 /// What part a replica can play just now.

@@ -1,13 +1,14 @@
 //! Anti-entropy: comparing the replicas' contents, a few pages at a time.
 //!
 //! Checksums find what a disk has changed. They miss what was wrong before it was written, through bad memory or a bug. So
-//! the leader names an entry that is not committed yet, or the last one, and each voter makes a digest of the same pages at the moment
+//! the leader names an entry that is not committed yet, or the last one, and each member makes a digest of the same pages at the moment
 //! when it has applied that entry. Nothing is logged for it, no packet is sent for it, and applying an entry costs one comparison more.
 //!
 //! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
 //! right: nothing is touched, a home stops serving, and the operator is told. Every voter logs the dispute, so it outlasts the leader, and a restart of all.
 //!
 //! Any replica may be the only one that is right. So a home in dispute keeps its members, and none that has a state takes a copy.
+//! A demotion may be under way by then, so learners are compared too. They make no majority, but they are a side, as voters are.
 //!
 //! The others may end a dispute without the replica that is wrong. So each voter *doubts* its own copy of those pages until a majority
 //! has had the same digest of them. If it is elected before that, it opens the dispute again.
@@ -60,7 +61,7 @@ pub(super) struct Comparison {
     doubt: Option<Dispute>,
     /// Never this replica itself.
     suspects: Suspects,
-    /// Its disk was damaged, and no leader has said since that there is no dispute.
+    /// Its disk was damaged, or it has seen one side of a dispute removed, and no leader has said since that there is no dispute.
     was_damaged: bool,
     /// What a restart would find of the dispute, the suspects and the damage.
     logged: (Option<Dispute>, Suspects, bool),
@@ -161,6 +162,12 @@ impl Comparison {
         self.round.as_ref().is_some_and(|(asked, _)| *asked == sample)
     }
 
+    /// Whether the digests that wait to be judged differ.
+    pub fn has_differing_digests(&self) -> bool {
+        let mut digests = self.round.iter().flat_map(|(_, answers)| answers.values()).map(|it| it.digest);
+        digests.next().is_some_and(|first| digests.any(|other| other != first))
+    }
+
     pub fn tally(&self) -> Comparisons {
         Comparisons { passes: self.passes, is_disputed: self.dispute.is_some() }
     }
@@ -187,10 +194,11 @@ impl Comparison {
         cx: &mut Host<M::Shared>,
     ) -> Verdict {
         self.suspects.retain(|&node, _| core.latest_members().all().any(|member| member == node));
-        if !leads || core.members().voters.len() < 2 {
+        let is_alone = core.members().all().count() < 2;
+        if !leads || is_alone {
             self.round = None;
             self.next_at = None;
-            self.dispute = self.dispute.filter(|_| core.members().voters.len() > 1);
+            self.dispute = self.dispute.filter(|_| !is_alone);
             return Verdict::Stands;
         }
         if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) {
@@ -204,7 +212,7 @@ impl Comparison {
             let digest_of = |voter: &NodeId| digests.get(voter).map(|answer| answer.digest);
             let own = digest_of(&cx.me());
             let is_unanimous = own.is_some() && core.members().voters.iter().all(|it| digest_of(it) == own);
-            let votes = digests.values().filter(|it| Some(it.digest) == own).count();
+            let votes = core.members().voters.iter().filter(|it| digest_of(it) == own).count();
             let outvoted = self.judge(core, sample, digests, cx);
             agreed = (is_unanimous && self.dispute.is_none()).then_some(sample);
             if self.dispute.is_none() && votes > core.members().voters.len() / 2 {
@@ -220,12 +228,14 @@ impl Comparison {
         let sample =
             Sample { at: core.last(), from, disputed_until: self.dispute.map(|dispute| dispute.until) };
         self.round = Some((sample, BTreeMap::new()));
-        for &voter in &core.members().voters {
-            if voter == core.me {
-                self.handle_ask(core, machine, voter, sample, agreed, &mut cx.disk);
+        for member in core.members().all() {
+            // A learner's digest may not have been among those that agreed.
+            let agreed = agreed.filter(|_| core.members().voters.contains(&member));
+            if member == core.me {
+                self.handle_ask(core, machine, member, sample, agreed, &mut cx.disk);
             } else {
                 let suspects = self.suspects.clone();
-                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed, upheld, suspects });
+                self.outbox.insert(member, CompareMessage::Ask { sample, agreed, upheld, suspects });
             }
         }
         self.outbox.append(&mut to_tell);
@@ -237,11 +247,13 @@ impl Comparison {
         &mut self,
         core: &Core,
         sample: Sample,
-        mut digests: BTreeMap<NodeId, Answer>,
+        digests: BTreeMap<NodeId, Answer>,
         cx: &mut Host<S>,
     ) -> Vec<NodeId> {
-        digests.retain(|node, _| core.members().voters.contains(node));
-        let votes = |digest: &Digest| digests.values().filter(|other| other.digest == *digest).count();
+        let votes = |digest: &Digest| {
+            let answers = core.members().voters.iter().filter_map(|voter| digests.get(voter));
+            answers.filter(|other| other.digest == *digest).count()
+        };
         let Some(commonest) = digests.values().map(|it| it.digest).max_by_key(votes) else {
             return Vec::new();
         };
@@ -253,7 +265,7 @@ impl Comparison {
             side.filter(|it| it.provenance == Provenance::Own).count().max(1)
         };
         // The replica that differed may only be absent, or have been mended from the other side.
-        let lacks_a_side = digests.len() < core.members().voters.len()
+        let lacks_a_side = core.members().all().any(|member| !digests.contains_key(&member))
             || digests.values().any(|it| it.provenance == Provenance::MendedInDispute);
         let is_contested = !others.is_empty() || (self.dispute.is_some() && lacks_a_side);
         let has_majority = votes(&commonest) > core.members().voters.len() / 2
@@ -267,23 +279,26 @@ impl Comparison {
             let ends = digests.values().map(|it| it.digest.next);
             let until = ends.max_by_key(|&end| last_before(end)).unwrap_or(0);
             self.dispute.get_or_insert(Dispute { from: sample.from, until });
+            // A removal that is logged cannot be called back, and loses a side as damage does.
+            self.was_damaged |=
+                digests.keys().any(|&node| core.latest_members().all().all(|member| member != node));
         }
         if !has_majority {
             return Vec::new();
         }
         let disputed = self.dispute.take();
-        for &voter in core.members().voters.iter().filter(|&&voter| voter != core.me) {
-            if digests.get(&voter).is_some_and(|it| it.digest == commonest) {
-                self.acquit(voter, sample.from, commonest.next);
+        for member in core.members().all().filter(|&member| member != core.me) {
+            if digests.get(&member).is_some_and(|it| it.digest == commonest) {
+                self.acquit(member, sample.from, commonest.next);
             } else if let Some(pages) = disputed
-                && (sample.disputed_until.is_some() || others.contains(&voter))
+                && (sample.disputed_until.is_some() || others.contains(&member))
             {
-                self.suspect(voter, pages);
+                self.suspect(member, pages);
             }
         }
         self.passes += u64::from(commonest.next == 0);
         // A suspect that answers is asked about its pages next, in case the word is lost or was never sent.
-        let suspected = digests.keys().find_map(|voter| self.suspects.get(voter));
+        let suspected = digests.keys().find_map(|member| self.suspects.get(member));
         self.from = suspected.map_or(commonest.next, |pages| pages.from);
         others
     }

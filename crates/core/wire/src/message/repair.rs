@@ -102,7 +102,7 @@ pub enum CompareMessage {
         /// For the voter to keep, in case one of them is elected.
         suspects: Suspects,
     },
-    /// To the leader, from a voter that has applied the entry.
+    /// To the leader, from a member that has applied the entry.
     Answer {
         /// As in the `Ask`.
         sample: Sample,

@@ -3,6 +3,7 @@
 use holdfast_sim::world::raft_kind;
 use holdfast_wire::disk::{Dispute, Entry, Record};
 use holdfast_wire::message::{RaftMessage, RootRequest};
+use holdfast_wire::status::Setback;
 
 use super::*;
 
@@ -533,4 +534,139 @@ fn views_from_a_wrong_root_are_replaced_though_its_node_dies_at_once() {
     holdfast_known::known_issue("wrong-views-stay", "not admitted", || {
         assert_eq!(standing, Standing::Following, "not admitted");
     });
+}
+
+fn is_digest(envelope: &Envelope) -> bool {
+    matches!(compare_of(envelope), Some(CompareMessage::Answer { .. }))
+}
+
+fn changes_members(envelope: &Envelope) -> bool {
+    raft_of(envelope, HOME).is_some_and(|raft| raft.entries.iter().any(|entry| entry.reconfigures))
+}
+
+/// Node 3 is to take node 2's place, and is a learner when nodes 0 and 1 are found to differ. Then node 2 decides.
+#[test]
+fn a_dispute_ends_for_a_learner_too() {
+    let mut scene = Scene::with(Setup::new(4, 1, 3));
+    scene.commit_to_all();
+    scene.world.dismiss_oracle();
+    scene.commit_wrongly_at(&[1]);
+    let commit = scene.commits.len() - 1;
+    let is_for_the_learner = |it: &Envelope| it.to == Peer::Node(3) && raft_of(it, HOME).is_some();
+    let is_from_the_third = |it: &Envelope| it.from == Peer::Node(2) && is_digest(it);
+    scene.world.intercept(move |it| is_digest(it) || is_for_the_learner(it));
+    let view = scene.world.view().unwrap().clone();
+    scene.world.order_resize(&view, 0, &[2]);
+    assert!(scene.world.run_until(20 * SECOND, |world| replica_of(world, 0).members.learners == [3]));
+    scene.world.run_for(SECOND);
+    scene.world.intercept(move |it| is_from_the_third(it) || is_for_the_learner(it));
+    assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 0).comparisons.is_disputed));
+    scene.world.intercept(is_from_the_third);
+    scene.world.run_for(5 * SECOND);
+    assert_eq!(scene.replica(0).members.learners, [3]);
+    assert!(scene.replica(3).comparisons.is_disputed);
+
+    scene.world.stop_intercepting();
+    scene.world.run_for(30 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 1, 0, 0]);
+    let term = scene.replica(0).term;
+    scene.world.run_for(10 * SECOND);
+    assert_eq!(scene.replica(0).term, term, "the elections go on");
+    assert_eq!(scene.replica(0).members.voters, [0, 1, 3]);
+    scene.assert_right(commit);
+}
+
+impl Scene {
+    /// Node 0 is right, and is to leave. Node 1 is wrong, leads, and has been copied to node 2. It has just logged node 0's demotion,
+    /// or else its removal. That entry is held back, and only then do the digests arrive. Returns the number of the commit that differs.
+    fn with_the_right_replica_leaving(is_removal: bool) -> (Scene, usize) {
+        let mut scene = Scene::with(Setup::new(3, 1, 2));
+        scene.commit_to_all();
+        scene.world.dismiss_oracle();
+        scene.commit_wrongly_at(&[1]);
+        let commit = scene.commits.len() - 1;
+        let world = &mut scene.world;
+        world.intercept(|it| is_digest(it) || it.to == Peer::Node(2) && raft_of(it, HOME).is_some());
+        let view = world.view().unwrap().clone();
+        world.order_resize(&view, 0, &[0]);
+        assert!(world.run_until(20 * SECOND, |world| world.leader(HOME) == Some(1)));
+        let asks_node_0 = |it: &Envelope| {
+            (it.from, it.to) == (Peer::Node(1), Peer::Node(0))
+                && matches!(compare_of(it), Some(CompareMessage::Ask { .. }))
+        };
+        world.run_until_sent(3 * SECOND, asks_node_0).unwrap();
+        world.intercept(is_digest);
+        assert!(world.run_until(20 * SECOND, |world| replica_of(world, 1).members.voters.len() == 3));
+        if is_removal {
+            assert!(world.run_until(5 * SECOND, |world| replica_of(world, 1).members.voters == [1, 2]));
+        }
+        world.intercept(|it| is_digest(it) || changes_members(it));
+        world.run_until_sent(5 * SECOND, changes_members).unwrap();
+        world.run_for(10 * MILLI);
+        let held = world.stop_intercepting();
+        world.intercept(changes_members);
+        held.iter().filter(|it| is_digest(it)).for_each(|it| world.deliver(it));
+        (scene, commit)
+    }
+
+    fn assert_node_0_keeps_its_side(&mut self, commit: usize) {
+        self.world.stop_intercepting();
+        assert!(self.world.run_until(5 * SECOND, |world| replica_of(world, 1).members.voters == [1, 2]));
+        self.world.run_for(20 * SECOND);
+        self.assert_unavailable(commit);
+        self.salvage_from(0);
+        self.assert_right(commit);
+    }
+}
+
+#[test]
+fn a_dispute_does_not_end_because_the_right_replica_is_demoted() {
+    let (mut scene, commit) = Scene::with_the_right_replica_leaving(false);
+    assert!(scene.world.run_until(3 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
+    assert_eq!(scene.replica(1).members.voters, [0, 1, 2]);
+    scene.assert_node_0_keeps_its_side(commit);
+}
+
+#[test]
+fn the_right_replica_is_not_removed_while_its_digest_waits_to_be_judged() {
+    let (mut scene, commit) = Scene::with_the_right_replica_leaving(false);
+    scene.assert_node_0_keeps_its_side(commit);
+}
+
+/// The right copy is deleted, but the others' agreement on the wrong one proves nothing.
+#[test]
+fn a_dispute_does_not_end_because_the_right_replica_is_removed() {
+    for is_judged_first in [true, false] {
+        let (mut scene, commit) = Scene::with_the_right_replica_leaving(true);
+        if is_judged_first {
+            scene.world.run_for(SECOND);
+        }
+        assert_eq!(scene.replica(1).members.learners, [0]);
+        scene.world.stop_intercepting();
+        scene.world.run_for(20 * SECOND);
+        assert_eq!(scene.replica(1).members.learners, []);
+        scene.assert_unavailable(commit);
+    }
+}
+
+/// Node 0 is right and node 1 is wrong. Node 2 would decide, but is behind their logs.
+#[test]
+fn a_replica_that_refuses_a_copy_in_a_dispute_says_so_and_emptying_it_first_is_a_way_out() {
+    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
+    scene.world.intercept(is_digest);
+    scene.world.run_for(10 * SECOND);
+    scene.commit(1);
+    (0..2).for_each(|node| scene.checkpoint(node));
+    scene.world.stop_intercepting();
+    scene.world.run_for(5 * SECOND);
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    scene.assert_disputed();
+    let setbacks = |scene: &Scene| scene.world.node(2).unwrap().status(false).setbacks;
+    let told = setbacks(&scene);
+    assert!(matches!(told[..], [(HOME, Setback::CopyRefusedInDispute, _)]), "{told:?}");
+    scene.empty(2);
+    assert_eq!(setbacks(&scene), []);
+    scene.empty(1);
+    scene.assert_right(commit);
 }
