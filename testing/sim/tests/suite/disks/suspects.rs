@@ -670,3 +670,74 @@ fn a_replica_that_refuses_a_copy_in_a_dispute_says_so_and_emptying_it_first_is_a
     scene.empty(1);
     scene.assert_right(commit);
 }
+
+impl Scene {
+    /// Node 1 is wrong, and leads. Node 0 has the commit that differs in a checkpoint, and has just gone down.
+    fn with_the_right_one_of_a_pair_down() -> (Scene, usize) {
+        let (mut scene, commit) = Scene::with_a_pair_in_dispute();
+        scene.checkpoint(0);
+        scene.world.intercept(|it| {
+            is_raft(it, "take-over") || it.from == Peer::Node(0) && is_raft(it, "ask-pre-vote")
+        });
+        let links = scene.world.isolate(&[Peer::Node(0)]);
+        scene.world.run_for(3 * SECOND);
+        scene.world.mend(&links);
+        scene.world.run_for(10 * SECOND);
+        assert_eq!(scene.replica(1).standing, Standing::Elected);
+        scene.world.stop_intercepting();
+        scene.world.kill(Peer::Node(0), Death::Killed);
+        (scene, commit)
+    }
+
+    fn assert_node_0_comes_back_with_its_side(&mut self, commit: usize) {
+        self.world.start(0);
+        self.world.run_for(20 * SECOND);
+        self.assert_unavailable(commit);
+        let says_so = |it: ReplicaStatus| it.standing == Standing::Elected && it.comparisons.is_disputed;
+        assert!((0..2).any(|node| says_so(self.replica(node))), "{}", self.world.describe());
+        assert_eq!(self.replica(0).repair, None);
+        self.salvage_from(0);
+        self.assert_right(commit);
+        assert_eq!(self.has_page(3), Ok(true));
+    }
+}
+
+#[test]
+fn the_right_side_of_a_dispute_outlasts_a_bad_bit_in_another_page() {
+    let (mut scene, commit) = Scene::with_the_right_one_of_a_pair_down();
+    scene.flip(0, "checkpoint", 3);
+    scene.assert_node_0_comes_back_with_its_side(commit);
+}
+
+#[test]
+fn the_right_side_of_a_dispute_outlasts_the_loss_of_its_end_records() {
+    let (mut scene, commit) = Scene::with_the_right_one_of_a_pair_down();
+    let disk = scene.world.disk(0);
+    for (name, _) in disk.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("end")) {
+        disk.tamper(&name, |bytes| bytes.fill(0));
+    }
+    scene.assert_node_0_comes_back_with_its_side(commit);
+}
+
+/// The entry comes after the commit that differs, and node 1 has it only in a checkpoint.
+#[test]
+fn the_right_side_of_a_dispute_outlasts_a_bad_entry_that_no_peer_has() {
+    let mut scene = Scene::with(Setup::new(3, 1, 2));
+    scene.commit_to_all();
+    scene.world.dismiss_oracle();
+    scene.commit_wrongly_at(&[1]);
+    let commit = scene.commits.len() - 1;
+    scene.world.intercept(is_digest);
+    scene.checkpoint(0);
+    let later = scene.commit(1);
+    scene.world.stop_intercepting();
+    scene.assert_disputed();
+    scene.checkpoint(1);
+    lose_all_power(&mut scene.world);
+    scene.flip(0, "log", later);
+    scene.restart_all();
+    scene.world.run_for(20 * SECOND);
+    scene.assert_unavailable(commit);
+    scene.salvage_from(0);
+    scene.assert_right(commit);
+}

@@ -8,7 +8,7 @@
 //!
 //! **Everything.** If an entry is gone from all logs, because peers have trimmed it, or if the checkpoint is beyond salvage, a
 //! peer's whole state takes the draft's place, with that peer's lost pages. If memory cannot hold both, the draft goes first. The
-//! files still have it, so the node starts again if that state does not come after all.
+//! files still have it, so the node starts again if that state does not come after all. In a dispute the draft is never replaced.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -123,7 +123,7 @@ impl<M: StateMachine> Mending<M> {
         self.remains.is_final && self.lacks_nothing()
     }
 
-    fn lacks_nothing(&self) -> bool {
+    pub(super) fn lacks_nothing(&self) -> bool {
         self.draft.as_ref().is_some_and(|draft| draft.lost.is_empty()) && self.next_of_own_log().is_none()
     }
 
@@ -274,10 +274,16 @@ impl<M: StateMachine> Mending<M> {
     }
 
     /// Returns the messages to send.
-    pub(super) fn advance(&mut self, cx: &mut Host<M::Shared>) -> Vec<(NodeId, RepairMessage)> {
+    pub(super) fn advance(
+        &mut self,
+        keeps_draft: bool,
+        cx: &mut Host<M::Shared>,
+    ) -> Vec<(NodeId, RepairMessage)> {
         self.sources
             .retain(|&node, source| node == cx.me() || cx.clock.now < source.heard_at + cx.timers.probation);
-        self.fetch.take_if(|fetch| !self.sources.contains_key(&fetch.source));
+        self.fetch.take_if(|fetch| {
+            !self.sources.contains_key(&fetch.source) || (keeps_draft && fetch.only.is_empty())
+        });
         self.catch_up(cx);
 
         let lacked = self.wanted().filter(|&index| self.is_lacked_by_all(index, cx));
@@ -289,7 +295,7 @@ impl<M: StateMachine> Mending<M> {
             return Vec::new();
         }
         if self.fetch.is_none() && (lacked.is_some() || self.wanted().is_none()) {
-            self.fetch = self.begin_fetch(cx);
+            self.fetch = self.begin_fetch(keeps_draft, cx);
             if self.fetch.is_none() {
                 self.rest(cx);
             }
@@ -340,12 +346,13 @@ impl<M: StateMachine> Mending<M> {
         voters.iter().chain([&cx.me()]).all(|voter| self.sources.contains_key(voter))
     }
 
-    fn begin_fetch(&mut self, cx: &mut Host<M::Shared>) -> Option<Fetch<M>> {
+    fn begin_fetch(&mut self, keeps_draft: bool, cx: &mut Host<M::Shared>) -> Option<Fetch<M>> {
         // A large group that is led changes faster than it could be followed here, and its leader sends a copy anyway.
-        if self.is_led() && !M::policy(self.group).is_small {
+        if self.is_led() && !M::policy(self.group).is_small && !keeps_draft {
             return None;
         }
-        let (source, only) = self.source_of_pages(cx).or_else(|| self.source_of_all(cx))?;
+        let (source, only) =
+            self.source_of_pages(cx).or_else(|| self.source_of_all(cx).filter(|_| !keeps_draft))?;
         let is_in_the_way = |draft: &mut Draft<M>| draft.machine.pages() > cx.room.free_memory_pages();
         if only.is_empty()
             && let Some(dropped) = self.draft.take_if(is_in_the_way)

@@ -84,6 +84,10 @@ impl<M: StateMachine> Repair<M> {
         self.damage.is_some()
     }
 
+    pub fn has_draft(&self) -> bool {
+        matches!(&self.damage, Some(Damage::Mending(mending)) if mending.last().is_some_and(|last| last.index > 0))
+    }
+
     pub fn salvaged_pages(&self) -> u64 {
         if let Some(Damage::Mending(mending)) = &self.damage { mending.pages() } else { 0 }
     }
@@ -317,9 +321,16 @@ impl<M: StateMachine> Repair<M> {
 /// The ways in which damage ends. `has_gone_on`: the replica is catching up without its files.
 impl<M: StateMachine> Repair<M> {
     /// Asks for what the draft lacks, or gives the draft up to the replica once it is complete.
-    pub fn mend(&mut self, core: &Core, machine: &mut M, cx: &mut Host<M::Shared>) -> Option<Stored<M>> {
+    /// `keeps_draft`: no peer's state may take its place.
+    pub fn mend(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        keeps_draft: bool,
+        cx: &mut Host<M::Shared>,
+    ) -> Option<Stored<M>> {
         let Some(Damage::Mending(mending)) = &mut self.damage else { return None };
-        let messages = mending.advance(cx);
+        let messages = mending.advance(keeps_draft, cx);
         if mending.is_complete() {
             tracing::info!(group = %core.group, "mended");
             return Some(self.adopt_draft(core, machine, false, cx));
@@ -368,6 +379,19 @@ impl<M: StateMachine> Repair<M> {
             return Some(self.adopt_draft(core, machine, has_gone_on, cx));
         }
         None
+    }
+
+    /// The group has a leader, and so can do without whatever the files may hide. A draft that lacks nothing else is then saved,
+    /// to follow with. It stays blank.
+    pub fn follow_with_draft(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        cx: &Host<M::Shared>,
+    ) -> Option<Stored<M>> {
+        self.forget_draft_from_before_a_force(core, machine);
+        matches!(&self.damage, Some(Damage::Mending(mending)) if mending.lacks_nothing())
+            .then(|| self.adopt_draft(core, machine, true, cx))
     }
 
     /// Stops waiting for a repair, as the order of that generation says. Lost pages read as zero.
