@@ -8,7 +8,7 @@ The right node deletes its copy when it returns.
 **Cause.** The root goes on moving a home that is in dispute, and a comparison asks only the present voters.
 
 **Fix.** The leader of a home in dispute changes no members. It cannot tell which of them is right, and a new one would only be a copy of itself.
-A change that was logged before the difference was found still takes effect. Those pages count as [not yet compared](bug-differing-leader-answers.md).
+A change that was logged before the difference was found still takes effect, which was [a bug of its own](bug-demotion-ends-dispute.md).
 It reports the wanted newcomers as stalled, so the move that waits takes none of the root's allowance of copies. `status` says that moves wait, and names the ways out.
 
 **A second way,** found by reading while making that fix, and then staged. The right replica was down while the others restarted from checkpoints. It was then behind their logs, and took a copy from the wrong leader.

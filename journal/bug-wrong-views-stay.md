@@ -9,4 +9,7 @@ A restart of the nodes, one at a time, cures it.
 
 **Left to try.** Each answer of the root could carry a checksum of the view. Every node would then sum the whole view at each change.
 
+Two smaller cures were considered, and not built. Writing the request down does nothing for a node that is emptied or removed. Handing out the whole view whenever the root
+elects a leader or copies a replica would cover those, but changes every healthy cluster, and the root would not know the last version that the wrong replica handed out.
+
 **Test.** `disks::suspects::views_from_a_wrong_root_are_replaced_though_its_node_dies_at_once`, in the simulator. It is expected to fail.

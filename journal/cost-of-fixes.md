@@ -57,7 +57,7 @@ In C++, a writing section that uses `->` [makes eight more system calls](bug-mir
 - A planned change of leader [waits for long readers](bug-reader-loses-at-hand-over.md), for up to a minute.
 - No program attaches while [past outcomes](bug-ended-epochs-grow.md) fill a node, and one that is [fenced very often](bug-fenced-too-often.md) stays out.
 - A dispute in which a replica was [damaged](bug-damage-forgets-dispute.md) blocks its home, unless two others can decide.
-- A home in dispute [is not moved or rebuilt](bug-rebuild-ends-dispute.md), so `remove` and `replace` wait for it.
+- A home in dispute [is not moved or rebuilt](bug-rebuild-ends-dispute.md), so `remove` and `replace` wait for it. Its [learners](bug-demotion-ends-dispute.md) must answer too, and a [damaged replica](bug-bad-bit-costs-right-side.md) takes no copy.
 - `restart` [waits for health](bug-chaos-restart-race.md) before it refuses, and a command that has seen an [older view](bug-cut-off-before-order.md) may have to be run again.
 
 ## Formats
