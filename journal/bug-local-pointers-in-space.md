@@ -22,6 +22,6 @@ Two places know the type, and each was tried:
   or stale bytes of a right program. So it was not kept. Refusing such structs when they are compiled would also stop those whose pointers lead into the space.
 
 **Test.** `a_local_pointer_that_is_copied_as_bytes_is_not_saved`, which is expected to fail.
-For `std::copy`: `a_pointer_to_the_processs_own_memory_is_not_saved`, in its cases `one_in_an_array_that_is_copied` and `numbers_that_are_copied_are_not_taken_for_pointers`.
+For `std::copy`: `a_pointer_to_the_processs_own_memory_is_not_saved`, in its cases `one_in_an_array_that_is_copied`, `one_that_ranges_copy_copies` and `numbers_that_are_copied_are_not_taken_for_pointers`.
 
 **Cost.** Such a copy into the space looks at each pointer, as an assignment does.

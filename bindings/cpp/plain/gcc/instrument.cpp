@@ -4,6 +4,7 @@
 
 #include <builtins.h>
 #include <calls.h>
+#include <cfgloop.h>
 #include <fold-const.h>
 #include <gimple-iterator.h>
 #include <gimple-walk.h>
@@ -678,6 +679,18 @@ void instrument(function *twin) {
     maybe_remove_unreachable_handlers();
   }
   cgraph_edge::rebuild_edges();
+}
+
+bool stores_pointers_in_a_loop(function *body) {
+  basic_block block;
+  FOR_EACH_BB_FN(block, body) {
+    if (block->loop_father && !loop_outer(block->loop_father)) continue;
+    for (gimple_stmt_iterator at = gsi_start_bb(block); !gsi_end_p(at); gsi_next(&at)) {
+      const tree to = gimple_get_lhs(gsi_stmt(at));
+      if (is_indirect(to) && !pointers_in(stored_type(to)).empty()) return true;
+    }
+  }
+  return false;
 }
 
 // `std::copy` and its kin hand their work to `memmove`. Only here is that sure to be of whole elements, and only now are the

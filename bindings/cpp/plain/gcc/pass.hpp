@@ -101,6 +101,8 @@ void write_twin_table();
 
 void register_gc_roots(const char *plugin);
 void instrument(function *twin);
+// Only stores that could reach the space count.
+bool stores_pointers_in_a_loop(function *body);
 // Call before any optimisation.
 void mark_copies_of_pointers(cgraph_node *function);
 

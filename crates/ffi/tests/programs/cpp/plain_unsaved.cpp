@@ -188,6 +188,46 @@ static void numbers_that_are_copied_are_not_taken_for_pointers() {
   CHECK(peek(at(numbers + 2)) == older_numbers[2] && peek(at(links + 2)) == older_numbers[2]);
 }
 
+struct Route {
+  Leg legs[12];
+};
+// GCC would make a `memcpy` or a `memmove` of each of these loops.
+__attribute__((noipa)) static void copy_each_leg(Route *to, const Route &from) {
+  for (int nth = 0; nth < 12; ++nth) to->legs[nth] = from.legs[nth];
+}
+template <class T>
+__attribute__((noipa)) static void copy_each(T *__restrict to, const T *from, int count) {
+  for (int nth = 0; nth < count; ++nth) to[nth] = from[nth];
+}
+
+static void one_that_a_loop_copies() {
+  Route *const route = in_space<Route>();
+  long **const pointers = *in_space<long *[3]>();
+  Route older{};
+  older.legs[11].next = &global;
+  long *const older_pointers[] = {nullptr, nullptr, &global};
+  const auto refuses = [](auto body) { return is_refused("its process's own memory", [&] { atomically(body); }); };
+  CHECK(refuses([&] { copy_each_leg(route, older); }));
+  CHECK(refuses([&] { copy_each(route->legs, older.legs, 12); }));
+  CHECK(refuses([&] { copy_each(pointers, older_pointers, 3); }));
+  CHECK(peek(at(&route->legs[11].next)) == 0 && peek(at(pointers + 2)) == 0);
+  older.legs[11] = {static_cast<long>(at(&global)), route};
+  atomically([&] { copy_each_leg(route, older); });
+  CHECK(peek(at(&route->legs[11].next)) == static_cast<std::int64_t>(at(route)));
+}
+
+static void one_that_ranges_copy_copies() {
+  Link *const links = *in_space<Link[3]>();
+  // Not `const`, or the library would copy in a loop.
+  std::vector<Link> older{{links}, {nullptr}, {&global}};
+  const auto refuses = [](auto body) { return is_refused("its process's own memory", [&] { atomically(body); }); };
+  CHECK(refuses([&] { std::ranges::copy(older, links); }));
+  CHECK(refuses([&] { std::ranges::copy_backward(older, links + 3); }));
+  CHECK(peek(at(links)) == 0 && peek(at(links + 2)) == 0);
+  atomically([&] { std::ranges::copy_n(older.data(), three - 1, links); });
+  CHECK(peek(at(links)) == static_cast<std::int64_t>(at(links)));
+}
+
 static void what_leaves_no_such_pointer_is_saved() {
   Link *const link = in_space<Link>();
   long *const number = in_space<long>();
@@ -250,4 +290,4 @@ static void a_pure_function_reads_what_a_failed_try_wrote() {
 MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
      CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(one_in_an_array_that_is_copied),
      CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),
-     CASE(one_in_a_class_with_padding_at_its_end))
+     CASE(one_in_a_class_with_padding_at_its_end), CASE(one_that_a_loop_copies), CASE(one_that_ranges_copy_copies))

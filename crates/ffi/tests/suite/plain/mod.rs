@@ -31,6 +31,10 @@ fn build(cluster: &Cluster, options: &str, source: &Path) -> PathBuf {
     compile(cluster, &format!("g++ -fchecking {options}"), source, "holdfast-plain")
 }
 
+fn build_unsaved(cluster: &Cluster, options: &str) -> PathBuf {
+    build(cluster, &format!("{options} -std=c++20"), &program("cpp/plain_unsaved.cpp"))
+}
+
 fn check_ordinary_code(cluster: &Cluster, options: &str) {
     let options = format!("{options} -std=c++20 -fopenmp-simd {FORCE_RESTARTS}");
     run(cluster, &build(cluster, &options, &program("cpp/plain_code.cpp")), &[]);
@@ -136,17 +140,19 @@ fn what_cannot_be_undone_stops_the_program() {
 #[test]
 fn a_block_in_another_kind_of_section_is_refused() {
     let cluster = Cluster::start(1, 2);
-    let binary = build(&cluster, "-O2", &program("cpp/plain_unsaved.cpp"));
+    let binary = build_unsaved(&cluster, "-O2");
     run(&cluster, &binary, &["a_block_in_another_kind_of_section"]);
 }
 
 #[test]
 fn a_pointer_to_the_processs_own_memory_is_not_saved() {
     for_each(&["-O0", "-O2", "-O3 -flto", "-Os -no-pie -fno-pie"], |cluster, options| {
-        let binary = build(cluster, options, &program("cpp/plain_unsaved.cpp"));
+        let binary = build_unsaved(cluster, options);
         run(cluster, &binary, &["a_pointer_to_the_processs_own_memory"]);
         run(cluster, &binary, &["one_in_a_class_with_padding_at_its_end"]);
         run(cluster, &binary, &["one_in_an_array_that_is_copied"]);
+        run(cluster, &binary, &["one_that_ranges_copy_copies"]);
+        run(cluster, &binary, &["one_that_a_loop_copies"]);
         run(cluster, &binary, &["numbers_that_are_copied_are_not_taken_for_pointers"]);
         run(cluster, &binary, &["what_leaves_no_such_pointer_is_saved"]);
     });
@@ -155,7 +161,7 @@ fn a_pointer_to_the_processs_own_memory_is_not_saved() {
 #[test]
 fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
     let cluster = Cluster::start(1, 2);
-    let binary = build(&cluster, "-O2", &program("cpp/plain_unsaved.cpp"));
+    let binary = build_unsaved(&cluster, "-O2");
     known_issue("local-pointers-in-space", "!is_pointer_saved", || {
         run(&cluster, &binary, &["a_pointer_that_is_saved_as_bytes"]);
     });
@@ -164,7 +170,7 @@ fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
 #[test]
 fn a_pure_function_keeps_nothing_of_a_failed_try() {
     let cluster = Cluster::start(1, 2);
-    let binary = build(&cluster, "-O2", &program("cpp/plain_unsaved.cpp"));
+    let binary = build_unsaved(&cluster, "-O2");
     known_issue("pure-function-misuse", "!is_a_failed_try_kept", || {
         run(&cluster, &binary, &["a_pure_function_reads_what_a_failed_try_wrote"]);
     });
