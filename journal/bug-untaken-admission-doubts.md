@@ -10,4 +10,9 @@
 
 **Test.** The one above, and `an_admission_that_has_not_reached_its_process_casts_no_doubt`, which also has the cases that must still wait.
 
-**Cost.** None.
+**The model** got the rule after the code did. `an_untaken_admission_casts_no_doubt_on_an_empty_disk` plays the election that the former rule held up.
+`an_old_disk_does_not_pass_for_an_untaken_admission` and `nor_for_one_that_is_pending` visit every state of three voters with a write and two bad disks, and find no loss.
+Without the check of the process (`UntakenAdmissionNamesTheVoter`) both lose a write: node 2 takes its admission, acknowledges the write, and returns with a disk from before, while the leader's is emptied.
+The model also asks that the log be whole and end before the entry, but none of its tests shows that those two are needed. They rest on the unit test.
+
+**Cost.** None in speed. By argument, not by a run: [the limit](../docs/internals/recovery.md#what-no-rule-can-tell) of a twin beside an empty machine now also takes in a third whose admission never reached it.

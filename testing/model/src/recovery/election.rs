@@ -1,7 +1,7 @@
 //! Ordinary elections, and recovery elections.
 
-use super::log::{Entry, Incarnation, Kind, MAX_NODES, Members, ORIGIN, Set, Start, Term};
-use super::world::{Id, World};
+use super::log::{Entry, Incarnation, Kind, MAX_NODES, Members, ORIGIN, Position, Set, Start, Term};
+use super::world::{Drawn, Id, World};
 use super::{Design, Faults, Group, Rule, Scope};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -22,6 +22,8 @@ pub struct Recovery {
     kept_running: Set,
     /// Those that had been in a later term than the candidate's log ends in.
     in_later_terms: Set,
+    /// For each voter with a whole disk, its process and the end of its log. Kept only where an empty disk may be doubted.
+    answers: [Option<(Drawn, Position)>; MAX_NODES],
     has_served: bool,
     knows_newcomers: bool,
     to_admit: [Option<(Incarnation, Start)>; MAX_NODES],
@@ -195,6 +197,7 @@ impl World {
         }
         if !voter.blank && !is_outsider {
             recovery.whole = recovery.whole.with(voter.node);
+            recovery.answers[usize::from(voter.node)] = voter.drawn.map(|drawn| (drawn, voter.last));
         } else if scope.faults == Faults::EmptyBesideOld && !voter.is_written_off {
             recovery.doubted = recovery.doubted.with(voter.node);
         }
@@ -245,9 +248,14 @@ impl World {
                 } else {
                     Set::of(&[node])
                 };
-                admitted[usize::from(node)].is_none()
-                    && campaign.votes.has(node)
-                    && !recovery.in_later_terms.meets(suspects)
+                let is_unadmitted = admitted[usize::from(node)].is_none_or(|admission| {
+                    recovery.answers[usize::from(node)].is_some_and(|(drawn, last)| {
+                        let is_its_own = drawn.has(admission.incarnation)
+                            || !scope.obeys(Rule::UntakenAdmissionNamesTheVoter);
+                        is_its_own && last < admission.at
+                    })
+                });
+                is_unadmitted && campaign.votes.has(node) && !recovery.in_later_terms.meets(suspects)
             };
             let sure = recovery.kept_running.union(members.voters.iter().filter(has_stayed_out).collect());
             // Otherwise the logs that lack those admissions may be old themselves.

@@ -3,7 +3,7 @@
 use super::accounts::Floor;
 use super::election::Recovery;
 use super::log::{Entry, Kind, ORIGIN, Position, Set};
-use super::world::{Id, Process, World};
+use super::world::{Drawn, Id, Process, World};
 use super::{Design, Faults, Group, Rule, Scope};
 
 /// What a process starts with.
@@ -274,6 +274,7 @@ impl World {
         if scope.design == Design::Admissions && scope.obeys(Rule::EachStartIsANewIncarnation) {
             self.draw_incarnation(id);
         }
+        self[id].drawn = Drawn::at_start(scope, self[id].incarnation);
         if scope.group == Group::Home {
             self[id].heard = None;
             if scope.design == Design::Admissions && scope.obeys(Rule::StartWaitsForTheView) {
@@ -343,9 +344,10 @@ impl World {
         let news = self.news(scope);
         if scope.group == Group::Home && self.tree[news].members.removed.has(self[id].node) {
             self.end_reign(scope, id);
-            let Process { node, started, replaced_by, condition, .. } = self[id];
+            let Process { node, drawn, started, replaced_by, condition, .. } = self[id];
             self[id] = Process {
                 node,
+                drawn,
                 started,
                 replaced_by,
                 condition,

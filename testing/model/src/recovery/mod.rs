@@ -111,6 +111,9 @@ pub enum Rule {
     /// A voter that no log admits needs no such replica beside it. But not if any voter has been in a later term than the best log
     /// shows, since an election may have admitted it then. Without the rule, only its own term is looked at.
     LaterTermMayHaveAdmitted,
+    /// An admission counts as none if the voter's log is whole and ends before it. But only if it names the very process that votes:
+    /// an earlier one may have committed under it, and this disk be old.
+    UntakenAdmissionNamesTheVoter,
     /// A replica whose clock shows that it has slept has not kept running. It may have been replaced meanwhile.
     SleepEndsTheEvidence,
     /// A vote in the founding makes a disk whole. Otherwise a founder that missed the first entry would need the operator.

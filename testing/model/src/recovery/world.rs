@@ -8,7 +8,9 @@ use super::election::Campaign;
 use super::faults::{Condition, Disk};
 use super::log::{Incarnation, Kind, MAX_NODES, Members, Node, ORIGIN, Position, Set, Start, Term, Tree};
 use super::replication::Reign;
-use super::{Budget, Design, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, Rule, STAMPS_ARE_FRESH, Scope};
+use super::{
+    Budget, Design, Faults, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, Rule, STAMPS_ARE_FRESH, Scope,
+};
 
 /// A machine. Node `n` begins on machine `n`, and each twin gets the next number.
 pub type Id = u8;
@@ -127,11 +129,31 @@ pub enum Step {
     },
 }
 
+/// The incarnations that one process has had, a bit for each. In the code, an incarnation names its process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Drawn(u64);
+
+impl Drawn {
+    /// Those of a process that has just started. They are kept only where an empty disk may be doubted.
+    pub fn at_start(scope: &Scope, incarnation: Incarnation) -> Option<Drawn> {
+        (scope.faults == Faults::EmptyBesideOld).then(|| Drawn(0).with(incarnation))
+    }
+
+    fn with(self, incarnation: Incarnation) -> Drawn {
+        Drawn(self.0 | 1u64.checked_shl(incarnation.into()).expect("no scope has so many incarnations"))
+    }
+
+    pub fn has(self, incarnation: Incarnation) -> bool {
+        self.with(incarnation) == self
+    }
+}
+
 /// A node's process, and its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Process {
     pub node: Node,
     pub incarnation: Incarnation,
+    pub drawn: Option<Drawn>,
     pub started: Start,
     /// The first later start of its node, on another machine.
     pub replaced_by: Option<Start>,
@@ -198,6 +220,7 @@ impl World {
         assert!(usize::from(scope.nodes) <= MAX_NODES);
         let process = |node| Process {
             node,
+            drawn: Drawn::at_start(scope, 0),
             blank: true,
             floor: Floor::at_start(scope),
             condition: if scope.voters.has(node) { Condition::Spoiled } else { Condition::Sound },
@@ -263,6 +286,7 @@ impl World {
         let node = usize::from(self[id].node);
         self.incarnations[node] += 1;
         self[id].incarnation = self.incarnations[node];
+        self[id].drawn = self[id].drawn.map(|drawn| drawn.with(self.incarnations[node]));
     }
 
     /// Becomes a follower in `term`.

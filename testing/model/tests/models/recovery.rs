@@ -443,6 +443,56 @@ fn nor_a_woken_twin() {
     needs(scope, &[Rule::LaterTermMayHaveAdmitted]);
 }
 
+/// Node 2 has restarted. Nodes 0 and 1 have committed its new admission, which has not reached it.
+const UNTAKEN: &[Scene] = &[
+    FOUNDED,
+    Scene::Step(Step::Restart { id: 2, disk: Disk::Intact }),
+    Scene::Step(Step::Admit { leader: 0, id: 2 }),
+    calm(&[0, 1], 0),
+];
+
+/// Node 1 is emptied, and node 0 wins without the operator's word. An opening panics at a step that is not allowed.
+#[test]
+fn an_untaken_admission_casts_no_doubt_on_an_empty_disk() {
+    let opening = const {
+        &[
+            UNTAKEN[0],
+            UNTAKEN[1],
+            UNTAKEN[2],
+            UNTAKEN[3],
+            Scene::Step(Step::Restart { id: 1, disk: Disk::Empty }),
+            Scene::Step(Step::StandForRecovery { id: 0, term: 2 }),
+            Scene::Step(Step::Vote { id: 1, candidate: 0 }),
+            Scene::Step(Step::Vote { id: 2, candidate: 0 }),
+            Scene::Step(Step::Append { id: 2, term: 2, upto: Position { term: 2, index: 3 } }),
+        ]
+    };
+    holds(Scope { opening, faults: Faults::EmptyBesideOld, ..root(3, NONE) }, 1);
+}
+
+/// Node 2 takes its admission after all, acknowledges a write, and comes back with a disk from before. Node 0 is emptied.
+#[test]
+fn an_old_disk_does_not_pass_for_an_untaken_admission() {
+    let budget = Budget { recoveries: 1, writes: 1, spoilings: 2, ..NONE };
+    for group in [home(3, budget), root(3, Budget { elections: 1, ..budget })] {
+        let scope = Scope { opening: UNTAKEN, faults: Faults::EmptyBesideOld, ..group };
+        holds(scope, 2);
+        let found = fails(Scope { without: Some(Rule::UntakenAdmissionNamesTheVoter), ..scope });
+        assert_eq!(found.property, NOTHING_LOST);
+        assert_story!(found, Step::Write { .. }, Step::Restart { id: 2, disk: Disk::Old { .. } });
+        assert_story!(found, Step::Write { .. }, Step::Restart { disk: Disk::Empty, .. });
+    }
+}
+
+/// Node 2's former admission has been ended, and the new one is only in the leader's log.
+#[test]
+fn nor_for_one_that_is_pending() {
+    let opening = const { &[UNADMITTED[0], UNADMITTED[1], UNADMITTED[2], UNTAKEN[1], UNTAKEN[2]] };
+    let budget = Budget { recoveries: 1, writes: 1, spoilings: 2, ..NONE };
+    let scope = Scope { opening, faults: Faults::EmptyBesideOld, ..home(3, budget) };
+    needs(scope, &[Rule::UntakenAdmissionNamesTheVoter]);
+}
+
 #[test]
 fn a_group_bears_its_usual_faults_beside_an_ended_admission() {
     let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 1, ..NONE };
