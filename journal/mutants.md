@@ -71,6 +71,7 @@ that ran out of time waiting for room blamed the root, if its stamp had just gro
 **The harmless ones** are in `testing/mutants/harmless.txt`, each under its reason: 90 are equivalent, 13 are checked twice, and 168 cost only time. Those are judgements from reading. We sorted
 them by pattern and then read the result, which was needed: the patterns had taken in five mutants that matter. Trying 100 of the listed ones again
 (`--harmless`; we stopped before the end) showed four more that a test catches, and those are off the list. So it deserves a second reader. None has met all the seeds of `make test`.
+Sixty lines were later taken off the list, since their code had changed or moved and they named no mutant any more. The tool tries whatever took its place.
 
 ## Our wrong guesses
 
