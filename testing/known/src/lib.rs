@@ -1,15 +1,19 @@
-//! Marks the test of an open bug as expected to fail.
+//! Marks the test of an open bug as expected to fail, and a test that cannot run as skipped.
 //!
-//! Such a test demands what is promised, and runs like any other. It is green only while it fails, and for the stated reason. So a fix
+//! The test of an open bug demands what is promised, and runs like any other. It is green only while it fails, and for the stated reason. So a fix
 //! turns it red, until the mark and the entry under the README's known issues are taken away.
 
 #![deny(missing_docs)]
+
+mod skip;
 
 use std::any::Any;
 use std::env;
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
+
+pub use skip::skip;
 
 /// Runs `test`, which must panic with a message that contains `reason`. `name` is the bug's, as the README has it.
 ///

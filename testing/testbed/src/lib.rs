@@ -6,7 +6,6 @@
 #![deny(missing_docs)]
 
 mod build;
-mod skip;
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
@@ -21,7 +20,7 @@ use holdfast_wire::{HomeId, Layout, NodeId};
 use tempfile::TempDir;
 
 pub use build::{binary, build};
-pub use skip::skip;
+pub use holdfast_known::skip;
 
 /// Generous, since it only bounds a test that is failing.
 const TIMEOUT: Duration = Duration::from_secs(60);

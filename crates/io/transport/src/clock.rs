@@ -47,7 +47,7 @@ mod tests {
             command
         };
         if !suspended().arg("true").status().is_ok_and(|status| status.success()) {
-            return eprintln!("SKIPPED: it needs time namespaces");
+            return holdfast_known::skip("time namespaces");
         }
         let name = "clock::tests::the_time_that_a_machine_was_suspended_counts";
         let mut again = suspended();
