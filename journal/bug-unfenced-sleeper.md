@@ -26,15 +26,27 @@ If the shared ones have all rebooted, or none is shared because the root's membe
 
 The last three have one cure. A program takes a stamp as it attaches, and another whenever its last is 4 s old. So an idle one has seen a reboot before its next try begins, and no try needs to be spared.
 
+**Fix, for a replica whose clock stood still with the program's.** All shared replicas had to have gained, so one such clock hid the pause. Now one that has gained is enough (`Membership::compare_clock`).
+That alone would miss two stamps that share only the stopped replica. So the program keeps the last reading of every replica, and for one ask a second it also reads the answers that come after the majority's. No message is added or moved.
+The first version took the reading in a relay's answer for the leader's, and failed tries in calm runs with cells. Three tests in `seeds::` showed that.
+
+**Fix, for a pause that the allowance for drift hid.** A tester on real processes found two more, with only the program's clock stopped. An outage of 20 s hid a pause of 10 s that followed it, and 3.7 s of idleness hid one of 5.5 s.
+A reading that is as new as the last stamp now gets no allowance beyond the 4 s. It is old only after an outage, where a false alarm costs a retry. Older readings keep the allowance.
+
 **Still open, and no fix can exist.** The clocks of the program and of the root's machines all stood still. If every machine was stopped, this is to all of them the run in which none was, and in that run the try must commit.
 It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
-One replica's clock that stood still with the program's is enough, if it confirmed both stamps. That looks like a run in which the others' clocks jumped. Failing the try there would be safe, but any one clock's jump would then fail the open tries of every program.
+
+**Still open, with one stopped replica.** It hides the pause if the program has read no running clock on both sides of it. Say that of three replicas the second was last heard long before the pause, and the third does not answer after it, or has rebooted.
+With cells the slower replica need not be away for that, since a relay passes on only the readings of its majority. A reading from before the last stamp that is over about 12 s old does not show a pause of 10 s, because of the allowance for drift.
+The program could fail its tries whenever a stamp has a replica whose clock it cannot compare. That was not tried: each reboot or return of one replica would fail the open tries of every program, with no clock at fault.
 
 **Test.** `fences::a_try_that_was_open_through_a_long_silence_does_not_commit_though_no_fence_came` and `fences::nor_does_one_whose_prepare_was_on_its_way`.
 For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still` and `fences::nor_does_one_if_the_roots_machines_rebooted_meanwhile`. 
 For the four, `nor_does_one_if_the_rebooted_machines_show_the_uptime_that_they_had`, `nor_does_one_that_had_read_nothing_by_then` and `nor_does_one_of_a_program_that_had_been_idle`, with `a_program_that_was_idle_through_a_reboot_commits_its_next_try` for the harmless run.
-`fences::nor_does_one_if_every_clock_stood_still` is expected to fail.
+For one stopped replica, `nor_does_one_if_one_replicas_clock_stood_still_too` and `nor_does_one_if_that_replica_alone_confirmed_both_stamps`, with `a_jump_of_one_replicas_clock_costs_a_program_one_try_at_most` for the price. For the allowance, `nor_does_one_whose_last_stamp_was_old`.
+`fences::nor_does_one_if_every_clock_stood_still` and `nor_does_one_if_that_replica_alone_was_heard_before_and_after` are expected to fail.
 
 **Cost.** A program cannot tell being cut off from an outage of the root. So after an outage of over 4 s, the writing tries that were open through it run again, and a program that was in mid-commit gets a new epoch.
-Each answer to an ask for a stamp has a reading (wire version 38). If the clocks of a majority of the root jump ahead together, open writing tries run again. So does one that is open between two stamps whose only common replicas have rebooted.
+Each answer to an ask for a stamp has a reading (wire version 38). If the clock of one replica of the root jumps ahead by over 4 s, every program's open writing tries run again, once, and a program that was in mid-commit gets a new epoch. That happens when the program next reads that clock, which with cells can be much later.
+A replica that is paused between reading its clock and answering an ask can look like that too. A try also runs again if it is open between two stamps whose only common replicas have rebooted.
 A reading has up to five more bytes. An attach needs a majority of the root to answer, and an idle program asks the root's replicas for a stamp every 4 s.

@@ -172,7 +172,7 @@ The commits `ec05d799`, `0b61a42c` and `0356e7de..f3b0ee7b`. The other commits o
 
 **By reading only, and nothing found.**
 - **The notice.** A root that fails over with silences or a leaver in flight, late beats, a relay's stamps, a caller that joins after the stamp, a batch's second round, and a second join beside an ending epoch.
-- **The root's clocks.** Slow answers, and reboots. One shared replica whose clock stopped with the program's is enough to hide a pause from it, as [the bug's file](bug-unfenced-sleeper.md) implies.
+- **The root's clocks.** Slow answers, and reboots. One shared replica whose clock stopped with the program's was enough to hide a pause from it. [The bug's file](bug-unfenced-sleeper.md) has the later fix, and what it leaves.
 - **Disputes.** Their record across bases and copies, a new leader that hears of one late, early decisions that are adopted twice or late, and whether outcomes hash alike on all replicas.
 - **Checksums.** From the coordinator to the page, across steps, checkpoints and old versions.
 - **The small fixes.** Markers and twins, the kernel's log, a step's record of its commit, backups at a full node, the line at a log, a call's age, the second round's allowance, windows, the wait for readers, and the versions' tables.

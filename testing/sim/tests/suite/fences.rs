@@ -1087,6 +1087,26 @@ fn nor_does_one_of_a_program_that_had_been_idle() {
     }
 }
 
+/// The program's last stamp is as old as an outage has made it, or as an idle program lets it get.
+#[test]
+fn nor_does_one_whose_last_stamp_was_old() {
+    for (outage, idle, pause) in [(20 * SECOND, 0, 10 * SECOND), (0, 3_700 * MILLI, 5_500 * MILLI)] {
+        let (mut world, a, b) = stage();
+        write(&mut world, a, Z, 1);
+        world.run_for(idle);
+        world.nodes().for_each(|node| world.pause(Peer::Node(node)));
+        world.run_for(outage);
+        let attempt = write_both(&mut world, a);
+        let paused_at = world.now();
+        world.pause(a);
+        world.run_for(pause);
+        world.nodes().for_each(|node| world.resume(Peer::Node(node)));
+        world.thaw(a, paused_at);
+        _ = commit(&mut world, a, attempt);
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed; outage: {outage}");
+    }
+}
+
 #[test]
 fn a_program_that_was_idle_through_a_reboot_commits_its_next_try() {
     let (mut world, a, b) = stage();
@@ -1101,6 +1121,72 @@ fn a_program_that_was_idle_through_a_reboot_commits_its_next_try() {
     let attempt = write_both(&mut world, a);
     _ = commit(&mut world, a, attempt);
     assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+}
+
+/// The root has three replicas, and its leader's clock stands still with the program's. The other two are paused as well, but their clocks run.
+/// `unheard` names the one of them whose answers the program does not get in time for its stamps: before the pause, and after it.
+fn assert_no_commit_if_the_leaders_clock_stood_still(unheard: [usize; 2], came_late: bool) {
+    let (mut world, a, b) = stage_with(Setup::new(3, 2, 3));
+    let leader = world.leader(GroupId::Root).unwrap();
+    let others = Vec::from_iter(world.nodes().filter(|&node| node != leader).map(Peer::Node));
+    let [before, after] = unheard.map(|place| others[place]);
+    let is_answer = move |from: Peer, it: &Envelope| {
+        it.from == from && it.to == a && matches!(it.message, Message::FromRoot(RootReply::Stamp { .. }))
+    };
+    world.intercept(move |it| is_answer(before, it));
+    world.run_for(60 * SECOND);
+    write(&mut world, a, Z, 1);
+    world.run_for(20 * MILLI);
+    let held = world.stop_intercepting();
+    if came_late {
+        held.iter().for_each(|answer| world.deliver(answer));
+        world.run_for(20 * MILLI);
+    }
+    world.intercept(move |it| is_answer(after, it));
+    let attempt = write_both(&mut world, a);
+    let (stopped, paused_at) = ([a, Peer::Node(leader)], world.now());
+    stopped.iter().chain(&others).for_each(|&peer| world.pause(peer));
+    world.run_for(10 * SECOND);
+    others.iter().for_each(|&peer| world.resume(peer));
+    stopped.iter().for_each(|&peer| world.thaw(peer, paused_at));
+    _ = commit(&mut world, a, attempt);
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "the try has committed");
+    write(&mut world, a, X, 2);
+}
+
+#[test]
+fn nor_does_one_if_one_replicas_clock_stood_still_too() {
+    assert_no_commit_if_the_leaders_clock_stood_still([0, 0], false);
+}
+
+#[test]
+fn nor_does_one_if_that_replica_alone_confirmed_both_stamps() {
+    assert_no_commit_if_the_leaders_clock_stood_still([0, 1], true);
+}
+
+/// The program has read no running clock on both sides of the pause.
+#[test]
+fn nor_does_one_if_that_replica_alone_was_heard_before_and_after() {
+    known_issue("unfenced-sleeper", "the try has committed", || {
+        assert_no_commit_if_the_leaders_clock_stood_still([0, 1], false)
+    });
+}
+
+#[test]
+fn a_jump_of_one_replicas_clock_costs_a_program_one_try_at_most() {
+    for node in 0..3 {
+        let (mut world, a, b) = stage_with(Setup::new(3, 2, 3));
+        write(&mut world, a, Z, 1);
+        let attempt = write_both(&mut world, a);
+        world.jump_clock(Peer::Node(node), 3_600 * SECOND);
+        world.run_for(5 * SECOND);
+        _ = commit(&mut world, a, attempt);
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]), "it cannot be told from a pause");
+        let attempt = write_both(&mut world, a);
+        world.run_for(10 * SECOND);
+        _ = commit(&mut world, a, attempt);
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+    }
 }
 
 /// To every process, this is the run in which nothing was paused.

@@ -10,6 +10,7 @@
 //!
 //! This part holds the epoch and knows whom to tell. What a fence means for each other part is in `Coordinator::fence`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,6 +60,8 @@ pub struct Membership {
     stale_before: Now,
     /// The clocks of those who confirmed the last stamp, and when that was asked for. None until the first.
     compared: Option<(Vec<(NodeId, Uptime)>, Now)>,
+    /// The last reading of each replica of the root that was ever heard, and when that was asked for.
+    last_read: BTreeMap<NodeId, (Uptime, Now)>,
     /// It has ended `last_epoch` itself, and the root may not know.
     has_resigned: bool,
     /// How many nodes it has asked in its search.
@@ -90,6 +93,7 @@ impl Membership {
             in_touch_at: now,
             stale_before: Now::ZERO,
             compared: None,
+            last_read: BTreeMap::new(),
             has_resigned: false,
             searched: 0,
             shared,
@@ -154,26 +158,45 @@ impl Membership {
     }
 
     /// Like [`Membership::note_touch`], for a silence through which this process's clock stood still. Any two stamps were confirmed by
-    /// some of the same nodes, whose clocks have then gained on it. Counting from the earlier ask, no slow message can look like that.
+    /// some of the same nodes. If all those machines have rebooted or been replaced, nobody can tell how long it was.
     pub fn compare_clocks(&mut self, readings: Vec<(NodeId, Uptime)>, asked_at: Now, clock: &Clock) -> bool {
-        let is_unexplained = self.compared.as_ref().is_some_and(|(earlier, since)| {
-            let most = clock.since(*since) * 3 / 2 + self.fence_after + clock.timers().outage;
-            let mut gone_by = (readings.iter()).flat_map(|&(node, now)| {
-                earlier.iter().filter(move |it| it.0 == node).filter_map(move |it| now.since(it.1))
-            });
-            // One node's clock may have jumped. If all those machines have rebooted or been replaced, nobody can tell how long it was.
-            gone_by.all(|time| time > most)
+        let is_untold = self.compared.as_ref().is_some_and(|(earlier, _)| {
+            !(readings.iter())
+                .any(|&(node, now)| earlier.iter().any(|it| it.0 == node && now.since(it.1).is_some()))
         });
-        self.compared = Some((readings, asked_at));
-        let is_long = is_unexplained && !self.purpose.is_restore();
-        if is_long {
-            self.stale_before = clock.now();
+        let mut is_long = is_untold && self.make_tries_stale(clock);
+        for &(node, reading) in &readings {
+            is_long |= self.compare_clock(node, reading, asked_at, clock);
         }
+        self.compared = Some((readings, asked_at));
         is_long
     }
 
-    /// Even an idle program compares clocks now and then. Otherwise the allowance for their drift would grow until it hid a pause,
-    /// and a try would be taken for stale because of a reboot long before it began.
+    /// One clock that has gained on this process's is enough. It may have jumped, but the others may as well have stood still.
+    /// Counting from the earlier ask, no slow message can look like that.
+    pub fn compare_clock(&mut self, node: NodeId, reading: Uptime, asked_at: Now, clock: &Clock) -> bool {
+        let last = self.last_read.entry(node).or_insert((reading, asked_at));
+        if asked_at < last.1 {
+            return false;
+        }
+        let (earlier, since) = std::mem::replace(last, (reading, asked_at));
+        // A reading as new as the last stamp is old only after an outage. An allowance for drift would then hide a pause.
+        let is_recent = self.compared.as_ref().is_none_or(|(_, compared_at)| since >= *compared_at);
+        let drift = if is_recent { Duration::ZERO } else { clock.since(since) / 2 };
+        let most = clock.since(since) + drift + self.fence_after + clock.timers().outage;
+        reading.since(earlier).is_some_and(|time| time > most) && self.make_tries_stale(clock)
+    }
+
+    /// Returns whether it did: a restore is exempt.
+    fn make_tries_stale(&mut self, clock: &Clock) -> bool {
+        if !self.purpose.is_restore() {
+            self.stale_before = clock.now();
+        }
+        !self.purpose.is_restore()
+    }
+
+    /// Even an idle program compares clocks now and then. Otherwise a try would be taken for stale
+    /// because of their drift, or of a reboot long before it began.
     pub fn is_comparison_due(&self, clock: &Clock) -> bool {
         let interval = self.fence_after + clock.timers().outage;
         self.epoch.is_some() && self.compared.as_ref().is_none_or(|(_, since)| clock.since(*since) > interval)

@@ -665,6 +665,13 @@ impl<T> Coordinator<T> {
                 if let Some(grant) = &grant {
                     self.shared.cache.keep_voucher(grant.stamp.time(), grant.voucher);
                 }
+                // A relay answers in the leader's name, but not with the leader's reading. Only its grants come with readings.
+                if let Some(asked_at) = self.stamper.sampled_at(ask)
+                    && grant.as_ref().is_none_or(|grant| grant.readings.is_empty())
+                    && self.membership.compare_clock(from, mandate.reading, asked_at, &self.clock)
+                {
+                    self.end_long_silence();
+                }
                 if let Some(answer) = self.stamper.handle_reply(from, ask, mandate, grant) {
                     self.handle_stamp(answer);
                 }

@@ -45,6 +45,8 @@ pub struct Stamper {
     ask_again_at: Now,
     /// More asks than this are out only if some count as lost.
     asks_in_flight: usize,
+    /// The token of a recent ask, and when it was sent. The clocks in all its answers are read, however late they come.
+    sample: Option<(u64, Now)>,
 }
 
 struct Ask {
@@ -93,6 +95,7 @@ impl Stamper {
             last_round_trip: Duration::ZERO,
             ask_again_at: Now::ZERO,
             asks_in_flight,
+            sample: None,
         }
     }
 
@@ -221,6 +224,9 @@ impl Stamper {
         let number = self.next_ask;
         self.next_ask += 1;
         let token = number ^ router.outbox.random;
+        if self.sample.is_none_or(|(_, sent_at)| clock.since(sent_at) > clock.timers().outage) {
+            self.sample = Some((token, clock.now()));
+        }
         self.asks.push_back(Ask {
             number,
             epoch,
@@ -231,6 +237,11 @@ impl Stamper {
         });
         let request = RootRequest::AskStamp { ask: token, epoch: Some(epoch), above: floor };
         router.send_to_root_replicas(&Message::ToRoot(request));
+    }
+
+    /// When the ask was sent, if it is the one in which the clocks of the slower replicas are read too.
+    pub fn sampled_at(&self, token: u64) -> Option<Now> {
+        self.sample.filter(|sample| sample.0 == token).map(|(_, sent_at)| sent_at)
     }
 
     /// Counts one replica's reply. A leader's grant holds only once a majority has confirmed that it still leads.
