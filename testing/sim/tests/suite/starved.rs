@@ -602,15 +602,16 @@ fn retry_beside_a_rival(
     (world, b, patient)
 }
 
-/// The retry that claims nothing loses before it gets to the lost home, so the next one claims.
+/// The retry that claims nothing loses before it gets to the lost home, so the next one claims. The longer outage lasts until they
+/// count as starved.
 #[test]
 fn so_do_those_that_lose_a_conflict_on_their_way_to_it() {
-    for reads_y in [true, false] {
+    for (reads_y, lasts) in [(true, 80 * SECOND), (false, 15 * SECOND)] {
         let (mut world, b, patient) = retry_beside_a_rival(32, async move |attempt| match reads_y {
             true => get(attempt, Y).await.map(drop),
             false => attempt.write(Y, &[1]),
         });
-        demand_commits_for(&mut world, b, 15 * SECOND);
+        demand_commits_for(&mut world, b, lasts);
         assert!(!patient.iter().any(|it| it.is_done()));
         start_all(&mut world, [3, 4]);
         assert!(world.run_until(10 * SECOND, |_| patient.iter().all(|it| it.is_done())), "some keep losing");
