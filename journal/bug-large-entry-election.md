@@ -17,4 +17,4 @@ A section that has only read 200,000 pages was not run on real processes.
 
 **Cost.** One more message, `ExpectSilence`. A leader that falls silent for good within a second of receiving 4 MiB or more is replaced after 1 s, in place of 0.2 to 0.5 s. A process that is killed is noticed at once, as before.
 Others at that home now wait for the whole round, where an election used to cut that short: their slowest section in those runs took 1.76 s, and 1.52 s before.
-A node that is late in earnest, and keeps receiving such messages, is left to its followers to depose.
+A node that is late in earnest, and keeps receiving such messages, was meant to be left to its followers to depose. [They did not](bug-upload-shields-limping-leader.md).

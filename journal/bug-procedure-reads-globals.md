@@ -19,4 +19,4 @@ procedure's own allocations live there too. Comparing the variables of two proce
 **Test.** `no_block_reads_the_executors_variables`, and for captures `two_bodies_under_one_name_never_run_each_others_calls`. The open part: `a_c_procedure_sees_its_callers_variables`, which is expected to fail.
 
 **Cost.** A `plain::call` that reads a global variable, or calls such a function, runs in its caller. In an executor, each load outside the body's frames is checked.
-Processes whose Rust closure captures a pointer, a reference or padding mostly no longer share an executor. They take turns at a busy line, as two builds do.
+Processes whose Rust closure captures a pointer, a reference or padding mostly no longer share an executor. They take turns at a busy line, as two builds do. With many programs that [misses the 2 s](bug-captures-split-executors.md).

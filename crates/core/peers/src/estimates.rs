@@ -104,7 +104,7 @@ impl Estimates {
         (!probe.is_answer).then(answer)
     }
 
-    /// A piece of a message of so many bytes has come. If the round that handles the whole might pass for a failure, this tells
+    /// A message of so many bytes is nearly whole. If the round that handles the whole might pass for a failure, this tells
     /// the peers beforehand. They would otherwise depose this node, and then each successor to which the try is sent again.
     pub fn announce_silence(&mut self, message_bytes: u32, now: Now, mut send: impl FnMut(NodeId, Duration)) {
         let silence = self.timers.outage.mul_f64((f64::from(message_bytes) / BYTES_PER_OUTAGE).min(1.0));

@@ -2,8 +2,8 @@
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_known::known_issue;
-use holdfast_sim::world::{Death, Job, Program};
-use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_sim::world::{Death, Job, Limp, Program};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::message::{Piece, ReplicaBody};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
@@ -136,6 +136,57 @@ fn one_that_dies_later_is_replaced_as_quickly_as_ever() {
     let began = world.now();
     write(&mut world, b, X, 1);
     assert!(world.now() - began < 500 * MILLI, "it took {} us", world.now() - began);
+}
+
+/// A program on a link of so many bytes a second writes 4 MiB at home 0 again and again. After a while its leader begins to stall, and
+/// runs for only 60 ms in 410. Returns for how long it keeps the home, up to 8 s.
+fn stalling_leader_lasts(bytes_per_s: u64, after: Micros) -> Micros {
+    let (mut world, ..) = stage_wide(None);
+    world.run_for(45 * SECOND);
+    let peer = world.attach();
+    world.limp(&[peer], Limp::Narrow(bytes_per_s));
+    let body = async |attempt: &mut Try<Program>| {
+        (0..1024).try_for_each(|nth| attempt.write(place(nth), &[1; PAGE_BYTES]))
+    };
+    world.spawn(peer, async move |program| {
+        load::join(&program).await;
+        loop {
+            _ = run(&program, Mode::Writing, body).await;
+            program.sleep(100 * MILLI).await;
+        }
+    });
+    world.run_for(after);
+    assert_eq!(world.leader(GroupId::Home(0)), Some(0));
+    let began = world.now();
+    while world.leader(GroupId::Home(0)).is_none_or(|it| it == 0) && world.now() < began + 8 * SECOND {
+        world.pause(Peer::Node(0));
+        world.run_for(350 * MILLI);
+        world.resume(Peer::Node(0));
+        world.run_for(60 * MILLI);
+    }
+    world.now() - began
+}
+
+/// It takes 1.2 s with no upload, and longer if the first stalls meet the end of one.
+fn demand_that_a_stalling_leader_goes(bytes_per_s: u64, after: Micros) {
+    let lasts = stalling_leader_lasts(bytes_per_s, after);
+    assert!(lasts < 8 * SECOND, "it kept its home for {lasts} us");
+}
+
+#[test]
+fn a_leader_that_keeps_stalling_is_replaced_during_slow_uploads() {
+    for after_ms in [2_500, 3_000, 3_500, 4_000] {
+        demand_that_a_stalling_leader_goes(2_500_000, after_ms * MILLI);
+    }
+}
+
+#[test]
+fn so_is_one_at_which_large_tries_keep_arriving() {
+    known_issue("upload-shields-limping-leader", "it kept its home", || {
+        for after_ms in [2_500, 3_000, 3_500, 4_000] {
+            demand_that_a_stalling_leader_goes(12_500_000, after_ms * MILLI);
+        }
+    });
 }
 
 const PAGES: u64 = 400;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{MAX_MESSAGE_BYTES, Message, RequestId, decode};
 use crate::ids::Peer;
 use crate::time::Now;
+use crate::timers::Timers;
 
 /// Only a message's last piece is shorter.
 pub const LEAST_PIECE_BYTES: usize = 4 << 10;
@@ -48,6 +49,7 @@ struct Unfinished {
     len_bytes: usize,
     /// Like `len_bytes`, but a short piece counts as [`LEAST_PIECE_BYTES`].
     cost: usize,
+    began_at: Now,
     grew_at: Now,
 }
 
@@ -62,7 +64,10 @@ impl Assembler {
             let (&stalest, _) = sender.unfinished.iter().min_by_key(|(_, it)| it.grew_at)?;
             sender.take(stalest);
         }
-        let unfinished = sender.unfinished.entry(piece.of).or_default();
+        let unfinished = sender
+            .unfinished
+            .entry(piece.of)
+            .or_insert_with(|| Unfinished { began_at: now, ..Unfinished::default() });
         if unfinished.pieces.contains_key(&piece.offset) {
             return None;
         }
@@ -76,6 +81,16 @@ impl Assembler {
             return None;
         }
         sender.take(piece.of)?.finish()
+    }
+
+    /// Whether the rest of its message will follow this piece within the failover time, at the pace so far. Ask before adding it.
+    pub fn is_nearly_whole(&self, from: Peer, piece: &Piece, timers: &Timers, now: Now) -> bool {
+        let unfinished = self.senders.get(&from).and_then(|sender| sender.unfinished.get(&piece.of));
+        let come_bytes = unfinished.map_or(0, |it| it.len_bytes) + piece.bytes.len();
+        let rest_bytes = (piece.whole_bytes as usize).saturating_sub(come_bytes);
+        // The first pieces come together, however narrow the link is.
+        let took = unfinished.map_or(Duration::ZERO, |it| now.saturating_sub(it.began_at)).max(timers.tick);
+        rest_bytes as u128 * took.as_micros() <= come_bytes as u128 * timers.failover.as_micros()
     }
 
     /// Drops the messages of which no piece has come for so long.

@@ -247,3 +247,31 @@ impl Space {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_known::known_issue;
+    use holdfast_testbed::Cluster;
+
+    use super::*;
+
+    /// Each attachment is a compute node of its own, and they share an executor only if their procedures have the same id.
+    #[test]
+    fn closures_that_capture_equal_vectors_share_an_executor() {
+        let cluster = Cluster::start(1, 1);
+        let spaces = [(); 2].map(|()| Space::attach(cluster.cluster_file()).unwrap());
+        let with_value = spaces.each_ref().map(|space| {
+            let step = std::hint::black_box(1_u64);
+            space.define("value", move |_: &mut Section, count: &u64| Ok(count + step)).unwrap()
+        });
+        let with_vector = spaces.each_ref().map(|space| {
+            let steps = Vec::from([1_u64]);
+            space.define("vector", move |_: &mut Section, count: &u64| Ok(count + steps[0])).unwrap()
+        });
+        let are_one = |[one, other]: &[Procedure<u64, u64>; 2]| one.defined.id == other.defined.id;
+        assert!(are_one(&with_value));
+        known_issue("captures-split-executors", "an executor of its own", || {
+            assert!(are_one(&with_vector), "each has an executor of its own")
+        });
+    }
+}
