@@ -54,6 +54,8 @@ pub struct Inventory {
     pub term: Term,
     /// Whether it is that term's leader.
     pub leads: bool,
+    /// Whether it knows of a dispute that stops the group. Its state may then be the wrong side.
+    pub is_in_dispute: bool,
     /// What it has in memory.
     pub state: Option<HeldState>,
     /// What its disk should have.

@@ -649,19 +649,26 @@ fn a_dispute_does_not_end_because_the_right_replica_is_removed() {
     }
 }
 
-/// Node 0 is right and node 1 is wrong. Node 2 would decide, but is behind their logs.
+impl Scene {
+    /// Node 0 is right and node 1 is wrong. Node 2 would decide, but is behind their logs.
+    fn with_a_third_that_is_too_far_behind_to_decide() -> (Scene, usize) {
+        let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
+        scene.world.intercept(is_digest);
+        scene.world.run_for(10 * SECOND);
+        scene.commit(1);
+        (0..2).for_each(|node| scene.checkpoint(node));
+        scene.world.stop_intercepting();
+        scene.world.run_for(5 * SECOND);
+        lose_all_power(&mut scene.world);
+        scene.restart_all();
+        scene.assert_disputed();
+        (scene, commit)
+    }
+}
+
 #[test]
 fn a_replica_that_refuses_a_copy_in_a_dispute_says_so_and_emptying_it_first_is_a_way_out() {
-    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
-    scene.world.intercept(is_digest);
-    scene.world.run_for(10 * SECOND);
-    scene.commit(1);
-    (0..2).for_each(|node| scene.checkpoint(node));
-    scene.world.stop_intercepting();
-    scene.world.run_for(5 * SECOND);
-    lose_all_power(&mut scene.world);
-    scene.restart_all();
-    scene.assert_disputed();
+    let (mut scene, commit) = Scene::with_a_third_that_is_too_far_behind_to_decide();
     let setbacks = |scene: &Scene| scene.world.node(2).unwrap().status(false).setbacks;
     let told = setbacks(&scene);
     assert!(matches!(told[..], [(HOME, Setback::CopyRefusedInDispute, _)]), "{told:?}");
@@ -740,4 +747,67 @@ fn the_right_side_of_a_dispute_outlasts_a_bad_entry_that_no_peer_has() {
     scene.assert_unavailable(commit);
     scene.salvage_from(0);
     scene.assert_right(commit);
+}
+
+/// Node 2 is the only one that is right. The bad entry comes after the commit that differs, and the others have it only in checkpoints.
+#[test]
+fn the_right_side_of_a_dispute_outlasts_damage_from_before_it_has_heard_of_it() {
+    for is_led in [true, false] {
+        let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+        let commit = scene.commits.len() - 2;
+        let is_news = |it: &Envelope| match compare_of(it) {
+            Some(CompareMessage::Ask { sample, .. }) => sample.disputed_until.is_some(),
+            other => matches!(other, Some(CompareMessage::Disputed(_))),
+        };
+        scene.world.intercept(move |it| is_raft(it, "take-over") || it.to == Peer::Node(2) && is_news(it));
+        scene.assert_disputed();
+        (0..2).for_each(|node| scene.checkpoint(node));
+        assert!(!scene.replica(2).comparisons.is_disputed);
+        if is_led {
+            scene.world.kill(Peer::Node(2), Death::PowerLoss);
+        } else {
+            lose_all_power(&mut scene.world);
+        }
+        scene.world.stop_intercepting();
+        scene.flip(2, "log", commit + 1);
+        if is_led {
+            scene.world.start(2);
+        } else {
+            scene.restart_all();
+        }
+        scene.world.run_for(20 * SECOND);
+        scene.assert_unavailable(commit);
+        scene.salvage_from(2);
+        let right = Ok([u64::from_le_bytes(label(commit))]);
+        assert_eq!(scene.read_the_wrong_commit(commit), right, "led: {is_led}");
+    }
+}
+
+#[test]
+fn the_right_side_of_a_dispute_outlasts_a_removal_that_is_logged_already() {
+    let (mut scene, commit) = Scene::with_the_right_replica_leaving(true);
+    scene.world.stop_intercepting();
+    scene.world.run_for(120 * SECOND);
+    scene.assert_unavailable(commit);
+    scene.salvage_from(0);
+    let read = scene.read_the_wrong_commit(commit);
+    holdfast_known::known_issue("removal-costs-right-side", "the right copy is gone", || {
+        assert_eq!(read, Ok([u64::from_le_bytes(label(commit))]), "the right copy is gone");
+    });
+}
+
+/// Node 0 is right and node 1 is wrong. Node 2 is behind their logs, and is emptied last.
+#[test]
+fn emptying_the_wrong_replica_before_one_that_is_behind_is_a_way_out_too() {
+    let (mut scene, commit) = Scene::with_a_third_that_is_too_far_behind_to_decide();
+    scene.empty(1);
+    scene.empty(2);
+    scene.world.run_for(30 * SECOND);
+    let read = scene.read_the_wrong_commit(commit);
+    assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
+    scene.salvage_from(0);
+    scene.assert_right(commit);
+    holdfast_known::known_issue("behind-replica-blocks-way-out", "it takes a salvage", || {
+        assert!(read.is_ok(), "it takes a salvage");
+    });
 }

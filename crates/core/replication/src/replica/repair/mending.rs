@@ -331,6 +331,10 @@ impl<M: StateMachine> Mending<M> {
         }
     }
 
+    pub(super) fn has_source_in_dispute(&self) -> bool {
+        self.sources.values().any(|source| source.inventory.is_in_dispute)
+    }
+
     fn is_led(&self) -> bool {
         self.sources.values().any(|source| source.inventory.leads)
     }

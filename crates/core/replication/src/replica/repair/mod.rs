@@ -88,6 +88,11 @@ impl<M: StateMachine> Repair<M> {
         matches!(&self.damage, Some(Damage::Mending(mending)) if mending.last().is_some_and(|last| last.index > 0))
     }
 
+    /// Whether a peer that it would mend from knows of a dispute. Without a leader, nothing else tells it of one.
+    pub fn has_source_in_dispute(&self) -> bool {
+        matches!(&self.damage, Some(Damage::Mending(mending)) if mending.has_source_in_dispute())
+    }
+
     pub fn salvaged_pages(&self) -> u64 {
         if let Some(Damage::Mending(mending)) = &self.damage { mending.pages() } else { 0 }
     }
@@ -257,7 +262,7 @@ impl<M: StateMachine> Repair<M> {
         core: &Core,
         machine: &mut M,
         loose: &Loose,
-        leads: bool,
+        (leads, is_in_dispute): (bool, bool),
         Read { from, outline, entries }: Read,
         cx: &mut Host<M::Shared>,
     ) {
@@ -275,6 +280,7 @@ impl<M: StateMachine> Repair<M> {
             let inventory = Inventory {
                 term,
                 leads,
+                is_in_dispute,
                 state: self.held_state(core),
                 outline: outline.clone().filter(|_| is_of_term),
                 from,
