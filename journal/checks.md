@@ -390,3 +390,17 @@ Each fix was taken out, a part at a time, and its tests were run.
 ### unseen.cpp
 The file is younger than `b30b8ef7`, so it was compared with its first version, `bd43bf15`, by someone who wrote neither. It was read, not run. **It is as strict.**
 Every `CHECK` is the same, each case still needs three runs in a worker's executor, and the limit on the wait is the same. The only addition is that the process attaches anew if it has become the executor itself. Runs there never counted, and still do not.
+
+### After `9e93b870`
+Each verdict is by reading, and by a tester who had not written the change.
+
+| test | change and why | verdict |
+|---|---|---|
+| all tests on the testbed | it [starts nodes without a fork](bug-large-read-times-out.md); no test was touched | as strict. Only the chance meeting of a fork and a section is gone |
+| `no_restart_winds_back_the_programs_own_heap`, `a_pointer_to_the_processs_own_memory_is_not_saved`, `two_bodies_under_one_name_*` | more cases | stricter |
+| `the_runtime_takes_nothing_from_a_pool_*`, `a_dispute_does_not_end_because_the_right_replica_*`, `many_short_waits_cost_*`, `so_do_first_tries_*`, `nor_does_one_that_had_read_nothing_by_then` | no longer expected to fail | stricter |
+| `a_dispute_does_not_end_because_its_record_is_damaged` | its helpers were split | as strict |
+| `a_block_that_fits_goes_round_an_allocation_in_doubt` | no longer expected to fail; also a free in doubt, and a check of the heap | stricter, but its timeout had been raised from 10 s to 60 s. That was put back |
+| the simulator's calm seeds | a reader that does not dawdle must keep 2 s | stricter |
+| `and_the_small_ones_go_on_while_it_waits`, `nor_is_it_left_in_doubt_there` | Both are expected to fail, and stopped showing their bug when timing shifted. They now try more speeds of disk, which were picked by a scan | stricter as demands. But one speed that fails is enough to keep them expected, and the second fails at only one |
+| `so_do_those_that_lose_a_conflict_on_their_way_to_it` | its outage was cut from 80 s to 15 s | **weaker.** That was put back |

@@ -204,4 +204,19 @@ They found 17 bugs, four of them wrong answers in C++ with no fault. Further tes
 | long readers, ageing, disputes, paced watches | 194,000 reads of old versions under faults; ageing across restarts and an upgrade; about 50 disputes, with no damaged disk | [short-waits-pile-up](bug-short-waits-pile-up.md) and [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md), which are older than those fixes |
 | orders once more; repairs in a dispute | five relative paths, 12 salvages, 6 restores that were cut short | [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [cut-off-without-view](bug-cut-off-without-view.md) |
 
-No tester has yet had the fixes for the mirrors' count and memory, or for retries beside a lost home.
+## Testers again
+Three new testers each had about an hour at `9e93b870`: on the core and [the promises](../bench/results/checks/promises.md), the client libraries, and the operator's commands. None lost a confirmed write or got a new wrong answer.
+They found [large frees](bug-many-frees.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md) and [salvage-obeys-restart](bug-salvage-obeys-restart.md). One carried real clusters over, from `b30b8ef7` by backup and from `97784301` in place, and all data came through. Maps were not among it.
+Further testers then read each fix, and attacked it on real processes. The machine was overloaded, so none of them judged the 2 s closely.
+
+| fixes | what held | what broke |
+|---|---|---|
+| the mirrors' count and memory; retries beside a lost home | 917,000 C++ calls and sections, and 142,000 dropped futures, under 271 faults | [outage-retry-claims-again](bug-outage-retry-claims-again.md). Calls that use `->` were 28 to 37% slower, in single runs |
+| orders without a view; a program's own allocator; the testbed's forks | 44 races of `restart` and its cancel, 18 losses of power, five allocators | [a late answer](bug-cut-off-without-view.md), and [three bugs of the allocator's fix](bug-own-allocator-rewound.md) |
+| disputes; short waits | six runs of random faults on disputed homes, 26 forged replicas of the root, 62,775 waits under 88 faults | [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), [short lists](bug-short-waits-pile-up.md) |
+| named roots, large frees, allocations in doubt, `std::copy` | 149,000 commits under 305 kills and pauses; no partitions | [trimmed copies](bug-local-pointers-in-space.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md) |
+| announced silences, lost homes, closures' captures | 47,000 sections under 95 faults, 12 kinds of lost home; no cells | [upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [captures-split-executors](bug-captures-split-executors.md) |
+| the library's heap; waits and copies once more | | [libc-heap-first-use-races](bug-libc-heap-first-use-races.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [a wait after a failover](bug-wait-blind-at-answered-home.md) |
+| untaken admissions, fences across reboots, the systemd unit | 113 rounds of cuts with old and empty disks, and the model with the new rule. The unit was never run under systemd | [an outage hid a pause](bug-unfenced-sleeper.md) |
+
+A fresh reader went through the documents, and found [second-observer](bug-second-observer.md).
