@@ -91,7 +91,8 @@ hf_status hf_write(hf_section *section, hf_addr addr, const void *from, size_t l
 hf_status hf_add(hf_section *section, hf_addr addr, int64_t delta);
 /* Sleeps until something that the try has read changes, or for ms at most, and says which. This
  * is how an idle worker waits for work. A change fails the try with HF_CONFLICT, so
- * hf_run runs the body again. It may also wake for a change nearby, or for a failover. */
+ * hf_run runs the body again. It may also wake for a change nearby, or for a failover.
+ * HF_INVALID if the try has read nothing, or at over 4,096 homes. */
 hf_status hf_wait_for_change(hf_section *section, uint32_t ms, int *changed);
 
 /* Zeroed memory, 16-byte aligned; from one page up, page aligned, and striped over the homes in

@@ -909,3 +909,27 @@ fn a_long_wait_asks_each_home_once_a_second_and_repeats_a_lost_watch() {
     assert!(world.run_until(2 * SECOND, |_| wait.is_done()));
     assert_eq!(world.finish(wait), Ok(true));
 }
+
+/// Its homes would be watched in two rounds, and the first would take the whole wait.
+#[test]
+fn a_wait_at_more_homes_than_one_round_can_ask_is_refused() {
+    let mut world = World::new(Setup::new(1, 4097, 1), 1);
+    await_whole(&mut world);
+    let peer = world.attach();
+    let [most, too_many] = [4096, 4097].map(|homes| {
+        world.perform(peer, async move |program| {
+            load::join(&program).await;
+            let mut attempt = program.begin(Mode::Writing);
+            let words = Vec::from_iter((0..homes).map(|home| (home * RUN_BYTES, 8)));
+            attempt.prefetch(&words).await.unwrap();
+            for (word, _) in words {
+                get(&mut attempt, word).await.unwrap();
+            }
+            attempt.wait_for_change(Duration::from_millis(10)).await
+        })
+    });
+    // The checks at its end would take minutes with so many homes, and nothing was written.
+    std::mem::forget(world);
+    assert_eq!(most, Ok(false));
+    assert!(matches!(too_many, Err(Failure::Invalid(_))), "{too_many:?}");
+}

@@ -16,7 +16,7 @@ use holdfast_wire::time::{Span, Time};
 
 use super::reading::GARBLED;
 use super::{Mode, Try};
-use crate::port::{Failure, Port, Query, Question};
+use crate::port::{Failure, MAX_QUESTIONS, Port, Query, Question};
 
 const MAX_LINES_PER_QUESTION: usize = 1 << 15;
 
@@ -118,9 +118,10 @@ impl<P: Port> Try<P> {
             at,
             lines,
         });
-        if watches.is_empty() || self.this.forgot_reads {
+        // A second round would never get its turn.
+        if !(1..=MAX_QUESTIONS).contains(&watches.len()) || self.this.forgot_reads {
             return Err(self.fail(Failure::Invalid(
-                "to wait for a change, a section must have read something, and under 256 MiB",
+                "to wait for a change, a section must have read something, and under 256 MiB at 4,096 homes or fewer",
             )));
         }
         self.this.chosen_deadline = Some(self.port.now().saturating_add(timeout));
