@@ -811,3 +811,41 @@ fn emptying_the_wrong_replica_before_one_that_is_behind_is_a_way_out_too() {
         assert!(read.is_ok(), "it takes a salvage");
     });
 }
+
+/// Its peers have trimmed the entries that would make their pages fit, and have a newer state to offer after every fetch.
+#[test]
+fn a_damaged_replica_that_has_missed_the_end_of_a_dispute_is_repaired_while_the_home_is_busy() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.dismiss_oracle();
+    scene.commit_wrongly_at(&[1]);
+    let commit = scene.commits.len() - 1;
+    scene.world.pause(Peer::Node(2));
+    assert!(scene.world.run_until(10 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
+    scene.checkpoint(1);
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    scene.world.resume(Peer::Node(2));
+    scene.world.run_for(15 * SECOND);
+    scene.assert_right(commit);
+    scene.commit_to_all();
+    [0, 2].into_iter().for_each(|node| scene.checkpoint(node));
+    scene.flip(1, "checkpoint", 3);
+
+    let is_part = |envelope: &Envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        matches!(message.body, ReplicaBody::Repair(RepairMessage::Part { .. }))
+    };
+    scene.world.intercept(is_part);
+    scene.world.start(1);
+    assert!(scene.replica(1).comparisons.is_disputed && scene.replica(1).repair.is_some());
+    for _ in 0..40 {
+        scene.commit(1);
+        scene.world.run_for(500 * MILLI);
+        let parts = scene.world.stop_intercepting();
+        scene.world.intercept(is_part);
+        parts.iter().for_each(|part| scene.world.deliver(part));
+    }
+    assert_eq!(scene.replica(1).repair, None);
+    scene.world.stop_intercepting();
+    scene.assert_all_served();
+}

@@ -352,8 +352,12 @@ impl<M: StateMachine> Mending<M> {
 
     fn begin_fetch(&mut self, keeps_draft: bool, cx: &mut Host<M::Shared>) -> Option<Fetch<M>> {
         // A large group that is led changes faster than it could be followed here, and its leader sends a copy anyway.
-        if self.is_led() && !M::policy(self.group).is_small && !keeps_draft {
-            return None;
+        if self.is_led() && !M::policy(self.group).is_small {
+            if !keeps_draft {
+                return None;
+            }
+            // The fetches may never end, and only the leader can say whether the dispute has.
+            self.has_done_what_it_can = true;
         }
         let (source, only) =
             self.source_of_pages(cx).or_else(|| self.source_of_all(cx).filter(|_| !keeps_draft))?;
