@@ -93,6 +93,7 @@ pub struct LocalNodes {
     pub extra_args: Vec<String>,
     /// For a large process: a fork stops its threads while it copies the page tables, and makes each page fault again.
     /// Off by default, since it needs `setpriv`. Turn it on where the process that starts the nodes also works on the space.
+    /// In the tests it took a large read from 5.5 to 9.4 s down to about 1 s: journal/bug-large-read-times-out.md.
     pub avoids_fork: bool,
     children: BTreeMap<NodeId, Child>,
     starter: Sender<(Command, Sender<io::Result<Child>>)>,
