@@ -404,3 +404,7 @@ Each verdict is by reading, and by a tester who had not written the change.
 | the simulator's calm seeds | a reader that does not dawdle must keep 2 s | stricter |
 | `and_the_small_ones_go_on_while_it_waits`, `nor_is_it_left_in_doubt_there` | Both are expected to fail, and stopped showing their bug when timing shifted. They now try more speeds of disk, which were picked by a scan | stricter as demands. But one speed that fails is enough to keep them expected, and the second fails at only one |
 | `so_do_those_that_lose_a_conflict_on_their_way_to_it` | its outage was cut from 80 s to 15 s | **weaker.** That was put back |
+| `a_disputed_home_comes_with_the_ways_out`, `typed_beside_c.cpp`, the test of local pointers | more cases | stricter |
+| the heap's test memory; three tests that now build as C++20; the skip of the test of a time namespace | follow the code; the skip is now listed | as strict |
+
+In a full run on a machine with a load of 150 to 220, `a_read_lets_go_of_what_it_has_fetched_*` failed: its read of 192 MiB ran out of its 10 s. It takes 1 s alone, and took under 2 s in a full run on a quiet machine. The test is unchanged.

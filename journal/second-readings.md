@@ -218,5 +218,9 @@ Further testers then read each fix, and attacked it on real processes. The machi
 | announced silences, lost homes, closures' captures | 47,000 sections under 95 faults, 12 kinds of lost home; no cells | [upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [captures-split-executors](bug-captures-split-executors.md) |
 | the library's heap; waits and copies once more | | [libc-heap-first-use-races](bug-libc-heap-first-use-races.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [a wait after a failover](bug-wait-blind-at-answered-home.md) |
 | untaken admissions, fences across reboots, the systemd unit | 113 rounds of cuts with old and empty disks, and the model with the new rule. The unit was never run under systemd | [an outage hid a pause](bug-unfenced-sleeper.md) |
+| learners and damaged replicas in a dispute; renewed watches; huge blocks in doubt | 1,511 waits under 19 faults, six removals, 24 allocations, eight runs of random faults in a dispute | [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md) |
 
 A fresh reader went through the documents, and found [second-observer](bug-second-observer.md).
+
+**Not attacked.** The fixes for the last row's two bugs, for [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md) and [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+the last two for [unfenced-sleeper](bug-unfenced-sleeper.md), and that for [salvage-obeys-restart](bug-salvage-obeys-restart.md).
