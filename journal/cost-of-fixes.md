@@ -44,6 +44,19 @@ The ratios of `rewrite` and `trees` are lower than before, but mostly because `b
 
 In C++, a writing section that uses `->` [makes eight more system calls](bug-mirror-counts-as-memory.md). On a busy machine that took its processor time from 170 to 315 µs, with 32 threads.
 
+### With the later fixes for disputes, watches and C++
+`b30b8ef7` and `5416e15c` ran in the same way, as the sitting `cost-of-fixes-4`. Every run verified its data.
+
+| workload | sections a second before | after | ratio | median section | p99 |
+|---|---|---|---|---|---|
+| `rewrite` | 56,400 (50,900 to 68,100) | 38,800 (38,300 to 45,900) | 0.69 | 9.9 to 14.1 ms | 27 to 39 ms |
+| `trees` | 14,000 (12,000 to 14,200) | 9,600 (9,000 to 11,100) | 0.68 | 16.6 to 24.6 ms | 48 to 61 ms |
+| `queues --calls` | 33,400 (30,400 to 34,700) | 19,600 (18,800 to 21,500) | 0.59 | 20.0 to 26.9 ms | 47 to 102 ms |
+
+All the fixes together cost about three to four tenths of the rate, and each run of the new code was slower than each run of the old.
+The runs are too unsteady to tell what the later fixes alone cost: the new code's rates overlap those of the last sitting. From round to round, the ratio of `rewrite` ranged from 0.56 to 0.81, and that of `trees` from 0.63 to 0.92.
+The virtual machine's cores waited for their host for over 25 s in all during the old code's first round and the new code's third, and for under 4 s during each of the others.
+
 ## New waits
 - With one member of three dead, a second one's restart waits for the first, or for `holdfast give-up`. This gives up promise D30 on purpose: keeping it [lost writes](bug-two-old-disks.md).
 - When most of a group restarts beside [an empty disk](bug-old-and-empty.md), or one that has lost the record of its log's end, the group waits for `give-up`.
