@@ -20,6 +20,8 @@ and 5 s, each just as it had sealed a checkpoint, and had not come to the witnes
 **Test.** `room::a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs`, in the simulator's suite. The open part: `room::a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full` demands five commits in 30 s, and is expected to fail.
 At one speed of the disks that was within reach of luck, so it demands them at four, and checks that the same section commits once the disks have room. At 100 KiB/s five commits took 67 s, and at 80, 60 and 40 there were at most three in 70 s.
 That test takes `HF_UNKNOWN` for one more way of not committing. `room::nor_is_it_left_in_doubt_there` demands that no try ends so, and is expected to fail as well.
-While it keeps asking, the small ones mostly wait too: at 100 KiB/s sixteen threads made 27 commits in 30 s, and 123 without it. `room::and_the_small_ones_go_on_while_it_waits` demands half as many as without it at each of four speeds, since at any one they may be lucky, and is expected to fail too.
+Among equal disks that showed in about one run of ten. So it also gives one node a larger disk, whose log always has room. Then the very first section ended so in each of 20 runs, at four speeds.
+While it keeps asking, the small ones mostly wait too: at 100 KiB/s sixteen threads made 27 commits in 30 s, and 123 without it. `room::and_the_small_ones_go_on_while_it_waits` demands half as many as without it at each of 21 speeds, and is expected to fail too.
+They typically get about half, so any one run may be lucky: 26 of 84 showed it, with four timings at each speed.
 
 **Cost.** Where a log has been full for half a second, and for as long as it is nearly so, younger writers at that node also wait for that section's next try, for [0.5 to 2.5 s](bug-gone-from-the-line.md) if it never comes, and for up to 20 s if it keeps losing elsewhere.

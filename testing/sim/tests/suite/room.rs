@@ -454,11 +454,16 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
     });
 }
 
-/// No machine fails, so however long it waits, it must learn what became of each try.
+/// No machine fails, so however long it waits, it must learn what became of each try. Among equal disks it takes luck for
+/// a leader to have room while both followers have none. Where one disk is larger, that is the rule.
 #[test]
 fn nor_is_it_left_in_doubt_there() {
-    let results = [95, 107, 100, 80, 60, 40].into_iter().map(|kibibytes_per_s| {
+    let cases = [true, false].into_iter().flat_map(|it| [95, 107, 100, 80, 60, 40].map(|speed| (it, speed)));
+    let results = cases.map(|(has_a_larger_disk, kibibytes_per_s)| {
         let (mut world, a) = with_logs_kept_full(kibibytes_per_s << 10);
+        if has_a_larger_disk {
+            world.disk(0).set_capacity(1 << 30);
+        }
         let large = world.spawn(a, async move |program| {
             loop {
                 if let Err(failure) = run(&program, Mode::Writing, spread_out).await {
@@ -474,7 +479,8 @@ fn nor_is_it_left_in_doubt_there() {
     });
 }
 
-/// They need none of its lines. They get at least half as far as without it. At any one speed of the disks they may be lucky.
+/// They need none of its lines. They get at least half as far as without it. At any one speed of the disks they are lucky
+/// about every other time, so it takes many.
 #[test]
 fn and_the_small_ones_go_on_while_it_waits() {
     let small_commits = |kibibytes_per_s: u64, is_large_asking| {
@@ -492,7 +498,7 @@ fn and_the_small_ones_go_on_while_it_waits() {
         commits.get()
     };
     holdfast_known::known_issue("large-try-loses-on-full-disk", "the small ones wait too", || {
-        for speed in [100, 95, 98, 85] {
+        for speed in (80..=100).rev() {
             let [alone, beside] = [false, true].map(|is_large_asking| small_commits(speed, is_large_asking));
             assert!(alone > 16, "they stand still even without it: {alone} commits");
             assert!(beside >= alone / 2, "the small ones wait too: {beside} commits for {alone}");
