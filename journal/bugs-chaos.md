@@ -57,15 +57,16 @@ a short run would notice.
 | one write in 64 is left out of the caches' feed | `calm` | caught: parts of sections | |
 | lines that are only read are not validated | 3 s of load | **missed** | caught: a cycle of three |
 | the root never fences | `pause-compute` | **missed** | caught: a fenced write |
-| a proposal need not exceed the try's stamp | `calm` | **missed** | **missed** |
+| a proposal need not exceed the try's stamp | `calm` | **missed** | caught, by the check at the end |
 
 - Write skew needs two sections to meet twice, which among 2,048 registers they seldom did. A sixth of the sections now keep to
   cliques of four.
 - The check of fences could not fail. A try that slept through a 10 s pause lost anyway: what it had read was overwritten, or another
   process had asked for its outcome and so closed it. One thread now reads only what nobody writes, and keeps its id to itself until it wakes.
-- The last bug is missed, we think, because constant reads keep every home's clock near the newest stamp. That kind is left to the
+- The last bug was long missed, because constant reads keep every home's clock near the newest stamp. That kind was left to the
   simulator and its `trap_06`, and on real nodes to `rules::a_reader_sees_no_write_without_an_earlier_one_at_another_home`. That keeps its cluster quiet, and caught the
-  planted bug in three runs of three. Chaos would need a phase without load. Its miss can have no test that is expected to fail, since the real nodes are built without planted bugs.
+  planted bug in three runs of three. The last recorder of a chaos run now stages the same, once the load has stopped. With the bug planted it failed in three runs of three, while the recorded load showed nothing.
+  That was tried by hand, and no test in `make test` repeats it, since the real nodes are built without planted bugs.
 - Every register was at first on a page that changed constantly, so caches held next to nothing. The quiet registers were added for that.
 
 ## From the last check

@@ -34,7 +34,8 @@ enum Part {
     /// Put load on a running cluster, and record what each try saw
     ///
     /// Run one on each machine, and bring about faults as you like. When all have stopped, run each again with
-    /// `--seconds 0`: it asks what became of the tries that earlier ones left open, and reads all the data.
+    /// `--seconds 0`: it asks what became of the tries that earlier ones left open, reads all the data, and checks real-time
+    /// order without load.
     Record(record::Args),
     /// Check records against the promises
     Check(verdict::Args),

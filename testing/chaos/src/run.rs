@@ -14,6 +14,7 @@ use rustix::process::Signal;
 
 use crate::history_file::{self, Writer};
 use crate::lab::{self, Host, Lab, RECORDS};
+use crate::record::DISORDER;
 use crate::scenario::{Scenario, Trial, live_another_history};
 use crate::verdict;
 
@@ -63,9 +64,13 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
         // Most have ended already. The rest must not add to the record while it is read.
         let _ = lab.signal(host, Signal::KILL).and_then(|()| lab.await_exit(host));
     }
-    for words in [CONTRADICTION, DIFFERENCE] {
+    for (anomaly, words) in [
+        (Anomaly::ContradictoryOutcome, CONTRADICTION),
+        (Anomaly::ContradictoryOutcome, DIFFERENCE),
+        (Anomaly::Cycle, DISORDER),
+    ] {
         for log in lab.logs_with(words)? {
-            findings.push((Anomaly::ContradictoryOutcome, format!("{words}; see {}", log.display())));
+            findings.push((anomaly, format!("{words}; see {}", log.display())));
         }
     }
 

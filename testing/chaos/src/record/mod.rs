@@ -9,6 +9,7 @@ mod data;
 mod driver;
 pub mod errands;
 mod ids;
+mod order;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub use calls::executor_path;
 pub use data::Data;
 use driver::Driver;
 pub use errands::Errand;
+pub use order::DISORDER;
 
 pub const DEFAULT_NAME: &str = "chaos";
 const DAWDLE: Duration = Duration::from_millis(30);
@@ -128,7 +130,11 @@ pub fn main(args: &Args) -> Result<()> {
     }
     Driver::new(&recorder, u16::MAX).section(&Plan::sweep(&recorder.shape))?;
     recorder.history.flush()?;
-    if args.seconds == Some(0) { recorder.data.check_ballast(&recorder.space) } else { Ok(()) }
+    if args.seconds == Some(0) {
+        recorder.data.check_ballast(&recorder.space)?;
+        order::check(&recorder.space, &data::until_answered(|| Space::attach(&args.cluster))?)?;
+    }
+    Ok(())
 }
 
 impl Recorder<'_> {
