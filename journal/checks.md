@@ -408,3 +408,14 @@ Each verdict is by reading, and by a tester who had not written the change.
 | the heap's test memory; three tests that now build as C++20; the skip of the test of a time namespace | follow the code; the skip is now listed | as strict |
 
 In a full run on a machine with a load of 150 to 220, `a_read_lets_go_of_what_it_has_fetched_*` failed: its read of 192 MiB ran out of its 10 s. It takes 1 s alone, and took under 2 s in a full run on a quiet machine. The test is unchanged.
+It was staged later, with the node and the program on one core. Beside 0, 4, 8 and 14 busy loops the read took 1.2, 2.9, 4.8 and 8.4 s, and the node's own work stayed at 0.5 s. So nothing stalls or is sent twice.
+The read needs about a seventeenth of a core, and with less its timeout ends it, as the header promises. Only a longer timeout or a smaller read would change that, so the test stays as it is.
+
+### Tests that had not been seen to fail
+Each was run with its fix taken out, and failed.
+
+| test | what was taken out |
+|---|---|
+| `the_systemd_unit_hands_the_node_the_kernels_log` | the node's use of its standard input; and each of the unit's two lines, in the text that the test has built in |
+| `an_answer_that_comes_after_a_majority_of_the_root_shows_no_earlier_order` | the rule that only the first majority counts |
+| `an_admission_that_has_not_reached_its_process_casts_no_doubt` | the exception for such an admission |
