@@ -105,7 +105,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
 [16-MiB-refused](bug-16-MiB-refused.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
-[captures-split-executors](bug-captures-split-executors.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md),
+[calls-through-slow-cells](bug-calls-through-slow-cells.md), [captures-split-executors](bug-captures-split-executors.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md),
 [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
 [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md),
 [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md),
@@ -114,7 +114,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [little-memory-after-full](bug-little-memory-after-full.md),
 [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
 [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
-[many-frees-are-slow](bug-many-frees-are-slow.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [narrow-leader](bug-narrow-leader.md),
+[many-frees-are-slow](bug-many-frees-are-slow.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
 [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
@@ -166,7 +166,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md),
 [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
 [marker-by-another-path](bug-marker-by-another-path.md), [mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md),
-[narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [narrow-reader](bug-narrow-reader.md),
+[narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-reader](bug-narrow-reader.md),
 [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md),
 [old-collections-refused](bug-old-collections-refused.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
 [other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),

@@ -33,4 +33,7 @@ and until the fence, 3 s, if its program is paused or cut off. Those were 0.4 s 
 
 ## What is left
 Where the link's queue overflows, the transport takes the lost packets for a bad link. It opens [hedged connections](lost-packets.md), which carry copies, and it may replace a connection that the others have starved for 0.8 s.
-So a read can take twice what the link needs. No fix was tried: both cure faults that are more common. It can have no deterministic test. The simulator has neither TCP nor the transport, where the cause lies. On a real link it depends on which packets the kernel's queue drops, and it showed in one read of four.
+So a read can take twice what the link needs. No fix was tried: both cure faults that are more common.
+
+The simulator has neither TCP nor the transport, where the cause lies. So the transport's `a_large_answer_is_sent_once_over_a_link_whose_queue_overflows` makes a real link of 300 KB/s with a queue of four packets, and counts bytes, not seconds.
+It demands that each of 20 answers of 256 KiB costs at most a quarter more, and is expected to fail. The second answer was too dear in each of 80 runs, with BBR and with CUBIC, at a load average of 300. In six others it cost 1.3 to 2.0 times its size.

@@ -66,7 +66,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | A18 | The program's own heap was wound back | refused at a restart | [own-allocator-rewound](bug-own-allocator-rewound.md) | [`no_restart_winds_back_the_programs_own_heap`](../crates/ffi/tests/suite/plain/mod.rs), [`the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`](../crates/ffi/tests/suite/plain/mod.rs) |
 | A19 | A reference from `->` lost updates | fixed | [ptr-arrow-writeback](bug-ptr-arrow-writeback.md) | [`typed_pointers_with_gcc_and_clang`](../crates/ffi/tests/suite/cpp.rs), [`the_c_functions_see_a_write_through_a_kept_reference`](../crates/ffi/tests/suite/cpp.rs) |
 | A20 | Local pointers in the space | refused where the type is known; else known issue | [local-pointer](bug-local-pointer.md), [local-pointers-in-space](bug-local-pointers-in-space.md) | [`a_pointer_to_the_processs_own_memory_is_not_saved`](../crates/ffi/tests/suite/plain/mod.rs), [`a_local_pointer_that_is_copied_as_bytes_is_not_saved`](../crates/ffi/tests/suite/plain/mod.rs) † |
-| A21 | Chaos misses one planted bug | chaos still misses it; a test on real nodes catches it, as the simulator does | [bugs-chaos](bugs-chaos.md#in-the-test-itself) | [`trap_06_unrelated_pages_keep_real_time_order`](../testing/sim/tests/suite/traps.rs), [`a_reader_sees_no_write_without_an_earlier_one_at_another_home`](../crates/holdfast/tests/sections/rules.rs) |
+| A21 | Chaos misses one planted bug | fixed: chaos ends with a check without load. A test on real nodes catches it too, as the simulator does | [bugs-chaos](bugs-chaos.md#in-the-test-itself) | [`trap_06_unrelated_pages_keep_real_time_order`](../testing/sim/tests/suite/traps.rs), [`a_reader_sees_no_write_without_an_earlier_one_at_another_home`](../crates/holdfast/tests/sections/rules.rs) |
 
 ## Security
 | | what it was | how it ended | journal | test |
@@ -119,10 +119,10 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | T3 | The executor saturates | fixed for many lines; known issue for one | [executor-saturates](bug-executor-saturates.md) | [`calls_about_many_lines_go_back_to_their_callers_in_time`](../testing/sim/tests/suite/calls/saturated.rs), [`calls_about_one_line_keep_the_bound`](../testing/sim/tests/suite/calls/saturated.rs) † |
 | T4 | A call took 2.11 s with no fault | known issue, as T5. That run was not traced | [plain-beside-callers](bug-plain-beside-callers.md) |  |
 | T5 | Plain sections beside callers | known issue | [plain-beside-callers](bug-plain-beside-callers.md) | [`a_slow_section_that_adds_to_a_line_of_calls_keeps_the_bound`](../testing/sim/tests/suite/calls/places.rs) † |
-| T6 | Seed 4573 of `--calls` | known issue, as T5. That seed was not staged | [plain-beside-callers](bug-plain-beside-callers.md), [call-loses-its-place](bug-call-loses-its-place.md) |  |
-| T7 | Undiagnosed seeds of `--calls` | known issue, as T5: fresh seeds still miss so. The old seeds were not replayed | [plain-beside-callers](bug-plain-beside-callers.md), [slow-seeds](slow-seeds.md#calls) |  |
+| T6 | Seed 4573 of `--calls` | known issue: its cluster and load still miss the bound | [calls-through-slow-cells](bug-calls-through-slow-cells.md), [call-loses-its-place](bug-call-loses-its-place.md) | [`calls_beside_sections_keep_the_bound_through_slow_cells`](../testing/sim/tests/suite/seeds.rs) † |
+| T7 | Undiagnosed seeds of `--calls` | known issue, as T5 and T6: fresh seeds still miss so. The four oldest pass now, though as other runs | [plain-beside-callers](bug-plain-beside-callers.md), [slow-seeds](slow-seeds.md#calls) | [`calls_beside_sections_keep_the_bound_through_slow_cells`](../testing/sim/tests/suite/seeds.rs) † |
 | T8 | One busy line | known issue; impossible | [one-busy-line](bug-one-busy-line.md) | [`a_thousand_threads_share_one_line_within_the_bound`](../testing/sim/tests/suite/open.rs) † |
-| T9 | A leader that loses what it sends | known issue, with no test. Not reproduced | [outgoing-loss](bug-outgoing-loss.md) |  |
+| T9 | A leader that loses what it sends | known issue beside a busy line. The real run was not reproduced | [outgoing-loss](bug-outgoing-loss.md) | [`so_do_sections_on_a_busy_line_whose_leader_loses_a_fifth_of_what_it_sends`](../testing/sim/tests/suite/open.rs) † |
 | T10 | A leader on a narrow link | fixed for an heir; known issue beside a busy line | [narrow-leader](bug-narrow-leader.md) | [`an_heir_whose_link_is_narrowed_keeps_nobody_waiting_for_long`](../testing/sim/tests/suite/limping.rs), [`nor_does_one_that_has_a_busy_line`](../testing/sim/tests/suite/limping.rs) † |
 | T11 | Erratic disks | known issue; impossible | [erratic-disks](bug-erratic-disks.md) | [`sections_on_one_line_keep_the_bound_while_all_disks_stall_at_random`](../testing/sim/tests/suite/open.rs) † |
 | T12 | A hiccup of slow disks | known issue; impossible | [erratic-disks](bug-erratic-disks.md) | [`sections_on_one_line_keep_the_bound_through_a_hiccup_of_slow_disks`](../testing/sim/tests/suite/open.rs) † |

@@ -16,8 +16,8 @@ No reader failed without a fault, and no answer was wrong. A miss that comes onc
 In 110201130 a call took 2.22 s. It waited among plain sections for 0.6 s, was handed to another executor, met a failover of its home, was declined, and took 0.7 s more in its caller. Round trips took 25 to 50 ms, since the cells' nodes could afford a packet only every 5 ms.
 That is the sum of bounded waits which [plain-beside-callers](bug-plain-beside-callers.md) describes, and it is still open.
 
-Seeds 4573, 4774, 5898 and 6002 replay at `b30b8ef7`, with 2.03 to 2.26 s. All four have cells, and a packet every 3 to 5 ms. They were not traced further, so they may have other causes.
-Seeds 4654, 5180, 5395 and 5779 belong to a still older version, and were not replayed.
+Seeds 4573, 4774, 5898 and 6002 replay at `b30b8ef7`, with 2.03 to 2.26 s. All four have cells, and a packet every 3 to 5 ms. They are [calls-through-slow-cells](bug-calls-through-slow-cells.md).
+Seeds 4654, 5180, 5395 and 5779 belong to a still older version, and were not replayed there. At `74369617` they pass, with 0.66 s at most, but a seed's run shifts with the code.
 
 ## A section of 2.06 s
 Seed 22770823 of `--cells --replaced` replays at `b30b8ef7`. No leader changed during the section. It needed three busy lines, and its first three tries were each queued, for up to 0.6 s at a time, and lost.

@@ -64,6 +64,9 @@ struct Args {
     /// In storms, a try of a few ops counts as wide, and is enacted in steps
     #[arg(long)]
     steps: bool,
+    /// Keep each seed's cluster and load, but draw other faults and timing
+    #[arg(long, default_value_t = 0)]
+    variant: u64,
     /// Machines that are late, narrow, lossy or starved, alone or among a few other faults
     #[arg(long, conflicts_with_all = ["restores", "copies", "histories", "forces"])]
     limps: bool,
@@ -104,6 +107,7 @@ fn main() -> ExitCode {
         old_disks: args.old_disks,
         limps: args.limps,
         steps: args.steps,
+        variant: args.variant,
         restores: args.restores,
         copies: args.copies,
         histories: args.histories,

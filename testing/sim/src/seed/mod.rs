@@ -39,6 +39,8 @@ const RECOVERY_LIMIT: Micros = 30 * SECOND;
 pub struct Options {
     /// Keep the run's story in words. It changes nothing that happens.
     pub trace: bool,
+    /// Any but 0 keeps the seed's cluster and load, and draws its faults and timing anew.
+    pub variant: u64,
     /// Instead of the one that the seed draws.
     pub regime: Option<Regime>,
     /// Instead of a small cluster.
@@ -129,7 +131,7 @@ pub fn run(seed: u64, options: Options) -> Run {
         load.calls = Some(Calls::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime)));
         load.scribblers = load.scribblers.max((seed / 4 % 2) as u16);
     }
-    let mut world = World::new(setup.clone(), rng.random());
+    let mut world = World::new(setup.clone(), rng.random::<u64>() ^ options.variant);
     world.mover = Mover::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime));
     world.operator = Operator::draw(seed).filter(|_| regime == Regime::Storm);
     if options.wide {

@@ -28,6 +28,8 @@ pub enum Limp {
     Narrow(u64),
     /// This percentage of the segments to it and from it have to be sent again.
     Lossy(u32),
+    /// Likewise, but only of the segments from it.
+    LossyOutwards(u32),
     /// After each round, its processes wait up to this long for a core.
     Starved(Micros),
 }
@@ -65,7 +67,8 @@ impl Limps {
                     *busy_until = now.max(*busy_until) + bytes as u64 * SECOND / bytes_per_s;
                     delay += *busy_until - now;
                 }
-                Limp::Lossy(percent) => {
+                Limp::LossyOutwards(_) if is_inward => {}
+                Limp::Lossy(percent) | Limp::LossyOutwards(percent) => {
                     let mut losses =
                         || (0..MOST_REPEATS).take_while(|_| rng.random_ratio(percent, 100)).count();
                     let losses: Vec<u32> = (0..segments).map(|_| losses() as u32).collect();
@@ -100,7 +103,7 @@ impl World {
             .for_each(|&process| self.say(format_args!("*** {} limps: {limp:?}", Brief(process))));
         let limps = &mut self.network.limps;
         limps.limpers.push(Limper { processes: processes.to_vec(), limp, busy_until: [0; 2] });
-        if matches!(limp, Limp::Lossy(_)) && limps.segments.is_none() {
+        if matches!(limp, Limp::Lossy(_) | Limp::LossyOutwards(_)) && limps.segments.is_none() {
             limps.segments = Some(BTreeMap::new());
             self.schedule(self.now, Event::SampleLinks);
         }

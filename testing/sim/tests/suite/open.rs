@@ -9,8 +9,8 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Job, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
-use holdfast_wire::Peer;
 use holdfast_wire::space::LINE_BYTES;
+use holdfast_wire::{GroupId, Peer};
 use rand::Rng;
 
 use crate::stage::*;
@@ -155,6 +155,20 @@ fn a_program_that_loses_a_fifth_of_its_packets_keeps_the_bound() {
         world.cure(a);
         slowest.demand_bound(&mut world, 20 * SECOND);
     });
+}
+
+/// The sections already wait 1.8 s for their line. The half second that the leader takes to notice comes on top.
+#[test]
+fn so_do_sections_on_a_busy_line_whose_leader_loses_a_fifth_of_what_it_sends() {
+    let (mut world, a, b) = stage();
+    let slowest = Slowest::default();
+    [a, b].into_iter().for_each(|peer| slowest.start(&mut world, peer, 32, 25 * MILLI, &[X, Y]));
+    // The threads begin all at once, and have yet to form a line.
+    world.run_for(3 * SECOND);
+    slowest.0.set(0);
+    slowest.demand_bound(&mut world, 6 * SECOND);
+    world.limp(&[Peer::Node(world.leader(GroupId::Home(0)).unwrap())], Limp::LossyOutwards(20));
+    known_issue("outgoing-loss", TOO_SLOW, || slowest.demand_bound(&mut world, 6 * SECOND));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Random runs. The `holdfast-sim` program runs many more, and replays one that fails.
 
+use holdfast_known::known_issue;
 use holdfast_sim::Seen;
-use holdfast_sim::seed::{Options, run, run_all};
+use holdfast_sim::seed::{Options, Regime, run, run_all};
 
 pub const SEEDS: u64 = 500;
 
@@ -68,6 +69,20 @@ fn seeds_with_calls_pass() {
     let summary = run_all(0..SEEDS, threads(), 3, Options { calls: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--calls`: {:#?}", summary.failures);
     assert_eq!(summary.coverage.never_seen_of_calls(), []);
+}
+
+/// These seeds draw cells whose nodes can afford a packet only every 3 to 5 ms. Any one run may be lucky, so each has variants.
+#[test]
+fn calls_beside_sections_keep_the_bound_through_slow_cells() {
+    known_issue("calls-through-slow-cells", "SlowSection", || {
+        for variant in 0..8 {
+            let options =
+                Options { calls: true, regime: Some(Regime::OneAtATime), variant, ..Options::default() };
+            for seed in [4573, 4774, 5898, 6002] {
+                assert_eq!(run(seed, options).failure, None, "seed {seed}, variant {variant}");
+            }
+        }
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod cluster_file;
 mod faults;
 mod identity;
 mod links;
+mod narrow;
 mod records;
 mod relayed;
 mod stock;
