@@ -12,6 +12,6 @@
 
 **Why the rest is open.** Every message, table and future allocates a little, and stable Rust offers no way to fail most of those. Another thread can also take the room between the question and its use.
 
-**Test.** In the C interface's `c.rs`: `a_commit_that_the_process_has_no_room_to_pack_is_refused`, `..._to_send_is_refused`, `adds_that_the_process_has_no_room_for_are_refused`, `a_read_that_the_process_has_no_room_for_does_not_end_it` and `a_read_lets_go_of_what_it_has_fetched_when_the_process_is_short_of_room`. In Rust, `a_copy_of_an_array_that_the_process_has_no_room_for_is_refused`. The open part: `a_small_write_in_a_process_that_has_no_room_at_all_does_not_end_it`, which is expected to fail.
+**Test.** In the C interface's `c.rs`: `a_commit_that_the_process_has_no_room_to_pack_is_refused`, `..._to_send_is_refused`, `adds_that_the_process_has_no_room_for_are_refused`, and `a_read_that_the_process_has_no_room_for_does_not_end_it`. In its `alone.rs`, `a_read_lets_go_of_what_it_has_fetched_when_the_process_is_short_of_room`. In Rust, `a_copy_of_an_array_that_the_process_has_no_room_for_is_refused`. The open part: `a_small_write_in_a_process_that_has_no_room_at_all_does_not_end_it`, which is expected to fail.
 
 **Cost.** Two system calls for each half mebibyte of a large try, or each 4 MiB of one long read. The question is for the worst case, and ignores what the allocator holds free. So near a hard limit, a try may be refused that would just have fitted.

@@ -407,9 +407,20 @@ Each verdict is by reading, and by a tester who had not written the change.
 | `a_disputed_home_comes_with_the_ways_out`, `typed_beside_c.cpp`, the test of local pointers | more cases | stricter |
 | the heap's test memory; three tests that now build as C++20; the skip of the test of a time namespace | follow the code; the skip is now listed | as strict |
 
-In a full run on a machine with a load of 150 to 220, `a_read_lets_go_of_what_it_has_fetched_*` failed: its read of 192 MiB ran out of its 10 s. It takes 1 s alone, and took under 2 s in a full run on a quiet machine. The test is unchanged.
+In a full run on a machine with a load of 150 to 220, `a_read_lets_go_of_what_it_has_fetched_*` failed: its read of 192 MiB ran out of its 10 s. It takes 1 s alone, and took under 2 s in a full run on a quiet machine.
 It was staged later, with the node and the program on one core. Beside 0, 4, 8 and 14 busy loops the read took 1.2, 2.9, 4.8 and 8.4 s, and the node's own work stayed at 0.5 s. So nothing stalls or is sent twice.
-The read needs about a seventeenth of a core, and with less its timeout ends it, as the header promises. Only a longer timeout or a smaller read would change that, so the test stays as it is.
+The read needs about a seventeenth of a core, and with less its timeout ends it, as the header promises. Its timeout and its size are unchanged, but it now has a test program of its own, so that the suite's compilers do not take its cores.
+
+### Changed after the runs beside other load
+These were changed by one author, and the verdicts are that author's.
+
+| test | change and why | verdict |
+|---|---|---|
+| `a_read_lets_go_of_what_it_has_fetched_*` | moved, as above | as strict |
+| `a_backup_outlasts_its_old_versions_and_a_leader` | It looked up its data in a single try, which failed when the test's own process was starved and fenced. That look-up is now retried | as strict: what it demands of the backup is unchanged |
+| `one_thread_keeps_many_sections_open` | A commit got a conflict while load made the root change its leader, which the header allows. It may now retry once, only after a conflict that names no address, and only if a term has risen | the same without a change of leader. With one, it no longer demands more than is promised |
+| `nor_is_it_left_in_doubt_there` | the same six speeds, also with one larger disk | stricter |
+| `and_the_small_ones_go_on_while_it_waits` | 21 speeds, with the former four among them | stricter |
 
 ### Tests that had not been seen to fail
 Each was run with its fix taken out, and failed.

@@ -128,9 +128,9 @@ fn a_backup_outlasts_its_old_versions_and_a_leader() {
     let space = attach(&folder);
     let mut file = Eventful(Vec::new(), |step| match step {
         0 => {
+            let blocks = space.run_read_only(|section| section.allocations()).unwrap();
+            let (data, mut run) = (blocks.iter().max_by_key(|it| it.len).unwrap().addr, 0);
             let mut reader = space.begin_read_only().unwrap();
-            let (data, mut run) =
-                (reader.allocations().unwrap().iter().max_by_key(|it| it.len).unwrap().addr, 0);
             eventually("old versions are dropped", || {
                 run += 1;
                 reader.read(Addr(data.0 + (run << 16)), &mut [0; 1 << 16]).is_err()

@@ -71,12 +71,6 @@ fn a_read_that_the_process_has_no_room_for_does_not_end_it() {
 }
 
 #[test]
-fn a_read_lets_go_of_what_it_has_fetched_when_the_process_is_short_of_room() {
-    let cluster = Cluster::start(1, 2);
-    run(&cluster, &compile_c(&cluster, "memory"), &["room_for_a_part_of_what_is_read"]);
-}
-
-#[test]
 fn a_commit_that_the_process_has_no_room_to_send_is_refused() {
     let cluster = Cluster::start(1, 2);
     run(&cluster, &compile_c(&cluster, "memory"), &["no_room_to_send_a_commit"]);

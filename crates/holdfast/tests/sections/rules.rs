@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use holdfast::{SectionId, block_on};
+use holdfast_testbed::Status;
 
 use super::*;
 
@@ -165,12 +166,22 @@ fn a_waiting_section_wakes_when_what_it_read_changes() {
 
 #[test]
 fn one_thread_keeps_many_sections_open() {
-    let (_cluster, space) = start();
+    let (mut cluster, space) = start();
+    let terms = |status: &Status| status.root.term + status.homes.iter().map(|it| it.group.term).sum::<u64>();
+    let at_first = terms(&cluster.wait_healthy());
     let mut sections: Vec<_> = (0..1000).map(|_| space.begin().unwrap()).collect();
     for (nth, section) in sections.iter_mut().enumerate() {
         bump(section, at(nth as u64 * 64), 1).unwrap();
     }
-    sections.iter_mut().for_each(|section| section.commit().unwrap());
+    for (nth, section) in sections.iter_mut().enumerate() {
+        // Only a change of leader may cost one its try. A busy machine can bring that about.
+        if let Err(error) = section.commit() {
+            assert_eq!(error, Error::Conflict(None));
+            assert!(terms(&cluster.wait_healthy()) > at_first, "it lost, and no leader has changed");
+            section.retry().and_then(|()| bump(section, at(nth as u64 * 64), 1)).unwrap();
+            section.commit().unwrap();
+        }
+    }
     assert_eq!(current(&space, at(999 * 64)), 1);
 }
 
