@@ -104,18 +104,18 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
-[16-MiB-refused](bug-16-MiB-refused.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
-[calls-through-slow-cells](bug-calls-through-slow-cells.md), [captures-split-executors](bug-captures-split-executors.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md),
-[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
-[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md),
-[fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md),
-[huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
-[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
-[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [little-memory-after-full](bug-little-memory-after-full.md),
-[load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
-[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
-[many-frees-are-slow](bug-many-frees-are-slow.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
-[node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md),
+[caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
+[cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
+[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
+[executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md),
+[homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md),
+[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
+[late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
+[little-memory-after-full](bug-little-memory-after-full.md), [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
+[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
+[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
+[narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
@@ -165,22 +165,23 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),
 [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md),
 [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
-[marker-by-another-path](bug-marker-by-another-path.md), [mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md),
-[narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-reader](bug-narrow-reader.md),
-[no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md),
-[old-collections-refused](bug-old-collections-refused.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
-[other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
-[overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
-[padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [plain-call-extern-const](bug-plain-call-extern-const.md),
-[plain-union](bug-plain-union.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [program-bits-uncapped](bug-program-bits-uncapped.md),
-[ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
-[readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
-[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md),
-[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md), [repair-memory](bug-repair-memory.md),
-[repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
-[resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md),
-[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [rotten-memory](bug-rotten-memory.md),
-[salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md),
+[marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
+[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
+[old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [order-about-no-page](bug-order-about-no-page.md),
+[order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md),
+[outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md),
+[own-allocator-rewound](bug-own-allocator-rewound.md), [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md),
+[plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md),
+[prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md),
+[ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
+[reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md),
+[recovery-waits-for-all](bug-recovery-waits-for-all.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md),
+[removed-node-old-disk](bug-removed-node-old-disk.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),
+[replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
+[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
+[results-pile-up](bug-results-pile-up.md), [rotten-memory](bug-rotten-memory.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
+[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md),
 [second-observer](bug-second-observer.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
 [second-round-keeps-locks](bug-second-round-keeps-locks.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
 [short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [shut-window](bug-shut-window.md),
@@ -195,9 +196,10 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md),
 [twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md),
 [two-old-disks](bug-two-old-disks.md), [unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
-[unchecked-between-steps](bug-unchecked-between-steps.md), [unchecked-closures](bug-unchecked-closures.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md),
-[unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md),
-[up-in-a-copy](bug-up-in-a-copy.md), [vanished-last-segment](bug-vanished-last-segment.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
-[wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md),
-[wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md),
-[wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md).
+[unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchecked-between-steps](bug-unchecked-between-steps.md), [unchecked-closures](bug-unchecked-closures.md),
+[unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md),
+[untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md), [up-in-a-copy](bug-up-in-a-copy.md),
+[vanished-last-segment](bug-vanished-last-segment.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md),
+[wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md),
+[wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md),
+[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md).

@@ -62,6 +62,8 @@ struct holdfast_plain_pointer_row {
   std::size_t offset, stride, count;
 };
 void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept;
+// The same for any number of elements. The first row has only their stride, and the others describe one of them.
+void holdfast_plain_copy_elements(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept;
 void holdfast_plain_clear(void *to, std::size_t len) noexcept;
 // Comes before a call that makes its result in place, and before a HOLDFAST_PURE constructor or destructor.
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept;

@@ -58,13 +58,18 @@ using PointerRows = std::vector<holdfast_plain_pointer_row>;
 
 PointerRows pointers_in(tree type);
 
-// Of arrays within arrays only so many are listed.
+// Of arrays within arrays, the rows run along the longer.
 PointerRows pointers_in_array(tree element, std::size_t count) {
-  constexpr std::size_t most_rows = 256;
   const std::size_t stride = int_size_in_bytes(element);
   PointerRows rows;
   for (const auto &row : pointers_in(element)) {
-    for (std::size_t nth = 0; nth < row.count && rows.size() < most_rows; ++nth) rows.push_back({row.offset + nth * row.stride, stride, count});
+    if (row.count * row.stride == stride) {
+      rows.push_back({row.offset, row.stride, row.count * count});
+    } else if (row.count <= count) {
+      for (std::size_t nth = 0; nth < row.count; ++nth) rows.push_back({row.offset + nth * row.stride, stride, count});
+    } else {
+      for (std::size_t nth = 0; nth < count; ++nth) rows.push_back({row.offset + nth * stride, row.stride, row.count});
+    }
   }
   return rows;
 }
@@ -545,7 +550,7 @@ bool visit_copy_of_pointers(gcall *call) {
   const tree table = build_string_literal(TREE_STRING_LENGTH(rows), TREE_STRING_POINTER(rows));
   const tree row_count = size_constant(TREE_STRING_LENGTH(rows) / sizeof(holdfast_plain_pointer_row));
   Builder builder(call);
-  builder.call("copy_pointers", void_type_node, {to, gimple_call_arg(call, 1), gimple_call_arg(call, 2), table, row_count});
+  builder.call("copy_elements", void_type_node, {to, gimple_call_arg(call, 1), gimple_call_arg(call, 2), table, row_count});
   if (const tree result = gimple_call_lhs(call)) {
     gimple_call_set_lhs(call, NULL_TREE);
     builder.add(gimple_build_assign(result, to));
@@ -701,8 +706,10 @@ void mark_copies_of_pointers(cgraph_node *function) {
   for (const cgraph_edge *edge = function->callees; edge; edge = edge->next_callee) {
     gcall *const call = edge->call_stmt;
     if (!gimple_call_builtin_p(call, BUILT_IN_MEMMOVE) || !POINTER_TYPE_P(TREE_TYPE(gimple_call_arg(call, 0)))) continue;
-    const PointerRows rows = pointers_in_array(TREE_TYPE(TREE_TYPE(gimple_call_arg(call, 0))), SIZE_MAX);
-    if (rows.empty()) continue;
+    const tree element = TREE_TYPE(TREE_TYPE(gimple_call_arg(call, 0)));
+    PointerRows rows = pointers_in(element);
+    if (rows.empty() || int_size_in_bytes(element) <= 0) continue;
+    rows.insert(rows.begin(), {0, static_cast<std::size_t>(int_size_in_bytes(element)), 0});
     const tree table = build_string(rows.size() * sizeof rows[0], reinterpret_cast<const char *>(rows.data()));
     TREE_TYPE(table) = build_array_type_nelts(char_type_node, TREE_STRING_LENGTH(table));
     const tree type = build_variant_type_copy(gimple_call_fntype(call));

@@ -50,6 +50,8 @@ tree options_for_twin() {
   options.x_flag_hoist_adjacent_loads = false;
   // This turns a loop of assignments into a `memcpy`, which does not say which words are pointers.
   if (stores_pointers_in_a_loop(cfun)) options.x_flag_tree_loop_distribute_patterns = false;
+  // Nor do the stores of numbers that this makes of a pointer and its neighbours.
+  options.x_flag_store_merging = false;
   // This turns comparisons of strings into intrinsics, which have no address to look up.
   options.x_flag_optimize_strlen = false;
   // What these find out about a twin is no longer true once it is instrumented.

@@ -85,14 +85,33 @@ void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits
 
 void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept { Block::current().copy(to, from, len); }
 
+static holdfast_plain_pointer_row row_of(const void *rows, std::size_t nth) {
+  holdfast_plain_pointer_row row;
+  std::memcpy(&row, static_cast<const char *>(rows) + nth * sizeof row, sizeof row);
+  return row;
+}
+
+static void check_row(Block &block, void *to, const void *from, std::size_t len, holdfast_plain_pointer_row row) {
+  for (; row.count > 0 && row.offset + sizeof(void *) <= len; --row.count, row.offset += row.stride) {
+    block.after_pointer_write(static_cast<char *>(to) + row.offset, static_cast<const char *>(from) + row.offset);
+  }
+}
+
 void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
   Block &block = Block::current();
   block.copy(to, from, len);
-  for (std::size_t nth = 0; is_shared(to) && nth < row_count; ++nth) {
-    holdfast_plain_pointer_row row;
-    std::memcpy(&row, static_cast<const char *>(rows) + nth * sizeof row, sizeof row);
-    for (; row.count > 0 && row.offset + sizeof(void *) <= len; --row.count, row.offset += row.stride) {
-      block.after_pointer_write(static_cast<char *>(to) + row.offset, static_cast<const char *>(from) + row.offset);
+  for (std::size_t nth = 0; is_shared(to) && nth < row_count; ++nth) check_row(block, to, from, len, row_of(rows, nth));
+}
+
+void holdfast_plain_copy_elements(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
+  Block &block = Block::current();
+  block.copy(to, from, len);
+  const std::size_t stride = row_of(rows, 0).stride;
+  for (std::size_t start = 0; is_shared(to) && start < len; start += stride) {
+    for (std::size_t nth = 1; nth < row_count; ++nth) {
+      holdfast_plain_pointer_row row = row_of(rows, nth);
+      row.offset += start;
+      check_row(block, to, from, len, row);
     }
   }
 }

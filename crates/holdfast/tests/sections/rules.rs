@@ -79,6 +79,25 @@ fn an_error_comes_back_only_from_a_current_view() {
     assert_eq!(current(&space, at(STRIPE)), 0);
 }
 
+/// An update that leaves every byte as it was writes nothing, and its program cannot know that.
+#[test]
+fn a_try_that_changes_nothing_has_the_outcome_that_its_commit_had() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    for (reads, asked_early) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut section = space.begin().unwrap();
+        if reads {
+            section.update(holdfast::Ptr::<u64>::at(at(STRIPE)), |word| *word = 0).unwrap();
+        }
+        let id = section.id();
+        if asked_early {
+            assert_eq!(other.outcome(id), Ok(false));
+        }
+        assert_eq!(section.commit().is_ok(), !asked_early);
+        assert_eq!((space.outcome(id), other.outcome(id)), (Ok(!asked_early), Ok(!asked_early)));
+    }
+}
+
 #[test]
 fn any_compute_node_learns_an_outcome_and_asking_settles_it() {
     let (cluster, space) = start();

@@ -1,4 +1,4 @@
-//! The end of a try: packing its ops by home for the coordinator or, if it wrote nothing, confirming its reads.
+//! The end of a try: packing its ops by home for the coordinator or, if it wrote nothing and has no name, confirming its reads.
 
 use std::ops::Range;
 
@@ -33,7 +33,7 @@ impl<P: Port> Try<P> {
         self.this.ran_through = true;
         let result = if self.shared.epoch() != Some(self.this.caller.epoch) {
             Err(Failure::Fenced)
-        } else if self.this.writes.is_empty() {
+        } else if self.this.writes.is_empty() && !self.may_be_asked_about() {
             self.confirm_reads(false).await
         } else {
             self.commit_writes().await
@@ -65,6 +65,11 @@ impl<P: Port> Try<P> {
         };
         self.this.state = State::Failed(failure);
         Err(failure)
+    }
+
+    /// Then its witness must decide, even if it has no writes: an update that changes no byte makes none.
+    fn may_be_asked_about(&self) -> bool {
+        self.this.is_named && self.mode() != Mode::ReadOnly
     }
 
     fn note_committed(&mut self) {
@@ -122,8 +127,8 @@ impl<P: Port> Try<P> {
         if self.history.failed_tries > 0 {
             self.claim_blind_writes().await?;
         }
-        let witness = shares[self.this.caller.number as usize % shares.len()].0;
-        let id = self.this.id.unwrap_or_else(|| self.draw_id(witness));
+        let number = self.this.caller.number as usize;
+        let id = self.this.id.unwrap_or_else(|| self.draw_id(shares[number % shares.len()].0));
         if shares.iter().all(|&(home, _)| home != id.witness) {
             shares.push((id.witness, 0));
         }

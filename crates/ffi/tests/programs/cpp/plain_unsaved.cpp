@@ -200,6 +200,63 @@ __attribute__((noipa)) static void copy_each(T *__restrict to, const T *from, in
   for (int nth = 0; nth < count; ++nth) to[nth] = from[nth];
 }
 
+static void one_far_into_arrays_within_arrays() {
+  struct Stop {
+    long cents;
+    const long *next;
+  };
+  struct Tour {
+    long length;
+    Stop stops[300];
+  };
+  struct Week {
+    const long *days[7][300];
+    Tour tours[2];
+  };
+  static Week older;
+  Week *const week = in_space<Week>();
+  const auto refuses = [](auto body) { return is_refused("its process's own memory", [&] { atomically(body); }); };
+  for (const long **place : {&older.days[0][256], &older.days[6][299], &older.tours[0].stops[256].next, &older.tours[1].stops[299].next}) {
+    *place = &global;
+    CHECK(refuses([&] { *week = older; }));
+    CHECK(refuses([&] { std::copy(&older, &older + 1, week); }));
+    *place = nullptr;
+  }
+  older.tours[1].stops[299].next = &global;
+  CHECK(refuses([&] { std::copy(older.tours, older.tours + 2, week->tours); }));
+  const long number = static_cast<long>(at(&global));
+  older.tours[1].length = number;
+  older.tours[1].stops[299] = {number, &week->tours[0].length};
+  atomically([&] { *week = older; });
+  atomically([&] { std::copy(older.tours, older.tours + 2, week->tours); });
+  CHECK(peek(at(&week->tours[1].stops[299].cents)) == number);
+}
+
+#pragma pack(push, 4)
+struct PackedLeg {
+  int from;
+  const long *next;
+  int to;
+};
+#pragma pack(pop)
+__attribute__((noinline)) static void copy_fields(PackedLeg *to, const PackedLeg *from) {
+  const int first = from->from, last = from->to;
+  const long *const next = from->next;
+  to->from = first;
+  to->next = next;
+  to->to = last;
+}
+
+// GCC would merge the three stores into two of numbers.
+static void one_between_the_fields_of_a_packed_class() {
+  static PackedLeg older;
+  older = {1, &global, 2};
+  PackedLeg *const leg = in_space<PackedLeg>();
+  PackedLeg *volatile const from = &older;
+  CHECK(is_refused("its process's own memory", [leg, from = from] { atomically([&] { copy_fields(leg, from); }); }));
+  CHECK(peek(at(leg)) == 0);
+}
+
 static void one_that_a_loop_copies() {
   Route *const route = in_space<Route>();
   long **const pointers = *in_space<long *[3]>();
@@ -290,4 +347,5 @@ static void a_pure_function_reads_what_a_failed_try_wrote() {
 MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
      CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(one_in_an_array_that_is_copied),
      CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),
-     CASE(one_in_a_class_with_padding_at_its_end), CASE(one_that_a_loop_copies), CASE(one_that_ranges_copy_copies))
+     CASE(one_in_a_class_with_padding_at_its_end), CASE(one_that_a_loop_copies), CASE(one_that_ranges_copy_copies),
+     CASE(one_far_into_arrays_within_arrays), CASE(one_between_the_fields_of_a_packed_class))

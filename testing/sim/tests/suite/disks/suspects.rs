@@ -749,18 +749,25 @@ fn the_right_side_of_a_dispute_outlasts_a_bad_entry_that_no_peer_has() {
     scene.assert_right(commit);
 }
 
+impl Scene {
+    fn dispute_without_telling(&mut self, node: NodeId) {
+        let is_news = |it: &Envelope| match compare_of(it) {
+            Some(CompareMessage::Ask { sample, .. }) => sample.disputed_until.is_some(),
+            other => matches!(other, Some(CompareMessage::Disputed(_))),
+        };
+        self.world.intercept(move |it| is_raft(it, "take-over") || it.to == Peer::Node(node) && is_news(it));
+        self.assert_disputed();
+        assert!(!self.replica(node).comparisons.is_disputed);
+    }
+}
+
 /// Node 2 is the only one that is right. The bad entry comes after the commit that differs, and the others have it only in checkpoints.
 #[test]
 fn the_right_side_of_a_dispute_outlasts_damage_from_before_it_has_heard_of_it() {
     for is_led in [true, false] {
         let mut scene = Scene::with_a_copy_of_a_wrong_leader();
         let commit = scene.commits.len() - 2;
-        let is_news = |it: &Envelope| match compare_of(it) {
-            Some(CompareMessage::Ask { sample, .. }) => sample.disputed_until.is_some(),
-            other => matches!(other, Some(CompareMessage::Disputed(_))),
-        };
-        scene.world.intercept(move |it| is_raft(it, "take-over") || it.to == Peer::Node(2) && is_news(it));
-        scene.assert_disputed();
+        scene.dispute_without_telling(2);
         (0..2).for_each(|node| scene.checkpoint(node));
         assert!(!scene.replica(2).comparisons.is_disputed);
         if is_led {
@@ -770,6 +777,33 @@ fn the_right_side_of_a_dispute_outlasts_damage_from_before_it_has_heard_of_it() 
         }
         scene.world.stop_intercepting();
         scene.flip(2, "log", commit + 1);
+        if is_led {
+            scene.world.start(2);
+        } else {
+            scene.restart_all();
+        }
+        scene.world.run_for(20 * SECOND);
+        scene.assert_unavailable(commit);
+        scene.salvage_from(2);
+        let right = Ok([u64::from_le_bytes(label(commit))]);
+        assert_eq!(scene.read_the_wrong_commit(commit), right, "led: {is_led}");
+    }
+}
+
+/// Node 2 is the only one that is right. The bad entry comes before the commit that differs, and node 1 has both in its log.
+#[test]
+fn a_replica_that_has_not_heard_of_a_dispute_takes_only_the_entry_that_it_lacks() {
+    for is_led in [true, false] {
+        let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+        let commit = scene.commits.len() - 2;
+        scene.dispute_without_telling(2);
+        if is_led {
+            scene.world.kill(Peer::Node(2), Death::PowerLoss);
+        } else {
+            lose_all_power(&mut scene.world);
+        }
+        scene.world.stop_intercepting();
+        scene.flip(2, "log", commit - 1);
         if is_led {
             scene.world.start(2);
         } else {
