@@ -31,5 +31,5 @@ For the last two, `a_dispute_does_not_end_because_every_record_of_it_in_the_logs
 `two_sound_replicas_end_a_dispute_in_which_the_third_was_damaged` shows that damage alone does not block a home of three.
 
 **Cost.** Two small records for each repair, and a byte more in each record of a dispute. In disk format 19 a catalogue is followed by each group's last such record, if it has one since its base. An answer to a comparison has a third value for where its state came from.
-While there is a dispute or a suspect, a repair takes a round trip for each entry that it lacks.
+While there is a dispute or a suspect, a repair takes a round trip for each entry that it lacks [within its own log](bug-stale-dispute-repair-crawls.md).
 A dispute in which a replica was damaged blocks the home until a salvage or a restore, unless two others can decide, or the operator empties the damaged node. That is so even if the repair took the right bytes, since nobody can tell.

@@ -1,5 +1,8 @@
 //! A replica that has been found to differ does not serve its bytes, whatever it has missed or forgotten.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use holdfast_sim::world::raft_kind;
 use holdfast_wire::disk::{Dispute, Entry, Record};
 use holdfast_wire::message::{RaftMessage, RootRequest};
@@ -879,6 +882,41 @@ fn a_damaged_replica_that_has_missed_the_end_of_a_dispute_is_repaired_while_the_
         scene.world.intercept(is_part);
         parts.iter().for_each(|part| scene.world.deliver(part));
     }
+    assert_eq!(scene.replica(1).repair, None);
+    scene.world.stop_intercepting();
+    scene.assert_all_served();
+}
+
+/// Nobody leads until node 1 has done what it can, so each of its questions holds up the home.
+#[test]
+fn one_that_has_missed_the_end_of_a_dispute_takes_the_entries_beyond_its_own_log_in_runs() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.dismiss_oracle();
+    scene.commit_wrongly_at(&[1]);
+    let commit = scene.commits.len() - 1;
+    scene.world.pause(Peer::Node(2));
+    assert!(scene.world.run_until(10 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
+    scene.checkpoint(1);
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    scene.world.resume(Peer::Node(2));
+    scene.world.run_for(15 * SECOND);
+    scene.assert_right(commit);
+    (0..400).for_each(|_| _ = scene.commit(1));
+    [0, 2].into_iter().for_each(|node| scene.world.kill(Peer::Node(node), Death::PowerLoss));
+    scene.flip(1, "checkpoint", 3);
+
+    let asks = Rc::new(Cell::new(0));
+    let counted = asks.clone();
+    scene.world.intercept(move |envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        let is_for_entries = matches!(message.body, ReplicaBody::Repair(RepairMessage::Ask { from: 1.. }));
+        counted.set(counted.get() + u32::from(is_for_entries && envelope.to == Peer::Node(0)));
+        false
+    });
+    scene.restart_all();
+    scene.world.run_for(5 * SECOND);
+    assert!(asks.get() < 40, "it has asked {} times", asks.get());
     assert_eq!(scene.replica(1).repair, None);
     scene.world.stop_intercepting();
     scene.assert_all_served();

@@ -93,6 +93,12 @@ impl<M: StateMachine> Repair<M> {
         matches!(&self.damage, Some(Damage::Mending(mending)) if mending.has_source_in_dispute())
     }
 
+    /// On its own damaged disk.
+    pub fn may_have_entries_after(&self, index: u64) -> bool {
+        let Some(Damage::Mending(mending)) = &self.damage else { return false };
+        index < mending.remains.outline.last.index.max(mending.remains.may_have_held.index)
+    }
+
     pub fn salvaged_pages(&self) -> u64 {
         if let Some(Damage::Mending(mending)) = &self.damage { mending.pages() } else { 0 }
     }
