@@ -130,13 +130,14 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
 [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),
-[array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md), [backlog-on-return](bug-backlog-on-return.md),
-[backup-after-force](bug-backup-after-force.md), [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md), [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md),
-[bad-block-ahead](bug-bad-block-ahead.md), [bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md),
-[batched-doubt](bug-batched-doubt.md), [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md),
-[call-loses-its-place](bug-call-loses-its-place.md), [call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md),
-[cancel-loses-to-restart](bug-cancel-loses-to-restart.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [chaos-restart-race](bug-chaos-restart-race.md),
-[cluster-file-race](bug-cluster-file-race.md), [commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
+[array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md),
+[audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
+[backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md), [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [bad-block-ahead](bug-bad-block-ahead.md),
+[bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md),
+[blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md),
+[call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md), [cancel-loses-to-restart](bug-cancel-loses-to-restart.md),
+[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [chaos-restart-race](bug-chaos-restart-race.md), [cluster-file-race](bug-cluster-file-race.md),
+[commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
 [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md),
 [crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
 [cut-off-without-view](bug-cut-off-without-view.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
@@ -154,12 +155,13 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
 [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
 [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
-[freed-by-calls](bug-freed-by-calls.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
-[full-node-refuses-operator](bug-full-node-refuses-operator.md), [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md),
-[gone-from-the-line](bug-gone-from-the-line.md), [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md),
-[hand-over-stalls](bug-hand-over-stalls.md), [hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
-[hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [large-entry-election](bug-large-entry-election.md),
-[large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md), [late-machine-failover](bug-late-machine-failover.md),
+[freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
+[full-node-refuses-backups](bug-full-node-refuses-backups.md), [full-node-refuses-operator](bug-full-node-refuses-operator.md),
+[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
+[half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md),
+[hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md),
+[id-after-snapshot](bug-id-after-snapshot.md), [large-entry-election](bug-large-entry-election.md), [large-read-times-out](bug-large-read-times-out.md),
+[large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md), [late-machine-failover](bug-late-machine-failover.md),
 [latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md), [libc-heap-first-use-races](bug-libc-heap-first-use-races.md),
 [library-replaced-before-define](bug-library-replaced-before-define.md), [local-pointer](bug-local-pointer.md), [long-readers-stop-counters](bug-long-readers-stop-counters.md),
 [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),

@@ -201,7 +201,7 @@ class Queue : public detail::QueueBase<T> {
 template <class T>
 class ShardedQueue : public detail::QueueBase<T> {
  public:
-  // Eight shards for each section that uses it at one time keep conflicts rare.
+  // Eight shards for each section that uses it at one time keep conflicts rare. The limit is 65,536.
   static ShardedQueue create(Section& section, uint64_t shards) {
     ShardedQueue queue;
     check(hf_queue_create(section.handle(), sizeof(T), shards, &queue.handle_));

@@ -474,7 +474,7 @@ def strangers(run):
     nodes = list(map(cluster.address, cluster.nodes))
     with run.fault("a stranger listens, replays and sends garbage, while a program restarts", victims=[0]):
         stranger = lab.start(None, "stranger", [sys.executable, "-B", Path(__file__).with_name("stranger.py"), run.rng.getrandbits(32), *nodes])
-        sleep(1)
+        cluster.until("the stranger listens", lambda: "listening" in (lab.folder / "stranger.log").read_text())
         run.load.kill(0)
         run.load.start(0)
         lab.expect(lab.finish(stranger, "the stranger")[0], "strangers", "the stranger succeeded, or could not try: see stranger.log")

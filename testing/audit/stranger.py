@@ -10,11 +10,15 @@ from contextlib import suppress
 
 PLAIN_TEXT = b"audited plain text"  # In every stored value: see src/world.rs.
 ALL_PROTOCOLS = 3
+SO_RCVBUFFORCE = 33
 
 
 def listen(nodes, seconds):
     """Returns how many bytes it heard, whether any were readable, and what was sent on each connection that began meanwhile."""
     wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS))
+    # A dropped frame leaves part of a greeting, for whose rest a node rightly waits.
+    wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
+    print("listening", flush=True)
     heard, is_readable, streams = 0, False, {}
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
