@@ -104,7 +104,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
-[16-MiB-refused](bug-16-MiB-refused.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md),
 [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
 [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
 [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
@@ -136,7 +136,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md),
 [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md),
 [call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md), [cancel-loses-to-restart](bug-cancel-loses-to-restart.md),
-[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [chaos-restart-race](bug-chaos-restart-race.md), [cluster-file-race](bug-cluster-file-race.md),
+[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [chaos-restart-race](bug-chaos-restart-race.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md), [cluster-file-race](bug-cluster-file-race.md),
 [commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
 [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md),
 [crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),

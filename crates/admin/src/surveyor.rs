@@ -1,5 +1,6 @@
 //! Asks every node about itself, all at once. It needs no root, and a silent node delays it by a second.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
@@ -133,6 +134,8 @@ impl Surveyor {
         let mut has_view = false;
         let mut answers = Vec::new();
         let mut ask_at = Instant::now();
+        // A node that joins a later history closes its links. So one whose link closes is asked once more.
+        let (mut linked, mut asked_again) = (BTreeSet::new(), BTreeSet::new());
         let many_nodes = self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
         let mut deadline = ask_at + TIMEOUT + self.patience + TIMEOUT_PER_NODE * many_nodes;
         loop {
@@ -150,6 +153,7 @@ impl Surveyor {
                 self.ask(&silent, all_with_view);
                 ask_at = now + ASK_INTERVAL;
             }
+            linked.extend(silent.iter().copied().filter(|&node| self.endpoint.is_linked(Peer::Node(node))));
             self.endpoint.poll(ask_at.min(deadline) - now, |event| {
                 let (node, answer) = match event {
                     Event::Message(Peer::Node(node), Message::Status(mut status)) => {
@@ -177,7 +181,14 @@ impl Surveyor {
                         if let Some(view) = status.view.take().filter(|view| is_kin(view)) {
                             take_newer(&mut self.view, *view);
                         }
+                        linked.insert(node);
                         (node, Answer::Status(status))
+                    }
+                    Event::LinkDown(Peer::Node(node))
+                        if linked.contains(&node) && asked_again.insert(node) =>
+                    {
+                        ask_at = Instant::now();
+                        (node, Answer::Silent)
                     }
                     Event::LinkDown(Peer::Node(node)) => (node, Answer::NotRunning),
                     Event::Denied(node, why) => (node, Answer::Denied(why)),
@@ -274,5 +285,48 @@ fn take_newer(view: &mut View, other: View) {
         *view = other;
     } else if view.version == 0 {
         view.learn_of_nodes(&other.nodes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::status::NodeStatus;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_closes_its_link_in_a_survey_is_asked_again() {
+        let layout = Layout {
+            nodes: crate::local::free_addresses(1).unwrap(),
+            homes: 1,
+            replicas: 1,
+            space_bytes: 1 << 20,
+            timing: Default::default(),
+            cells: Default::default(),
+        };
+        let cluster = ClusterFile::create(layout).unwrap();
+        let mut node = Endpoint::listen(&cluster, 0).unwrap();
+        let survey = std::thread::spawn(move || {
+            let mut surveyor = Surveyor::new(&cluster).unwrap();
+            surveyor.patience = Duration::from_secs(30);
+            surveyor.gather(&|_| true, false).0
+        });
+        let mut has_closed = false;
+        while !survey.is_finished() {
+            let mut asker = None;
+            node.poll(Duration::from_millis(10), |event| {
+                if let Event::Message(from, _) = event {
+                    asker = Some(from);
+                }
+            });
+            match asker {
+                Some(_) if !std::mem::replace(&mut has_closed, true) => {
+                    node.set_history(&History::default().branch(1))
+                }
+                Some(asker) => node.send(asker, &Message::Status(Box::<NodeStatus>::default())),
+                None => {}
+            }
+        }
+        assert!(survey.join().unwrap().status_of(0).is_some());
     }
 }

@@ -52,3 +52,19 @@ fn a_small_space_has_room_beside_a_huge_block_in_doubt() {
         assert!(attempt.alloc(64, None).is_some());
     });
 }
+
+/// The block fits between the lost home's runs, but only with the help of a home that has been silent for a moment.
+#[test]
+fn a_block_goes_round_a_lost_home_although_another_is_late() {
+    let alloc_beside = |late| {
+        let cluster = Cluster::new(GIB, HOMES);
+        cluster.store.borrow_mut().down = Some(1);
+        cluster.store.borrow_mut().late = late;
+        let mut attempt = cluster.begin(&cluster.process());
+        block_on(attempt.allocator.alloc(&mut attempt.memory, LARGE, None))
+    };
+    assert!(alloc_beside(None).unwrap().is_some());
+    holdfast_known::known_issue("alloc-beside-a-late-home", "a home is down", || {
+        assert!(alloc_beside(Some(3)).unwrap().is_some());
+    });
+}

@@ -18,6 +18,8 @@ pub struct Store {
     pub pages: Pages,
     pub homes: u64,
     pub down: Option<u64>,
+    /// A home that seems lost, but answers whoever waits for it.
+    pub late: Option<u64>,
     /// The lines that tries in doubt have locked.
     in_doubt: FxHashSet<u64>,
     commits: u64,
@@ -147,6 +149,16 @@ impl PlainTry {
         self.store.borrow().down.is_some_and(|home| self.homes_of(ranges).contains(&home))
     }
 
+    fn is_late(&self, ranges: &[Bytes]) -> bool {
+        self.store.borrow().late.is_some_and(|home| self.homes_of(ranges).contains(&home))
+    }
+
+    fn wait_for(&self, ranges: &[Bytes]) {
+        if self.is_late(ranges) {
+            self.store.borrow_mut().late = None;
+        }
+    }
+
     fn touch(&mut self, ranges: &[Bytes]) -> Result<()> {
         self.homes.extend(self.homes_of(ranges));
         if self.is_down(ranges) { Err(Error::Unavailable("a home is down".into())) } else { Ok(()) }
@@ -172,10 +184,12 @@ impl Memory for PlainTry {
     async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {
         self.round_trips += 1;
         self.bytes_moved += ranges.iter().map(len_of).sum::<u64>();
-        (!self.is_down(ranges)).then(|| gather(&[&self.store.borrow().pages], ranges))
+        (!self.is_down(ranges) && !self.is_late(ranges))
+            .then(|| gather(&[&self.store.borrow().pages], ranges))
     }
 
     async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()> {
+        self.wait_for(ranges);
         if self.is_in_doubt(ranges) {
             return Err(Error::Unavailable("a line is in doubt".into()));
         }
@@ -186,6 +200,7 @@ impl Memory for PlainTry {
     }
 
     async fn prefetch_briefly(&mut self, ranges: &[Bytes]) -> Result<bool> {
+        self.wait_for(ranges);
         let is_in_doubt = self.is_in_doubt(ranges);
         self.vain_waits += u64::from(is_in_doubt);
         Ok(!is_in_doubt)
@@ -196,7 +211,8 @@ impl Memory for PlainTry {
     }
 
     fn is_reachable(&self, offset: u64) -> bool {
-        !self.is_down(std::slice::from_ref(&(offset..offset + 1)))
+        let byte = offset..offset + 1;
+        !self.is_down(std::slice::from_ref(&byte)) && !self.is_late(std::slice::from_ref(&byte))
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
