@@ -23,6 +23,7 @@ mod port;
 mod shared;
 mod slow_log;
 mod stats;
+mod window;
 
 pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
 pub use cache::Cache;
@@ -32,6 +33,7 @@ pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, join
 pub use shared::Shared;
 pub use slow_log::SlowLog;
 pub use stats::{Stats, Totals};
+pub use window::Window;
 
 /// For tests that play a leader.
 #[cfg(test)]

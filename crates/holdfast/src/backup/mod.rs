@@ -23,7 +23,7 @@ pub use self::restore::{Backup, Restore, Turn};
 use crate::heap::Transcript;
 use crate::{Error, Options, Space, block_on};
 
-/// Asked for at once, over all homes.
+/// The most that is asked for at once, over all homes.
 const ROUND_BYTES: usize = 16 << 20;
 const MAX_ROUNDS_UNWRITTEN: usize = 4;
 /// Each pass should be shorter than the last. A failover sets that back, so one that is not proves nothing.

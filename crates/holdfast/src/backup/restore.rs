@@ -12,7 +12,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::channel;
 use std::thread;
+use std::time::Instant;
 
+use holdfast_client::Window;
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, Layout};
@@ -25,8 +27,12 @@ use crate::lock::lock;
 use crate::{Error, Options, Section, Space, block_on};
 
 const PAGE: u64 = PAGE_BYTES as u64;
-/// Sections under way at once, each of about a MiB.
+/// The most sections under way at once, each of about a MiB.
 const WRITERS: usize = 16;
+/// With one more section, which waits for a writer.
+const MOST_BYTES_UNDER_WAY: usize = (WRITERS + 1) << 20;
+/// A section of pages is run this often before its timeout ends the restore.
+const RUNS_PER_SECTION: usize = 3;
 const BOOK_PAGES_PER_SECTION: usize = 256;
 
 /// A file that has been read to its end, and found whole.
@@ -160,6 +166,31 @@ impl Stage {
             false => Err(BackupError::LostTurn),
         })
     }
+
+    /// As [`Stage::run`], for a body that writes some of this pass's pages, and so may be run again after a timeout.
+    ///
+    /// A run that was left in doubt is no worse than a slower copy's. If it commits at all, that is within the stage, and with the
+    /// same bytes.
+    fn run_repeatedly(
+        self,
+        space: &Space,
+        mut body: impl FnMut(&mut Section) -> Result<(), Error>,
+    ) -> Result<(), BackupError> {
+        for _ in 1..RUNS_PER_SECTION {
+            match self.run(space, &mut body) {
+                Err(BackupError::Cluster(Error::Unknown | Error::Unavailable(_))) => {}
+                ended => return ended,
+            }
+        }
+        self.run(space, body)
+    }
+}
+
+/// What was under way once a section had been handed to the writers.
+struct Load {
+    own_bytes: usize,
+    /// With those of the sections that share the link with it.
+    all_bytes: usize,
 }
 
 fn explain(error: BackupError) -> BackupError {
@@ -187,12 +218,12 @@ impl Restore {
         let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
         let done = AtomicU64::new(0);
         let all = data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE;
+        let is_wanted = |stage: Stage, lines: Lines| {
+            self.backup.zeroed_in.get(&lines.page).is_none_or(|&pass| stage.pass > pass.into())
+        };
         let put = |stage: Stage, pages: Vec<(Lines, &[u8])>| {
-            let is_wanted = |(lines, _): &&(Lines, &[u8])| {
-                self.backup.zeroed_in.get(&lines.page).is_none_or(|&pass| stage.pass > pass.into())
-            };
-            stage.run(space, |section| {
-                pages.iter().filter(is_wanted).try_for_each(|&(lines, mut rest)| {
+            stage.run_repeatedly(space, |section| {
+                pages.iter().filter(|it| is_wanted(stage, it.0)).try_for_each(|&(lines, mut rest)| {
                     lines.extents().try_for_each(|extent| {
                         let bytes =
                             rest.split_off(..usize::from(extent.len)).expect("each line has its bytes");
@@ -205,33 +236,44 @@ impl Restore {
             Ok::<_, BackupError>(())
         };
 
-        let ((read, unwritten), (written, results)) = (channel::<(Stage, Pages)>(), channel());
+        let ((read, unwritten), (written, results)) = (channel::<(Stage, Pages, Load)>(), channel());
         let unwritten = Mutex::new(unwritten);
         let (_, summary) = thread::scope(|scope| {
             for _ in 0..WRITERS {
                 scope.spawn(|| {
-                    for (stage, pages) in std::iter::from_fn(|| lock(&unwritten).recv().ok()) {
-                        written.send(put(stage, pages.iter().collect())).expect("the results are kept");
+                    for (stage, pages, load) in std::iter::from_fn(|| lock(&unwritten).recv().ok()) {
+                        let began = Instant::now();
+                        let result = put(stage, pages.iter().collect());
+                        written.send((result, load, began.elapsed())).expect("the results are kept");
                     }
                 });
             }
             let read = read;
-            let mut under_way = 0;
-            let await_writers = |count| results.iter().take(count).collect::<Result<(), BackupError>>();
+            let mut window = Window::new(MOST_BYTES_UNDER_WAY);
+            let (mut under_way, mut bytes_under_way) = (0, 0);
             let whole = file::read(BufReader::new(&self.backup.file), |pages| {
-                // A later pass overwrites an earlier one, so it must not overtake it.
                 let next = Stage { pass: pages.pass.into(), ..stage };
+                let own_bytes = pages.iter().filter(|it| is_wanted(next, it.0)).map(|it| it.1.len()).sum();
+                // A later pass overwrites an earlier one, so it must not overtake it.
                 let allowed = if next == stage { WRITERS } else { 0 };
-                await_writers(under_way - under_way.min(allowed))?;
-                under_way = under_way.min(allowed) + 1;
+                while under_way > allowed || (under_way > 0 && bytes_under_way + own_bytes > window.bytes()) {
+                    let (result, load, took) = results.recv().expect("the writers stay to the end");
+                    result?;
+                    under_way -= 1;
+                    bytes_under_way -= load.own_bytes;
+                    window.note_step(load.all_bytes, took, space.timeout());
+                }
+                under_way += 1;
+                bytes_under_way += own_bytes;
                 if next != stage {
                     stage.run(space, |section| next.write(section))?;
                     stage = next;
                 }
-                read.send((stage, pages)).expect("the writers stay to the end");
+                let load = Load { own_bytes, all_bytes: bytes_under_way };
+                read.send((stage, pages, load)).expect("the writers stay to the end");
                 Ok(())
             })?;
-            await_writers(under_way)?;
+            results.iter().take(under_way).try_for_each(|(result, ..)| result)?;
             Ok::<_, BackupError>(whole)
         })?;
         if summary.checksum != self.backup.summary.checksum {
@@ -274,6 +316,39 @@ mod tests {
         let mut byte = [0];
         turn.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
         assert_eq!(byte, [2]);
+    }
+
+    /// The report of progress stands for a narrow link: it keeps each section under way for a quarter of the timeout.
+    #[test]
+    fn slow_sections_are_sent_one_at_a_time() {
+        let cluster = Cluster::start(1, 2);
+        let path = cluster.folder().join("backup");
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+        let pages = (0..3 * 256).map(|page| (Extent::whole(page).into(), &[1; PAGE_BYTES][..]));
+        writer.pages(0, pages).unwrap();
+        writer.end(&Contents::default()).unwrap();
+        let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
+        let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
+        let (under_way, most) = (AtomicU64::new(0), AtomicU64::new(0));
+        let crawl = |_, _| {
+            most.fetch_max(under_way.fetch_add(1, Relaxed) + 1, Relaxed);
+            thread::sleep(turn.space.timeout() / 4);
+            under_way.fetch_sub(1, Relaxed);
+        };
+        restore.write(&turn, &crawl).unwrap();
+        assert_eq!(most.into_inner(), 1);
+    }
+
+    #[test]
+    fn a_section_that_has_timed_out_is_run_again_but_not_for_ever() {
+        let cluster = Cluster::start(1, 2);
+        let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
+        let stage = Stage { epoch: turn.epoch, pass: 0 };
+        turn.space.run(|section| stage.write(section)).unwrap();
+        let mut failures = vec![Error::Unknown; RUNS_PER_SECTION - 1];
+        stage.run_repeatedly(&turn.space, |_| failures.pop().map_or(Ok(()), Err)).unwrap();
+        let hopeless = stage.run_repeatedly(&turn.space, |_| Err(Error::Unknown));
+        assert!(matches!(hopeless, Err(BackupError::Cluster(Error::Unknown))));
     }
 
     /// Each pass frees the pages that the last had, and fills others. The first of all is used again in the end, in part.

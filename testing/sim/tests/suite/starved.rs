@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use holdfast_client::{Failure, Mode, Try};
+use holdfast_client::{Copied, Copier, Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Job, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeRequest, RootRequest};
@@ -419,6 +419,43 @@ fn a_large_answer_crosses_a_narrow_link_once() {
         }
         let (took, least) = (world.now() - began, 4 * BYTES as u64 * SECOND / bytes_per_s);
         assert!(took < least * 12 / 10, "{took} us at {bytes_per_s} bytes a second");
+    }
+}
+
+/// At 4 Mbit/s, which would take 17 s for all of it in one step. In the second run the link is quick until the steps have grown.
+#[test]
+fn a_backup_crosses_a_narrow_link() {
+    for (mebibytes, quick_bytes, failures_allowed) in [(8, 0, 0), (16, 7 << 20, 2)] {
+        let (mut world, a, b) = roomy(3, 6, 0);
+        for nth in 0..mebibytes {
+            demand_commit(&mut world, b, 10 * SECOND, async move |it| it.write(nth << 20, &vec![1; 1 << 20]));
+        }
+        let copied_bytes = std::rc::Rc::new(Cell::new(0));
+        let copied = copied_bytes.clone();
+        let backup = world.spawn(a, async move |program| {
+            let (mut copier, mut attempt) = (Copier::new(16 << 20), program.begin(Mode::ReadOnly));
+            let mut failures = 0;
+            while failures <= failures_allowed {
+                match copier.advance(&mut attempt).await {
+                    Ok(Copied::All) => return true,
+                    Ok(Copied::Some(changes)) => {
+                        copied
+                            .set(copied.get() + changes.iter().map(|it| it.bytes.len() as u64).sum::<u64>());
+                        program.nap(10 * MILLI).await;
+                    }
+                    ended => {
+                        failures += u32::from(ended.is_err());
+                        attempt = program.begin(Mode::ReadOnly);
+                    }
+                }
+            }
+            false
+        });
+        assert!(world.run_until(10 * SECOND, |_| copied_bytes.get() >= quick_bytes));
+        world.limp(&[a], Limp::Narrow(500_000));
+        assert!(world.run_until(60 * SECOND, |_| backup.is_done()));
+        assert!(world.finish(backup), "its steps keep running out of time");
+        assert!(copied_bytes.get() >= mebibytes << 20);
     }
 }
 

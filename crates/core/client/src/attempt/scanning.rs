@@ -15,6 +15,7 @@ use holdfast_wire::time::Time;
 
 use super::reading::GARBLED;
 use super::{Mode, Try};
+use crate::Window;
 use crate::port::{Failure, Port, Query, Question};
 
 /// An answer this small stays in the processor's cache on its way.
@@ -60,7 +61,7 @@ pub enum Copied {
 
 /// Copies the whole space while others write to it, in passes that each fetch what has changed since the last.
 pub struct Copier {
-    round_bytes: usize,
+    window: Window,
     passes_ended: u32,
     /// Every line of the copy is at least this new.
     since: Time,
@@ -77,9 +78,10 @@ struct Pass {
 }
 
 impl Copier {
-    /// It asks for about `round_bytes` at once, over all homes, and never gets much more than twice that.
+    /// It asks for up to `round_bytes` at once, over all homes, and never gets much more than twice what it has asked for.
     pub fn new(round_bytes: usize) -> Copier {
-        Copier { round_bytes, passes_ended: 0, since: Time::ZERO, listed: Runs::new(), pass: None }
+        let window = Window::new(round_bytes);
+        Copier { window, passes_ended: 0, since: Time::ZERO, listed: Runs::new(), pass: None }
     }
 
     /// The number of the present pass, from 0.
@@ -110,7 +112,12 @@ impl Copier {
         };
         pass.is_mixed |= period.stamp != pass.stamp;
         if !pass.ahead.is_empty() {
-            return attempt.scan(&mut pass.ahead, period, self.round_bytes).await.map(Copied::Some);
+            let began = attempt.port.now();
+            let fetched = attempt.scan(&mut pass.ahead, period, self.window.bytes()).await;
+            let fetched_bytes = fetched.iter().flatten().map(|it| it.bytes.len()).sum();
+            let took = attempt.port.now().saturating_sub(began);
+            self.window.note_step(fetched_bytes, took, attempt.port.timeout());
+            return fetched.map(Copied::Some);
         }
         if !pass.is_mixed {
             return Ok(Copied::All);
