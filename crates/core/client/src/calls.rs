@@ -15,7 +15,7 @@ use holdfast_wire::timers::CHORE_INTERVAL;
 use rustc_hash::FxBuildHasher;
 
 use crate::Shared;
-use crate::port::{self, CallNews, Done, Failure, NewCall, Port, Task};
+use crate::port::{self, CallNews, Done, Failure, NewCall, News, Note, Port, Task};
 
 /// How a call that was sent has ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,7 +38,8 @@ pub enum Sent {
 /// It waits through failovers and through this process's fences. When the timeout passes it withdraws the call, and goes on
 /// waiting until the witness has logged that or has the result. So a failure is final: the call cannot commit any more.
 ///
-/// `volunteer` is invoked if no executor has the procedure. It should start one in this process, unless one is running.
+/// `volunteer` is invoked if no executor has the procedure. It should start one in this process, unless one is running. If it
+/// cannot, it should [`recall_calls`].
 pub async fn send_call(
     port: &mut impl Port,
     shared: &Shared,
@@ -116,6 +117,12 @@ pub async fn send_call(
             CallOutcome::Withdrawn | CallOutcome::Taken => {}
         }
     }
+}
+
+/// For a process that was asked to volunteer, and cannot. There may be no other that can, so the calls of the procedure that this
+/// compute node has sent are withdrawn. Each then ends as [`Sent::Declined`], unless an executor has committed it first.
+pub fn recall_calls(port: &mut impl Port, procedure: ProcedureId) {
+    port.tell(Note(News::Recall(procedure)));
 }
 
 const SETS: usize = 1024;

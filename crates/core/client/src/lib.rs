@@ -27,7 +27,7 @@ mod window;
 
 pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
 pub use cache::Cache;
-pub use calls::{BusyAddresses, Sent, send_call};
+pub use calls::{BusyAddresses, Sent, recall_calls, send_call};
 pub use coordinator::{Config, Coordinator, Direct};
 pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome, outcome_of};
 pub use shared::Shared;

@@ -443,6 +443,8 @@ pub(super) enum News {
     FetchAhead(HomeId, Lines),
     /// A home has said that a slot is no longer its own.
     Misrouted,
+    /// This process cannot execute the procedure, so its calls of it are wanted back.
+    Recall(ProcedureId),
     /// From an executor, to be sent to the homes' leaders once.
     Orders(Vec<(HomeId, FromExecutor)>),
 }
@@ -477,7 +479,10 @@ impl Claimant {
 impl Note {
     /// Whether others may be waiting for this. If not, it can wait for the coordinator's next round.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, News::Ended { urgent: true, .. } | News::StandsAside(_) | News::Orders(_))
+        matches!(
+            self.0,
+            News::Ended { urgent: true, .. } | News::StandsAside(_) | News::Recall(_) | News::Orders(_)
+        )
     }
 }
 

@@ -36,6 +36,15 @@ fn the_rules_hold_in_the_caller_and_in_an_executor() {
 }
 
 #[test]
+fn a_process_that_cannot_start_an_executor_runs_its_calls_itself() {
+    let cluster = Cluster::start(1, 1);
+    let program = compile(&cluster, "gcc -O1 -Wextra", &program("c/no_threads.c"), "holdfast");
+    for barren in ["caller", "holdfast-watch"] {
+        run(&cluster, &program, &[barren]);
+    }
+}
+
+#[test]
 fn calls_take_effect_once_while_executors_and_callers_are_killed() {
     run_case("executors_and_callers_are_killed");
 }

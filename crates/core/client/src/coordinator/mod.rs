@@ -180,6 +180,7 @@ impl<T> Coordinator<T> {
                 self.outcomes.note_received(id, is_light, live, &self.clock, &mut self.router)
             }
             News::Ended { number, .. } => self.end_try(number),
+            News::Recall(procedure) => self.calls.recall(procedure),
             News::Misrouted => self.membership.beat_now(&self.clock),
             News::Orders(orders) => {
                 for (home, order) in orders {

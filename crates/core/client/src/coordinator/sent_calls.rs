@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use holdfast_wire::copies::{Voice, try_tag};
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, Tag, TryId};
 use holdfast_wire::message::{
-    Call, CallId, CallOutcome, FromCaller, HomeRequest, MAX_ECHO_AGE, POLL_INTERVAL, Poll, Standing, ToCaller,
+    Call, CallId, CallOutcome, FromCaller, HomeRequest, MAX_ECHO_AGE, POLL_INTERVAL, Poll, ProcedureId,
+    Standing, ToCaller,
 };
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::{Now, Reading, Time};
@@ -95,6 +96,8 @@ struct Outstanding<T> {
     /// The last poll before it was last sent. The answer to any later one should list it.
     sent_after_round: u64,
     has_timed_out: bool,
+    /// It is being withdrawn in order to run in its caller.
+    is_recalled: bool,
     born: Time,
     /// How many executors may have died with it, apart from one that has it now.
     lost_executors: u8,
@@ -103,6 +106,10 @@ struct Outstanding<T> {
 }
 
 impl<T> Outstanding<T> {
+    fn is_being_withdrawn(&self) -> bool {
+        self.has_timed_out || self.is_recalled
+    }
+
     /// The leader of an earlier route may have handed it out, and can no longer tell whether that executor lives.
     fn send_again(&mut self, generation: u32, echo: Reading) -> FromCaller {
         if std::mem::replace(&mut self.generation, generation) != generation {
@@ -142,6 +149,12 @@ impl<T> SentCalls<T> {
             Some(news) => completions.push(ticket, Ok(Done::Call(news))),
             None => self.find(id).expect("a call is outstanding until it has ended").ticket = Some(ticket),
         }
+    }
+
+    /// Has the procedure's calls withdrawn, after the next poll. One that an executor commits first ends as ever.
+    pub fn recall(&mut self, procedure: ProcedureId) {
+        let calls = self.accounts.values_mut().flat_map(|account| account.sent.values_mut());
+        calls.filter(|it| it.call.procedure == procedure).for_each(|it| it.is_recalled = true);
     }
 
     fn find(&mut self, id: CallId) -> Option<&mut Outstanding<T>> {
@@ -195,6 +208,9 @@ impl<T> SentCalls<T> {
         let lost_executors = outstanding.lost_executors.saturating_add(1);
         let void = |has_timed_out| CallNews::Void { has_timed_out, lost_executors };
         let news = match outcome {
+            CallOutcome::Withdrawn if outstanding.is_recalled && !outstanding.has_timed_out => {
+                CallNews::Ended(CallOutcome::Declined)
+            }
             CallOutcome::Withdrawn | CallOutcome::Taken => void(outstanding.has_timed_out),
             // Executors decline the calls of a fenced epoch, with which nothing else is wrong.
             CallOutcome::Declined if around.live != Some(id.id.epoch) => void(false),
@@ -285,6 +301,7 @@ impl<T> Account<T> {
             deadline,
             sent_after_round: self.round,
             has_timed_out: false,
+            is_recalled: false,
             born,
             lost_executors,
             generation: around.router.generation(witness),
@@ -298,7 +315,7 @@ impl<T> Account<T> {
         let is_meant = |it: &&mut Outstanding<T>| it.call.id == id && it.generation == generation;
         let Some(outstanding) = self.sent.get_mut(&id.id.serial).filter(is_meant) else { return };
         outstanding.lost_executors = outstanding.lost_executors.max(1);
-        if let Some((echo, _)) = self.reading.filter(|_| !outstanding.has_timed_out) {
+        if let Some((echo, _)) = self.reading.filter(|_| !outstanding.is_being_withdrawn()) {
             outstanding.sent_after_round = self.round;
             around.send(self.witness, outstanding.send_again(generation, echo));
         }
@@ -360,7 +377,7 @@ impl<T> Account<T> {
                 continue;
             }
             outstanding.has_timed_out |= around.clock.has_passed(outstanding.deadline);
-            let message = if is_fenced || outstanding.has_timed_out {
+            let message = if is_fenced || outstanding.is_being_withdrawn() {
                 FromCaller::Withdraw(outstanding.call.id)
             } else if !standing.lists(serial) {
                 outstanding.send_again(generation, echo)

@@ -5,6 +5,7 @@
 //! which sends the call back to its caller.
 
 use std::future::poll_fn;
+use std::io;
 use std::os::unix::thread::JoinHandleExt;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
@@ -15,6 +16,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use holdfast_client::executor::{ExecutorConfig, Geometry, Procedures, Ran, Workspace, execute};
+use holdfast_client::recall_calls;
 use holdfast_transport::spawn_with_stack;
 use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ProcedureId};
 use holdfast_wire::space::LINE_BYTES;
@@ -125,15 +127,24 @@ impl Executing {
         Some(OwnCall(self)).filter(|_| !exits::has_begun())
     }
 
-    /// Starts an executor on the lane, unless the process has one. If no thread can be started, the home asks another caller.
-    pub fn volunteer(&self, space: &Space, lane: &Arc<Lane>) {
+    /// Starts an executor on the lane, unless the process has one. If it cannot have its two threads, the lane's calls of the
+    /// procedure come back to their callers.
+    pub fn volunteer(&self, space: &Space, lane: &Arc<Lane>, procedure: ProcedureId) {
         let mut watcher = lock(&self.watcher);
         if self.is_closed.load(Relaxed) || watcher.as_ref().is_some_and(|thread| !thread.is_finished()) {
             return;
         }
         exits::watch_any_thread();
-        let (space, lane) = (space.for_library(), lane.clone());
-        *watcher = spawn_with_stack("holdfast-watch", 256 << 10, move || watch(&space, &lane)).ok();
+        let (space, its_lane) = (space.for_library(), lane.clone());
+        let work = move || {
+            if watch(&space, &its_lane).is_err() {
+                recall_calls(&mut LanePort::new(&its_lane), procedure);
+            }
+        };
+        *watcher = spawn_with_stack("holdfast-watch", 256 << 10, work).ok();
+        if watcher.is_none() {
+            recall_calls(&mut LanePort::new(lane), procedure);
+        }
     }
 
     /// Ends the executor, and waits for a procedure that is running, since it may use what its program is about to free.
@@ -155,19 +166,25 @@ impl Executing {
     }
 }
 
-fn watch(space: &Space, lane: &Arc<Lane>) {
+/// Fails if a runner cannot be started.
+fn watch(space: &Space, lane: &Arc<Lane>) -> io::Result<()> {
     let executing = &space.0.calls.executing;
     let mut overran = Vec::new();
-    while let Some((call, procedure)) = watch_one_runner(space, lane, overran.clone()) {
+    while let Some((call, procedure)) = watch_one_runner(space, lane, overran.clone())? {
         overran.push(call);
         // A call that has outlived two executors is not handed out again.
         overran.drain(..overran.len().saturating_sub(16));
         lock(&executing.paces)[procedure].note_slow_run(CLAIM_LAPSE, Instant::now());
     }
+    Ok(())
 }
 
 /// Returns the call that overran and its procedure, or nothing once the executor has ended.
-fn watch_one_runner(space: &Space, lane: &Arc<Lane>, overran: Vec<CallId>) -> Option<(CallId, usize)> {
+fn watch_one_runner(
+    space: &Space,
+    lane: &Arc<Lane>,
+    overran: Vec<CallId>,
+) -> io::Result<Option<(CallId, usize)>> {
     let executing = &space.0.calls.executing;
     let watch = Arc::<Watch>::default();
     let (its_space, its_lane, its_watch) = (space.clone(), lane.clone(), watch.clone());
@@ -177,10 +194,7 @@ fn watch_one_runner(space: &Space, lane: &Arc<Lane>, overran: Vec<CallId>) -> Op
         run(&its_space, &its_lane, its_watch, overran);
         its_space.0.calls.executing.runners.fetch_sub(1, Release);
     });
-    let Ok(thread) = thread else {
-        executing.runners.fetch_sub(1, Relaxed);
-        return None;
-    };
+    let thread = thread.inspect_err(|_| _ = executing.runners.fetch_sub(1, Relaxed))?;
     let (mut seen, mut looks) = (None, 0);
     while !thread.is_finished() && !executing.is_closed.load(Relaxed) {
         std::thread::sleep(LOOK_EVERY);
@@ -188,11 +202,11 @@ fn watch_one_runner(space: &Space, lane: &Arc<Lane>, overran: Vec<CallId>) -> Op
         looks = if std::mem::replace(&mut seen, running) == running { looks + 1 } else { 0 };
         if let Some((_, call, procedure)) = running.filter(|_| looks >= LOOKS_BEFORE_OVERRUN) {
             watch.leave_behind();
-            return Some((call, procedure));
+            return Ok(Some((call, procedure)));
         }
     }
     watch.leave_behind();
-    None
+    Ok(None)
 }
 
 fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>) {

@@ -187,7 +187,7 @@ impl Space {
         };
         let mut port = self.0.port();
         let shared = port.shared().clone();
-        let volunteer = || self.0.calls.executing.volunteer(self, &self.0.lane_of(&shared));
+        let volunteer = || self.0.calls.executing.volunteer(self, &self.0.lane_of(&shared), procedure.id);
         let its_input = input.to_vec().into();
         let sent = block_on(send_call(&mut port, &shared, procedure.id, line, its_input, reads, volunteer));
         drop(own_call);

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use holdfast_client::recall_calls;
 use holdfast_known::known_issue;
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
@@ -37,6 +38,42 @@ fn send_in_a_hurry(world: &mut World, peer: Peer) -> Job<Answer> {
         program.timeout = SHORT_TIMEOUT;
         send_bump(program, || {}).await
     })
+}
+
+/// The witness asks for a volunteer through one call at a time, which would be too slow for so many.
+#[test]
+fn the_calls_of_a_process_that_cannot_volunteer_all_come_back() {
+    let (mut world, caller, other) = stage();
+    let jobs = Vec::from_iter((0..100).map(|_| {
+        world.spawn(caller, async |program| {
+            let mut port = program.clone();
+            send_bump(program, || recall_calls(&mut port, BUMP)).await
+        })
+    }));
+    assert!(world.run_until(P6_BOUND, |_| jobs.iter().all(Job::is_done)), "they wait for an executor");
+    jobs.into_iter().for_each(|job| assert_eq!(world.finish(job), Ok(None)));
+    start_executor(&mut world, other);
+    assert_eq!(call(&mut world, caller), Ok(Some(1)));
+    assert_eq!(count(&mut world), 1);
+}
+
+/// Its batch is held up, for longer in each run. A call that came back runs in its caller, so it must have had no effect.
+#[test]
+fn a_recalled_call_either_comes_back_or_takes_effect() {
+    let answers = [0, 50, 100, 200, 400, 800].map(|held_ms| {
+        let (mut world, _, caller, _) = warm_stage();
+        world.intercept(is_batch_anywhere);
+        let job = send(&mut world, caller);
+        await_batch(&mut world);
+        world.perform(caller, async |mut program| recall_calls(&mut program, BUMP));
+        world.run_for(held_ms * MILLI);
+        world.stop_intercepting().iter().for_each(|batch| world.deliver(batch));
+        let answer = world.finish(job).expect("it has not timed out");
+        world.run_for(P3_BOUND);
+        assert_eq!(count(&mut world), answer.unwrap_or(1));
+        answer
+    });
+    assert!(answers.contains(&None) && answers.contains(&Some(2)), "{answers:?}");
 }
 
 fn is_batch_anywhere(envelope: &Envelope) -> bool {
