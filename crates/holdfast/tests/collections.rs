@@ -174,6 +174,23 @@ fn a_waiting_pop_sleeps_until_a_push_or_its_timeout() {
     assert!(tries <= 4, "it spun: {tries} tries");
 }
 
+/// Each queue has eight shards for each worker, as the guide advises. The seconds depend on the machine, so this counts pages.
+#[test]
+fn the_work_of_idle_workers_grows_no_faster_than_their_number() {
+    let (_cluster, space) = start();
+    let [few, many] = [8, 64].map(|workers| {
+        let queue = run(&space, |section| ShardedQueue::<u64>::create(section, 8 * workers));
+        let idle = |section: &mut Section| {
+            assert_eq!(queue.pop_wait(section, Duration::from_millis(1))?, None);
+            Ok(section.footprint().pages)
+        };
+        (0..workers).map(|_| run(&space, idle)).sum::<usize>()
+    });
+    holdfast_known::known_issue("idle-poppers-swamp-homes", "times the workers read", || {
+        assert!(many <= 2 * 8 * few, "eight times the workers read {many} pages, against {few}");
+    });
+}
+
 #[test]
 fn misuse_is_an_error_that_fails_the_try() {
     fn disguised<T: Plain, U: Plain>(handle: T) -> U {
