@@ -131,6 +131,24 @@ fn room_that_a_home_has_freed_goes_to_another_only_once_a_start_would_not_need_i
     await_whole(&mut world);
 }
 
+/// No home frees enough to call for a checkpoint by itself, and memory is not short until the node is given less.
+#[test]
+fn a_node_whose_homes_have_each_freed_a_little_starts_in_the_memory_for_what_is_left() {
+    const HOMES: u32 = 12;
+    let (mut world, peer) = cluster(HOMES, 1000 * PAGES_PER_RUN);
+    (0..HOMES).for_each(|home| touch(&mut world, peer, home.into(), 0..2, 8));
+    touch(&mut world, peer, 0, 2..7, 8);
+    (0..HOMES).for_each(|home| world.ask_for_checkpoint(2, GroupId::Home(home)));
+    world.run_for(6 * SECOND);
+    // This one frees the most, but too small a part of itself to be written again.
+    free(&mut world, peer, 0, 0..3);
+    (1..HOMES).for_each(|home| free(&mut world, peer, home.into(), 0..2));
+    world.run_for(10 * SECOND);
+    world.kill(Peer::Node(2), Death::Killed);
+    assert_starts_within(&mut world, 2, 10 * PAGES_PER_RUN, World::is_whole);
+    world.demand_agreement(5 * SECOND);
+}
+
 /// Every page has times for its lines, and an open reader wants all the old bytes.
 #[test]
 fn old_versions_take_no_follower_past_its_limit() {

@@ -239,10 +239,15 @@ impl Room {
 
     /// A start loads all the checkpoints, each from another time. So room that one group has freed is not safely another's until the
     /// first is written again. That is done once it is cheap beside what was freed, or as soon as the peaks together would not fit.
+    ///
+    /// `least_pages` are not worth a checkpoint. That goes for all the groups together, since a start loads them all.
     fn shrunken(&self, least_pages: u64) -> Option<GroupId> {
-        let whole = self.needs.iter().filter(|(_, need)| !need.bulk.is_damaged && need.freed_pages() > 0);
-        let (&group, need) = whole.max_by_key(|(_, need)| need.freed_pages())?;
-        (self.needs_freed_pages() || need.freed_pages() > need.pages().max(least_pages)).then_some(group)
+        let is_needed = self.needs_freed_pages();
+        let is_due = |need: &Need| need.freed_pages() > if is_needed { 0 } else { need.pages() };
+        let due = self.needs.iter().filter(|(_, need)| !need.bulk.is_damaged && is_due(need));
+        let freed_pages: u64 = due.clone().map(|(_, need)| need.freed_pages()).sum();
+        let (&group, _) = due.max_by_key(|(_, need)| need.freed_pages())?;
+        (is_needed || freed_pages > least_pages).then_some(group)
     }
 
     /// Whether growth waits, or soon will, for the checkpoint of a group that has shrunk.
