@@ -1,14 +1,23 @@
-# little-memory-after-full: a node with 256 MiB exits in chaos's `long-doubt`, after the space was filled and freed (open)
+# little-memory-after-full: a node with 256 MiB and little data exited in chaos's `long-doubt`
 
-**How it shows.** `long-doubt` starts each node again with a limit of 256 MiB on its data segment. A few seconds later one of them exits: "with the data in its directory it needs up to 398 MiB, and the system has refused it more".
-Chaos then stops, and makes no final read. In two runs other sections ran out of time too, while two more nodes were paused. No answer was wrong.
+**How it showed.** `long-doubt` starts each node again with a limit of 256 MiB on its data segment. Each holds about 35 MiB then. One of them exited, at its start or some seconds later:
+"with the data in its directory it needs up to 398 MiB, and the system has refused it more". Chaos then stopped. No answer was wrong.
 
-It showed at `0613cb58` in two plain runs of two, and in one run of `holdfast chaos --seed 1770161 --faults full-memory,crowded-disks,long-doubt`, which takes three minutes. The three nodes named 398, 321 and 208 MiB.
-`--faults long-doubt` alone passed, in one run. So did one run with those three faults among others at `9e93b870`, so a later fix may have brought it.
+It showed at `0613cb58` in two plain runs of two, and in `holdfast chaos --seed 1770161 --faults full-memory,crowded-disks,long-doubt`. The three nodes named 398, 321 and 208 MiB.
 
 **Found by.** A plain run of `holdfast chaos`, once [large frees](bug-many-frees.md) no longer stopped it before that fault.
 
-**Cause.** Not traced. The two faults before it fill about 400 and 500 MiB and free them, so the node's directory may still hold those pages, or its start may leave memory that counts against the limit.
-It is not known whether the node is at fault, or the limit is too small for such a directory.
+**Cause.** There were two, and both are older than the last run that passed.
 
-**Test.** None in `make test` yet. The command above shows it.
+1. *Checkpoints kept what was freed.* A home that has halved was checkpointed only if it had freed an eighth of the budget, 32 MiB, by itself. `crowded-disks` filled and freed 286 MiB in our run, which is less than that for each home.
+   So a node kept six checkpoints of 23 to 35 MB, and its start loaded them all. It named 415 MiB. A run that filled 383 MiB was past the threshold, and passed.
+   The node would have started within its *old* limit. But nothing that the operator could do let it start within a lower one, and the waste grew with the number of homes.
+2. *The allocator's slack.* mimalloc gives each thread 4 MiB for every size class between 84 and 512 KiB. Batches, entries and chunks come in all those sizes, on several threads. A limit on the data segment counts all of it, and huge pages make much of it resident.
+   With 1 MiB of data and sections of random sizes, nodes came to 178 MiB, 90 of them resident. Under a limit of 166 MiB two of three exited, and said that they needed 163.
+   We take this for the node that named 208 MiB. Our runs of `long-doubt` were on a busy machine, and came only to 190.
+
+**Fix.** The threshold is for all the homes that have halved, together. And mimalloc is built without those pages, in `.cargo/config.toml`. The same sections then take 147 MiB, 31 of them resident, and 128 of them the allocator's first reservation.
+
+**Test.** `starts::a_node_whose_homes_have_each_freed_a_little_starts_in_the_memory_for_what_is_left`, in the simulator's `bounds`, and `the_allocator_reserves_little_beside_large_blocks_of_many_sizes`, in `commands/memory.rs`. Each fails without its fix.
+
+**Cost.** More checkpoints after frees that are spread over many homes, each smaller than what its home has freed. A build that does not read `.cargo/config.toml`, as by `cargo install --git`, has the slack again.

@@ -1,5 +1,6 @@
 //! Nodes that the system refuses memory.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::fs::{self, File};
 use std::process::Command;
 use std::sync::atomic::AtomicBool;
@@ -8,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use holdfast::{Addr, SPACE_BASE};
 use holdfast_admin::local::tie_to_starter;
 use holdfast_testbed::Cluster;
+use mimalloc::MiMalloc;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::{Background, attach, eventually};
@@ -111,4 +113,18 @@ fn a_running_node_that_is_refused_memory_says_how_much_it_needs() {
     let needed_mib = await_need(&cluster, &mut node, "needs up to ");
     HAS_ENDED.store(true, Relaxed);
     assert_serves_within(&cluster, needed_mib);
+}
+
+/// Each of a node's threads has such blocks, and no count sees what lies between them. Nothing else here uses the command's allocator.
+#[test]
+fn the_allocator_reserves_little_beside_large_blocks_of_many_sizes() {
+    let layouts = (96..=512).step_by(32).map(|kib| Layout::array::<u8>(kib << 10).unwrap());
+    // SAFETY: no layout is empty.
+    let places = Vec::from_iter(layouts.clone().map(|layout| unsafe { MiMalloc.alloc(layout) }.addr()));
+    let spanned_bytes = places.iter().max().unwrap() - places.iter().min().unwrap();
+    let bytes: usize = layouts.map(|layout| layout.size()).sum();
+    assert!(
+        spanned_bytes < 2 * bytes,
+        "{bytes} bytes are spread over {spanned_bytes}: was .cargo/config.toml read?"
+    );
 }
