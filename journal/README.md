@@ -104,27 +104,28 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
-[16-MiB-refused](bug-16-MiB-refused.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md),
-[caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
-[cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
-[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
-[executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md),
-[homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md),
-[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
-[late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
-[little-memory-after-full](bug-little-memory-after-full.md), [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
-[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
-[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
-[narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
-[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
-[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md),
+[calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md),
+[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),
+[ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
+[every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
+[few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
+[id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
+[late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md),
+[limping-seeds](bug-limping-seeds.md), [little-memory-after-full](bug-little-memory-after-full.md), [load-causes-failover](bug-load-causes-failover.md),
+[local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
+[lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
+[map-keeps-its-tables](bug-map-keeps-its-tables.md), [narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md),
+[one-key-no-roles](bug-one-key-no-roles.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md),
+[outgoing-loss](bug-outgoing-loss.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
 [rejected-majority](bug-rejected-majority.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md),
 [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
-[slow-link-never-commits](bug-slow-link-never-commits.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
-[twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md),
-[unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
+[slow-link-never-commits](bug-slow-link-never-commits.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
+[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
+[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
+[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
 [very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
 
 **The others:**
@@ -136,8 +137,8 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md),
 [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md),
 [call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md), [cancel-loses-to-restart](bug-cancel-loses-to-restart.md),
-[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [chaos-restart-race](bug-chaos-restart-race.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md), [cluster-file-race](bug-cluster-file-race.md),
-[commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
+[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [chaos-restart-race](bug-chaos-restart-race.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md),
+[cluster-file-race](bug-cluster-file-race.md), [commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
 [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md),
 [crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
 [cut-off-without-view](bug-cut-off-without-view.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
@@ -170,13 +171,14 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
 [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
 [narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
-[old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [order-about-no-page](bug-order-about-no-page.md),
-[order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md),
-[outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md),
-[own-allocator-rewound](bug-own-allocator-rewound.md), [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md),
-[plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md),
-[prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md),
-[ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
+[old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
+[order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
+[outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md),
+[overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
+[padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [plain-call-extern-const](bug-plain-call-extern-const.md),
+[plain-union](bug-plain-union.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
+[program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),
+[ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
 [reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md),
 [recovery-waits-for-all](bug-recovery-waits-for-all.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md),
 [removed-node-old-disk](bug-removed-node-old-disk.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),

@@ -9,7 +9,8 @@ A program that replays the tries which did not commit would repeat it, over what
 
 **Fix.** A try that is not read-only, and whose id was taken before its commit, commits through its witness even without writes.
 
-**What is left.** An id that is first taken after such a try has committed names nothing that the cluster has seen, and its outcome is `HF_CONFLICT`. Its owner has had `HF_OK` by then. The guarantees now say to take the id first.
+An id that is first taken after such a try has committed names nothing that the cluster has seen. The first fix left that case, as a tester pointed out. Such an id now has a fixed salt, by which any program's library knows that it committed.
+An older library still asks the witness, and gets `HF_CONFLICT`.
 
 **Test.** `rules::a_try_that_changes_nothing_has_the_outcome_that_its_commit_had`, on real nodes.
 

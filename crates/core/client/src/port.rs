@@ -501,6 +501,9 @@ pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
 
 /// Asks a try's witness for its outcome, which settles the try if it is open.
 pub async fn outcome_of(port: &mut impl Port, name: TryName) -> Result<Outcome, Failure> {
+    if name.salt == Some(Salt::OF_NO_WRITES) {
+        return Ok(Outcome::Committed);
+    }
     outcome_by(port, name.id, Whose::Named(name.salt), deadline(port)).await
 }
 

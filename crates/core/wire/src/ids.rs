@@ -73,6 +73,11 @@ pub struct TryId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Salt(pub [u8; 8]);
 
+impl Salt {
+    /// In the name of a try that had committed without writes when it was named. No witness has heard of it.
+    pub const OF_NO_WRITES: Salt = Salt(*b"no write");
+}
+
 /// A try as programs know it: the name to ask its outcome by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TryName {

@@ -193,7 +193,7 @@ impl Space {
     }
 
     /// Whether the try with this id committed; if not, it never will. Any compute node may ask, about a try that
-    /// wrote, or that could have and whose id was taken before its commit. Asking settles a try that is still open, so it may make it fail.
+    /// wrote, even if it changed no byte. Asking settles a try that is still open, so it may make it fail.
     pub fn outcome(&self, id: SectionId) -> Result<bool> {
         block_on(self.outcome_async(id))
     }

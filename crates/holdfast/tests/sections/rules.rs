@@ -96,6 +96,10 @@ fn a_try_that_changes_nothing_has_the_outcome_that_its_commit_had() {
         assert_eq!(section.commit().is_ok(), !asked_early);
         assert_eq!((space.outcome(id), other.outcome(id)), (Ok(!asked_early), Ok(!asked_early)));
     }
+    let mut section = space.begin().unwrap();
+    section.update(holdfast::Ptr::<u64>::at(at(STRIPE)), |word| *word = 0).unwrap();
+    section.commit().unwrap();
+    assert_eq!(other.outcome(section.id()), Ok(true), "with an id that was taken after the commit");
 }
 
 #[test]

@@ -358,6 +358,9 @@ impl<P: Port> Try<P> {
         }
         let touched = self.touched_home().or(self.last_home.filter(|&home| self.shared.is_reachable(home)));
         let id = self.draw_id(touched.unwrap_or_else(|| self.shared.any_reachable(self.this.caller.number)));
+        if self.this.state == State::Committed {
+            self.this.salt = Some(Salt::OF_NO_WRITES);
+        }
         self.this.known = true;
         self.port.tell(Note(News::Named(self.this.caller, id)));
         id

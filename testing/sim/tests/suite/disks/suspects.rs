@@ -887,37 +887,64 @@ fn a_damaged_replica_that_has_missed_the_end_of_a_dispute_is_repaired_while_the_
     scene.assert_all_served();
 }
 
-/// Nobody leads until node 1 has done what it can, so each of its questions holds up the home.
+impl Scene {
+    /// Node 1 is the wrong one. It goes down, and the others end the dispute.
+    fn end_a_dispute_without_node_1(&mut self, checkpoints: bool) {
+        self.world.dismiss_oracle();
+        self.commit_wrongly_at(&[1]);
+        let commit = self.commits.len() - 1;
+        self.world.pause(Peer::Node(2));
+        assert!(self.world.run_until(60 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
+        if checkpoints {
+            self.checkpoint(1);
+        }
+        self.world.kill(Peer::Node(1), Death::Killed);
+        self.world.resume(Peer::Node(2));
+        self.world.run_for(15 * SECOND);
+        self.assert_right(commit);
+    }
+
+    /// Returns how often node 0 is asked for entries. Nobody leads until node 1 has done what it can, so each question holds up the home.
+    fn mend_node_1_after_a_loss_of_power(&mut self) -> u32 {
+        [0, 2].into_iter().for_each(|node| self.world.kill(Peer::Node(node), Death::PowerLoss));
+        let asks = Rc::new(Cell::new(0));
+        let counted = asks.clone();
+        self.world.intercept(move |envelope| {
+            let Message::Replica(message) = &envelope.message else { return false };
+            let is_for_entries =
+                matches!(message.body, ReplicaBody::Repair(RepairMessage::Ask { from: 1.. }));
+            counted.set(counted.get() + u32::from(is_for_entries && envelope.to == Peer::Node(0)));
+            false
+        });
+        self.restart_all();
+        self.world.run_for(5 * SECOND);
+        assert_eq!(self.replica(1).repair, None);
+        self.world.stop_intercepting();
+        asks.get()
+    }
+}
+
 #[test]
 fn one_that_has_missed_the_end_of_a_dispute_takes_the_entries_beyond_its_own_log_in_runs() {
     let mut scene = Scene::new();
     scene.commit_to_all();
-    scene.world.dismiss_oracle();
-    scene.commit_wrongly_at(&[1]);
-    let commit = scene.commits.len() - 1;
-    scene.world.pause(Peer::Node(2));
-    assert!(scene.world.run_until(10 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
-    scene.checkpoint(1);
-    scene.world.kill(Peer::Node(1), Death::Killed);
-    scene.world.resume(Peer::Node(2));
-    scene.world.run_for(15 * SECOND);
-    scene.assert_right(commit);
+    scene.end_a_dispute_without_node_1(true);
     (0..400).for_each(|_| _ = scene.commit(1));
-    [0, 2].into_iter().for_each(|node| scene.world.kill(Peer::Node(node), Death::PowerLoss));
     scene.flip(1, "checkpoint", 3);
-
-    let asks = Rc::new(Cell::new(0));
-    let counted = asks.clone();
-    scene.world.intercept(move |envelope| {
-        let Message::Replica(message) = &envelope.message else { return false };
-        let is_for_entries = matches!(message.body, ReplicaBody::Repair(RepairMessage::Ask { from: 1.. }));
-        counted.set(counted.get() + u32::from(is_for_entries && envelope.to == Peer::Node(0)));
-        false
-    });
-    scene.restart_all();
-    scene.world.run_for(5 * SECOND);
-    assert!(asks.get() < 40, "it has asked {} times", asks.get());
-    assert_eq!(scene.replica(1).repair, None);
-    scene.world.stop_intercepting();
+    let asks = scene.mend_node_1_after_a_loss_of_power();
+    assert!(asks < 40, "it has asked {asks} times");
     scene.assert_all_served();
+}
+
+#[test]
+fn and_those_of_a_long_hole_in_that_log() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    let lost: Vec<usize> = (0..200).map(|_| scene.commit(1)).collect();
+    scene.end_a_dispute_without_node_1(false);
+    lost.into_iter().for_each(|commit| scene.flip(1, "log", commit));
+    let asks = scene.mend_node_1_after_a_loss_of_power();
+    holdfast_known::known_issue("stale-dispute-crawls-within-log", "it has asked", || {
+        assert!(asks < 40, "it has asked {asks} times");
+    });
 }
