@@ -9,6 +9,7 @@
 //!
 //! Any replica may be the only one that is right. So a home in dispute keeps its members, and none that has a state takes a copy.
 //! A demotion may be under way by then, so learners are compared too. They make no majority, but they are a side, as voters are.
+//! And a home removes a learner only after [a pass of its own](super::leavers), whose samples follow each other without a pause.
 //!
 //! The others may end a dispute without the replica that is wrong. So each voter *doubts* its own copy of those pages until a majority
 //! has had the same digest of them. If it is elected before that, it opens the dispute again.
@@ -33,6 +34,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::core::Core;
+use super::leavers::Leavers;
 use crate::consensus::Kind;
 use crate::host::{DiskQueue, Host};
 use crate::machine::StateMachine;
@@ -52,7 +54,10 @@ pub(super) struct Comparison {
     agreed_below: Place,
     /// In a leader: the sample under way, and the digests so far.
     round: Option<(Sample, BTreeMap<NodeId, Answer>)>,
+    /// Who was asked for it.
+    asked: Vec<NodeId>,
     next_at: Option<Now>,
+    leavers: Leavers,
     /// For the next of Raft's messages to each peer.
     outbox: BTreeMap<NodeId, CompareMessage>,
     passes: u64,
@@ -168,6 +173,30 @@ impl Comparison {
         digests.next().is_some_and(|first| digests.any(|other| other != first))
     }
 
+    /// Whether this learner is to leave, and must be compared first.
+    pub fn holds_back<S>(&self, learner: NodeId, cx: &Host<S>) -> bool {
+        self.leavers.awaited(cx).any(|(node, _)| node == learner)
+    }
+
+    /// Whether this node's replica is a side of a dispute, or may turn out to be when the sample under way is judged.
+    pub fn may_be_a_side(&self, node: NodeId) -> bool {
+        let is_owed = self.asked.contains(&node) && !self.has_digest_of(node);
+        self.dispute.is_some() || self.has_differing_digests() || is_owed
+    }
+
+    fn has_digest_of(&self, node: NodeId) -> bool {
+        self.round.as_ref().is_some_and(|(_, digests)| digests.contains_key(&node))
+    }
+
+    /// Whether a leaver waits for the next sample, and all who can be expected to answer this one have agreed.
+    fn may_hurry<S>(&self, cx: &Host<S>) -> bool {
+        let is_owed = |&node: &NodeId| self.leavers.yields_digests(node, cx) && !self.has_digest_of(node);
+        self.leavers.awaited(cx).next().is_some()
+            && self.dispute.is_none()
+            && !self.has_differing_digests()
+            && !self.asked.iter().any(is_owed)
+    }
+
     pub fn tally(&self) -> Comparisons {
         Comparisons { passes: self.passes, is_disputed: self.dispute.is_some() }
     }
@@ -197,11 +226,14 @@ impl Comparison {
         let is_alone = core.members().all().count() < 2;
         if !leads || is_alone {
             self.round = None;
+            self.asked.clear();
             self.next_at = None;
+            self.leavers = Leavers::default();
             self.dispute = self.dispute.filter(|_| !is_alone);
             return Verdict::Stands;
         }
-        if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) {
+        self.leavers.follow_members(core, cx);
+        if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) && !self.may_hurry(cx) {
             return Verdict::Stands;
         }
         self.next_at = Some(cx.clock.now + CHORE_INTERVAL);
@@ -211,7 +243,16 @@ impl Comparison {
         if let Some((sample, digests)) = self.round.take() {
             let digest_of = |voter: &NodeId| digests.get(voter).map(|answer| answer.digest);
             let own = digest_of(&cx.me());
-            let is_unanimous = own.is_some() && core.members().voters.iter().all(|it| digest_of(it) == own);
+            // A copy must not cease to be borrowed behind a leaver's back, or it would help to outvote it.
+            let leavers = Vec::from_iter(self.leavers.awaited(cx).map(|(node, _)| node));
+            let is_unanimous =
+                own.is_some() && core.members().voters.iter().chain(&leavers).all(|it| digest_of(it) == own);
+            for (&node, answer) in digests.iter().filter(|_| own.is_some()) {
+                self.leavers.note_digest(node, cx.clock.now);
+                if own == Some(answer.digest) && sample.at >= core.members().changed_at {
+                    self.leavers.note_agreement(node, sample.from, answer.digest.next);
+                }
+            }
             let votes = core.members().voters.iter().filter(|it| digest_of(it) == own).count();
             let outvoted = self.judge(core, sample, digests, cx);
             agreed = (is_unanimous && self.dispute.is_none()).then_some(sample);
@@ -221,13 +262,16 @@ impl Comparison {
             if outvoted.contains(&cx.me()) {
                 return Verdict::Outvoted;
             }
+            outvoted.iter().for_each(|&node| self.leavers.note_outvoted(node));
             to_tell.extend(outvoted.into_iter().map(|node| (node, CompareMessage::Outvoted(sample))));
         }
         self.was_damaged &= self.dispute.is_some();
-        let from = self.dispute.map_or(self.from, |dispute| dispute.from);
+        let next = self.leavers.awaited(cx).map(|(_, page)| page).min().unwrap_or(self.from);
+        let from = self.dispute.map_or(next, |dispute| dispute.from);
         let sample =
             Sample { at: core.last(), from, disputed_until: self.dispute.map(|dispute| dispute.until) };
         self.round = Some((sample, BTreeMap::new()));
+        self.asked = core.members().all().collect();
         for member in core.members().all() {
             // A learner's digest may not have been among those that agreed.
             let agreed = agreed.filter(|_| core.members().voters.contains(&member));

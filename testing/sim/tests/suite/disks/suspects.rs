@@ -636,7 +636,7 @@ fn the_right_replica_is_not_removed_while_its_digest_waits_to_be_judged() {
     scene.assert_node_0_keeps_its_side(commit);
 }
 
-/// The right copy is deleted, but the others' agreement on the wrong one proves nothing.
+/// The others' agreement on the wrong copy proves nothing.
 #[test]
 fn a_dispute_does_not_end_because_the_right_replica_is_removed() {
     for is_judged_first in [true, false] {
@@ -826,6 +826,128 @@ fn the_right_side_of_a_dispute_outlasts_a_removal_that_is_logged_already() {
     scene.world.stop_intercepting();
     scene.world.run_for(120 * SECOND);
     scene.assert_unavailable(commit);
+    scene.salvage_from(0);
+    scene.assert_right(commit);
+}
+
+/// Node 0's digest is on its way while its removal is committed.
+#[test]
+fn so_it_does_if_the_removal_is_committed_already() {
+    let (mut scene, commit) = Scene::with_a_pair_that_differs_unnoticed();
+    scene.demote_node_0_uncompared();
+    assert!(scene.world.run_until(7 * SECOND, |world| replica_of(world, 1).members.learners.is_empty()));
+    // The root would have heard by then, and the sample is not judged yet.
+    scene.world.run_for(150 * MILLI);
+    let held = scene.world.stop_intercepting();
+    held.iter().for_each(|it| scene.world.deliver(it));
+    scene.assert_node_0_keeps_its_side(commit);
+}
+
+/// The next leader knows of the dispute only from the disks.
+#[test]
+fn so_it_does_if_all_restart_then() {
+    let (mut scene, commit) = Scene::with_the_right_replica_leaving(true);
+    scene.world.stop_intercepting();
+    scene.world.run_for(5 * SECOND);
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    scene.world.run_for(30 * SECOND);
+    scene.assert_unavailable(commit);
+    scene.salvage_from(0);
+    scene.assert_right(commit);
+}
+
+impl Scene {
+    /// Node 0 of a pair is to leave. Node 1 leads, and is copied to node 2. Returns at node 0's demotion, with no digest let through yet.
+    fn demote_node_0_uncompared(&mut self) {
+        let view = self.world.view().unwrap().clone();
+        self.world.intercept(|it| is_digest(it) || it.to == Peer::Node(2) && raft_of(it, HOME).is_some());
+        self.world.order_resize(&view, 0, &[0]);
+        assert!(self.world.run_until(20 * SECOND, |world| world.leader(HOME) == Some(1)));
+        self.world.intercept(is_digest);
+        assert!(self.world.run_until(30 * SECOND, |world| replica_of(world, 1).members.voters == [1, 2]));
+    }
+
+    /// Node 1 is wrong in the last commit.
+    fn with_a_pair_that_differs_unnoticed() -> (Scene, usize) {
+        let mut scene = Scene::with(Setup::new(3, 1, 2));
+        scene.commit_to_all();
+        scene.world.dismiss_oracle();
+        scene.commit_wrongly_at(&[1]);
+        let commit = scene.commits.len() - 1;
+        (scene, commit)
+    }
+
+    /// Until the view shows that node 0 has left.
+    fn run_until_node_0_has_left(&mut self, limit: u64) -> bool {
+        self.world.run_until(limit, |world| world.node(1).unwrap().view().homes[0].hosts().all(|it| it != 0))
+    }
+}
+
+#[test]
+fn the_right_replica_is_not_removed_before_it_has_been_compared() {
+    for delay in [0, 2 * SECOND] {
+        let (mut scene, commit) = Scene::with_a_pair_that_differs_unnoticed();
+        scene.demote_node_0_uncompared();
+        scene.world.run_for(delay);
+        scene.assert_node_0_keeps_its_side(commit);
+    }
+}
+
+/// The wrong replica and its copy agree on every page meanwhile.
+#[test]
+fn a_leaver_that_misses_some_samples_is_not_outvoted_by_a_copy() {
+    let (mut scene, commit) = Scene::with_a_pair_that_differs_unnoticed();
+    scene.demote_node_0_uncompared();
+    scene.world.intercept(|it| it.from == Peer::Node(0) && is_digest(it));
+    scene.world.run_for(2500 * MILLI);
+    scene.assert_node_0_keeps_its_side(commit);
+}
+
+/// The walk has passed the page that differs, and would not be back for half a minute.
+#[test]
+fn a_leaver_is_compared_on_the_pages_that_the_walk_has_passed() {
+    let mut scene = Scene::with_many_pages(Setup::new(3, 1, 2));
+    let is_past =
+        |it: &Envelope| matches!(compare_of(it), Some(CompareMessage::Ask { sample, .. }) if sample.from > 0);
+    scene.world.run_until_sent(40 * SECOND, is_past).unwrap();
+    scene.commit_wrongly_at(&[1]);
+    let commit = scene.commits.len() - 1;
+    scene.demote_node_0_uncompared();
+    scene.assert_node_0_keeps_its_side(commit);
+}
+
+/// An ordinary pass would take half a minute.
+#[test]
+fn a_leaver_that_agrees_is_removed_after_a_whole_pass_without_pauses() {
+    let mut scene = Scene::with_many_pages(Setup::new(3, 1, 2));
+    scene.demote_node_0_uncompared();
+    scene.world.stop_intercepting();
+    let before = scene.replica(1).comparisons.passes;
+    assert!(scene.run_until_node_0_has_left(6 * SECOND));
+    assert!(scene.replica(1).comparisons.passes > before);
+}
+
+/// It answers everything else, as one whose disk hangs does.
+#[test]
+fn a_leaver_that_yields_no_digest_does_not_hold_up_its_move() {
+    let mut scene = Scene::with(Setup::new(3, 1, 2));
+    scene.commit_to_all();
+    scene.demote_node_0_uncompared();
+    scene.world.intercept(|it| it.from == Peer::Node(0) && is_digest(it));
+    assert!(scene.run_until_node_0_has_left(7 * SECOND));
+}
+
+/// For all that the others can tell, node 0 is dead.
+#[test]
+fn the_right_replica_outlasts_a_move_during_which_it_is_cut_off() {
+    let (mut scene, commit) = Scene::with_a_pair_that_differs_unnoticed();
+    scene.demote_node_0_uncompared();
+    let links = scene.world.isolate(&[Peer::Node(0)]);
+    scene.world.stop_intercepting();
+    scene.world.run_for(20 * SECOND);
+    scene.world.mend(&links);
+    scene.world.run_for(20 * SECOND);
     scene.salvage_from(0);
     let read = scene.read_the_wrong_commit(commit);
     holdfast_known::known_issue("removal-costs-right-side", "the right copy is gone", || {
