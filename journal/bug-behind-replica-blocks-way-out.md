@@ -14,7 +14,7 @@ The home then lacked a majority, and once the third was emptied too it was `LOST
 **Left to try.** A fix is left to try, and none has been built. The replica that is behind could be admitted without a copy, or take the log from the leader while keeping its own state aside for a salvage.
 Either changes how a replica is admitted. Taking the copy as before would bring back the loss of the only right replica.
 
-**Test.** `disks::suspects::a_replica_that_refuses_a_copy_in_a_dispute_says_so_and_emptying_it_first_is_a_way_out` in the simulator, and `a_disputed_home_comes_with_the_ways_out` for `status`.
+**Test.** `disks::suspects::a_replica_that_refuses_a_copy_in_a_dispute_says_so_and_emptying_it_first_is_a_way_out` in the simulator, and `a_disputed_home_comes_with_the_ways_out` for `status`. The first fails if the refusal is not counted.
 `disks::suspects::emptying_the_wrong_replica_before_one_that_is_behind_is_a_way_out_too` is expected to fail. It also checks that a salvage gives the right bytes.
 
 **Cost.** One more kind of setback in a node's status, in wire version 38.

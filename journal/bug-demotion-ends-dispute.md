@@ -11,8 +11,8 @@
 - A home's leader changes no members while it holds digests that differ, even before it has judged them.
 - A removal that was logged before the digest came cannot be called back. The leader then keeps the dispute as one with [damage](bug-damage-forgets-dispute.md), so the agreement of a replica and its copies does not end it.
 
-**What is left.** In that last case the right copy [is deleted](bug-removal-costs-right-side.md), and the home blocks until a restore. A replica that leaves before any digest of its differing pages has been judged is never missed:
-those pages count as [not yet compared](bug-differing-leader-answers.md).
+**What is left.** In that last case the right copy was deleted, and a replica that left before its differing pages had been compared was never missed. Both are [fixed apart](bug-removal-costs-right-side.md),
+but for a leaver that yields no digest.
 
 **Test.** In `disks::suspects`: `a_dispute_does_not_end_because_the_right_replica_is_demoted`, `the_right_replica_is_not_removed_while_its_digest_waits_to_be_judged` and `a_dispute_does_not_end_because_the_right_replica_is_removed`.
 
