@@ -7,7 +7,7 @@
 **Cause.** A node looked for its [marker](bug-all-empty.md) in one folder only: the one that its line named.
 
 **Fix.** It keeps one beside the link and one beside the link's target, where it can write there. With `--marker-dir` it still heeds a marker that it finds beside the file.
-A copy of the file in another folder, or a `--marker-dir` that is changed or dropped, is still [a machine without its marker](bug-refound-from-first-file.md).
+A copy of the file in another folder, or a `--marker-dir` that is changed or dropped, takes [a second marker](bug-refound-from-first-file.md).
 
 **Test.** In `crates/cli/tests/commands/founding.rs`: `a_file_and_a_link_to_it_found_one_cluster` and `a_marker_beside_the_file_still_counts_once_another_folder_is_named`.
 

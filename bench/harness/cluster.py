@@ -6,6 +6,9 @@ import sys
 
 from .processes import wait_for
 
+# It would outlast the run, in the user's home.
+NO_SECOND_MARKER = ["env", "XDG_STATE_HOME=/dev/null"]
+
 
 class Cluster:
     def __init__(self, workshop, binary, network, homes, replicas, init_flags=(), node_flags=()):
@@ -17,7 +20,7 @@ class Cluster:
         if init.returncode:
             sys.exit(init.stderr)
         self.nodes = [
-            workshop.start(f"node{node}", [*network.prefix(node), binary, "node", "--cluster", self.file,
+            workshop.start(f"node{node}", [*network.prefix(node), *NO_SECOND_MARKER, binary, "node", "--cluster", self.file,
                                            "--id", node, "--dir", workshop.directory / f"node{node}", *node_flags])
             for node in range(len(network.addresses))]
         self.await_health()

@@ -155,6 +155,8 @@ impl LocalNodes {
         }
         command.arg("node").arg("--cluster").arg(cluster_file_in(&self.folder));
         command.args(["--id", &node.to_string()]).arg("--dir").arg(self.dir(node)).args(&self.extra_args);
+        // All of this cluster is in its folder, so no marker is to outlast that in the user's home.
+        command.env("XDG_STATE_HOME", "/dev/null");
         command.stdout(log.try_clone()?).stderr(log);
         let (reply, started) = channel();
         self.starter.send((command, reply)).expect("the starter lives as long as we do");

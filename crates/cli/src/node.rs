@@ -23,8 +23,9 @@ const RESTART_AFTER: Duration = Duration::from_secs(1);
 /// The same line starts it the first time and after a crash, whether its directory is intact, out of date,
 /// damaged or empty. It catches up from its peers before it votes or answers.
 ///
-/// A cluster file founds one cluster, once. From then on the node keeps a marker beside the file, and if every
-/// directory is empty, as when no volume has mounted, the nodes wait for their data. A new cluster takes `holdfast init`.
+/// A cluster file founds one cluster, once. From then on the node keeps a marker beside the file, and a second in
+/// $XDG_STATE_HOME/holdfast (~/.local/state/holdfast). If every directory is empty, as when no volume has mounted, the
+/// nodes wait for their data. A new cluster takes `holdfast init`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   holdfast node --cluster cluster.toml --id 0 --dir /var/lib/holdfast/node0

@@ -2,10 +2,14 @@
 //!
 //! Nodes whose volumes did not mount look just like new ones, and would found a second, empty cluster. So once the cluster is
 //! founded, each keeps a copy of its note outside its directory. The copy also tells an old directory of later nodes and members.
+//!
+//! A start line may change, and lose sight of the marker. So there is a [`Fallback`] in a place that no line names.
 
+use std::fs::File;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io, thread};
+use std::{env, fs, io, thread};
 
 use holdfast_wire::Now;
 use holdfast_wire::note::Note;
@@ -14,12 +18,22 @@ use parking_lot::Mutex;
 use crate::note::{RETRY_AFTER, read, write};
 
 /// All of a node's markers. An operator may name one cluster file in several ways, and it must found one cluster under them all.
-pub struct Markers(Vec<Marker>);
+pub struct Markers {
+    kept: Vec<Marker>,
+    /// Until the cluster is known to be founded.
+    fallback: Option<Fallback>,
+}
 
 impl Markers {
     /// Adds what they know to the directory's note. A marker is kept in the `chosen` folder, or else beside the cluster file and
     /// beside the file that it is a link to. One that is found in any of these places counts, and is kept up.
-    pub fn recall(cluster_file: &Path, chosen: Option<PathBuf>, name: &str, note: &mut Note) -> Markers {
+    pub fn recall(
+        cluster_file: &Path,
+        chosen: Option<PathBuf>,
+        dir: &Path,
+        name: &str,
+        note: &mut Note,
+    ) -> Markers {
         let target = cluster_file.is_symlink().then(|| fs::canonicalize(cluster_file).ok()).flatten();
         let beside =
             [cluster_file].into_iter().chain(target.as_deref()).map(|file| file.with_file_name(name));
@@ -28,21 +42,76 @@ impl Markers {
         let others = markers.split_off(1);
         let is_wanted = |it: &Marker| it.exists() || chosen.is_none() && it.check_writable().is_ok();
         markers.extend(others.into_iter().filter(is_wanted));
-        Markers(markers)
+        Markers { kept: markers, fallback: Fallback::locate(dir, name) }
     }
 
     pub fn exist(&self) -> bool {
-        self.0.iter().any(Marker::exists)
+        self.kept.iter().any(Marker::exists) || self.fallback.as_ref().is_some_and(Fallback::forbids_founding)
     }
 
     /// Whether a founding could be recorded in one of them.
     pub fn check_writable(&self) -> io::Result<()> {
-        self.0.iter().map(Marker::check_writable).reduce(Result::or).expect("the first is always kept")
+        self.kept.iter().map(Marker::check_writable).reduce(Result::or).expect("the first is always kept")
     }
 
     pub fn follow(&mut self, note: &Note, now: Now) {
-        self.0.iter_mut().for_each(|marker| marker.follow(note, now));
+        self.kept.iter_mut().for_each(|marker| marker.follow(note, now));
+        if let Some(fallback) = self.fallback.take_if(|_| note.history.is_founded()) {
+            fallback.write_soon();
+        }
     }
+}
+
+/// An empty file in the user's state folder, which says only that the cluster was founded. A node that cannot have one does without.
+struct Fallback {
+    path: PathBuf,
+    /// Data among the temporary files is not meant to last, and its marker would.
+    is_wanted: bool,
+}
+
+impl Fallback {
+    fn locate(dir: &Path, name: &str) -> Option<Fallback> {
+        let user = rustix::process::geteuid().as_raw();
+        // Under `sudo` the home may be another's, who could not use the folders that root made there.
+        let home = || env::home_dir().filter(|home| fs::metadata(home).is_ok_and(|it| it.uid() == user));
+        let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+        let state = named.or_else(|| Some(home()?.join(".local/state")))?;
+        (state != Path::new("/dev/null"))
+            .then(|| Fallback { path: state.join("holdfast").join(name), is_wanted: !is_temporary(dir) })
+    }
+
+    fn forbids_founding(&self) -> bool {
+        let exists = self.path.exists();
+        if exists {
+            tracing::warn!(marker = %self.path.display(), "the directory is empty, but this cluster was founded before");
+        }
+        exists
+    }
+
+    /// On a thread of its own, since a home may be on a file server that is slow. If it fails, the next start tries again.
+    fn write_soon(self) {
+        if self.is_wanted {
+            let _ = thread::Builder::new().name("marker".into()).spawn(move || {
+                if let Err(error) = self.write() {
+                    tracing::info!(%error, marker = %self.path.display(), "going without a second marker");
+                }
+            });
+        }
+    }
+
+    fn write(&self) -> io::Result<()> {
+        let folder = self.path.parent().expect("it was joined to one");
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        File::create(&self.path)?.sync_all()?;
+        File::open(folder)?.sync_all()
+    }
+}
+
+/// The directory need not exist yet.
+fn is_temporary(dir: &Path) -> bool {
+    let real =
+        std::path::absolute(dir).ok().and_then(|dir| dir.ancestors().find_map(|it| it.canonicalize().ok()));
+    real.zip(env::temp_dir().canonicalize().ok()).is_some_and(|(dir, temporary)| dir.starts_with(temporary))
 }
 
 struct Marker {

@@ -76,7 +76,7 @@ impl Server {
         let (mut note_file, mut note) = NoteFile::recall(&dir);
         // The marker is the real cluster's, and a salvage founds nothing.
         let markers = (!cluster.salvage)
-            .then(|| Markers::recall(&cluster_file, marker_dir, &cluster.marker_name(id), &mut note));
+            .then(|| Markers::recall(&cluster_file, marker_dir, &dir, &cluster.marker_name(id), &mut note));
         // They are only where to look: the view has the last word.
         cluster.added.extend(note.added.iter().skip(cluster.added.len()).cloned());
         let nodes = cluster.nodes();

@@ -9,6 +9,7 @@ build=${CARGO_TARGET_DIR:-$root/target}/release
 port=7400
 mkdir "$1"
 cd "$1"
+export XDG_STATE_HOME=$PWD # no marker is left in the home
 trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT
 c++ -std=c++17 -O2 -Wall -Wextra -pthread -I"$root/include" "$here/recorder.cpp" -L"$build" -lholdfast -Wl,-rpath,"$build" -o recorder
 

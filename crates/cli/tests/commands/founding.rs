@@ -61,6 +61,69 @@ fn a_marker_beside_the_file_still_counts_once_another_folder_is_named() {
     assert_the_second_line_founds_nothing("cluster.toml", "cluster.toml --marker-dir other");
 }
 
+/// A node of a user whose home is `home`, and whose temporary files are in `scratch`.
+fn start_as_a_user(folder: &Path, line: &str) -> Background {
+    ["other", "third", "scratch"].iter().for_each(|it| fs::create_dir_all(folder.join(it)).unwrap());
+    let mut node = command(folder, &format!("node --id 0 {line}"));
+    node.env_remove("XDG_STATE_HOME").env("HOME", folder.join("home")).env("TMPDIR", folder.join("scratch"));
+    Background(node.stderr(Stdio::null()).spawn().unwrap())
+}
+
+#[test]
+fn a_line_that_has_lost_sight_of_the_marker_founds_nothing() {
+    for (first, second) in [
+        ("cluster.toml", "other/copy.toml"),
+        ("cluster.toml --marker-dir other", "cluster.toml --marker-dir third"),
+        ("cluster.toml --marker-dir other", "cluster.toml"),
+    ] {
+        let mut cluster = Cluster::create(1, 1, |_| {});
+        let folder = &cluster.folder().to_owned();
+        fs::create_dir(folder.join("home")).unwrap();
+        let start = |dir: &str, line: &str| start_as_a_user(folder, &format!("--dir {dir} --cluster {line}"));
+        let node = start("data", first);
+        cluster.wait_healthy();
+        count(&attach(folder), 7);
+        let fallback = folder.join("home/.local/state/holdfast").join(cluster.marker(0).file_name().unwrap());
+        eventually("the second marker is written", || fallback.exists());
+        drop(node);
+
+        fs::copy(cluster.cluster_file(), folder.join("other/copy.toml")).unwrap();
+        let node = start("unmounted", second);
+        assert_none_is_founded(&mut cluster);
+        drop(node);
+        let _node = start("data", second);
+        cluster.wait_healthy();
+        assert_eq!(count(&attach(folder), 0), 7);
+    }
+}
+
+#[test]
+fn a_first_start_needs_no_home() {
+    for is_missing in [true, false] {
+        let mut cluster = Cluster::create(1, 1, |_| {});
+        let home = cluster.folder().join("home");
+        if !is_missing {
+            // Not even root can make a folder in a file.
+            fs::write(&home, "").unwrap();
+        }
+        let _node = start_as_a_user(cluster.folder(), "--dir data --cluster cluster.toml");
+        cluster.wait_healthy();
+        assert_eq!(count(&attach(cluster.folder()), 7), 7);
+        assert!(!home.is_dir());
+    }
+}
+
+#[test]
+fn a_node_among_the_temporary_files_leaves_nothing_in_the_home() {
+    let mut cluster = Cluster::create(1, 1, |_| {});
+    let home = cluster.folder().join("home");
+    fs::create_dir(&home).unwrap();
+    let _node = start_as_a_user(cluster.folder(), "--dir scratch/new/data --cluster cluster.toml");
+    cluster.wait_healthy();
+    count(&attach(cluster.folder()), 7);
+    assert_eq!(fs::read_dir(home).unwrap().count(), 0);
+}
+
 #[test]
 fn a_damaged_marker_still_forbids_a_founding() {
     let mut cluster = Cluster::start(1, 1);

@@ -227,6 +227,8 @@ impl<'a> Lab<'a> {
         let mut command = network::command_on(host);
         command.arg(&self.program).args(["node", "--id", &id.to_string()]);
         command.arg("--dir").arg(dir).arg("--cluster").arg(cluster_file);
+        // The hosts share a home, where a second marker would outlast the run, and `delete_marker`.
+        command.env("XDG_STATE_HOME", "/dev/null");
         command
     }
 
