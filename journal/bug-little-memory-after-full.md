@@ -21,3 +21,6 @@ It showed at `0613cb58` in two plain runs of two, and in `holdfast chaos --seed 
 **Test.** `starts::a_node_whose_homes_have_each_freed_a_little_starts_in_the_memory_for_what_is_left`, in the simulator's `bounds`, and `the_allocator_reserves_little_beside_large_blocks_of_many_sizes`, in `commands/memory.rs`. Each fails without its fix.
 
 **Cost.** More checkpoints after frees that are spread over many homes, each smaller than what its home has freed. A build that does not read `.cargo/config.toml`, as by `cargo install --git`, has the slack again.
+The allocator's flag cost no speed that showed, in three short runs each of `holdfast bench rewrite` on six nodes: 32,300 to 33,100 sections a second without it, and 32,900 to 34,600 with it. With `--whole-pages` it was 3,570 to 4,570, and 4,020 to 4,310.
+
+**Afterwards.** `crowded-disks` filled 286 MiB again, and in `long-doubt` no node passed 153 MiB. That was on a busy machine, with 219,000 commits where a quiet one allows up to 1.5 million.
