@@ -191,21 +191,23 @@ fn a_waiting_section_wakes_when_what_it_read_changes() {
 fn one_thread_keeps_many_sections_open() {
     let (mut cluster, space) = start();
     let terms = |status: &Status| status.root.term + status.homes.iter().map(|it| it.group.term).sum::<u64>();
-    let at_first = terms(&cluster.wait_healthy());
-    let mut sections: Vec<_> = (0..1000).map(|_| space.begin().unwrap()).collect();
-    for (nth, section) in sections.iter_mut().enumerate() {
-        bump(section, at(nth as u64 * 64), 1).unwrap();
-    }
-    for (nth, section) in sections.iter_mut().enumerate() {
-        // Only a change of leader may cost one its try. A busy machine can bring that about.
-        if let Err(error) = section.commit() {
-            assert_eq!(error, Error::Conflict(None));
-            assert!(terms(&cluster.wait_healthy()) > at_first, "it lost, and no leader has changed");
-            section.retry().and_then(|()| bump(section, at(nth as u64 * 64), 1)).unwrap();
-            section.commit().unwrap();
+    // Only a change of leader may cost one its try. A busy machine can bring that about, and then all begin anew on other lines.
+    let round = (0..3).find(|round| {
+        let at_first = terms(&cluster.wait_healthy());
+        let mut sections: Vec<_> = (0..1000).map(|_| space.begin().unwrap()).collect();
+        for (nth, section) in (round * 1000..).zip(&mut sections) {
+            bump(section, at(nth * 64), 1).unwrap();
         }
-    }
-    assert_eq!(current(&space, at(999 * 64)), 1);
+        let Err(error) = sections.iter_mut().try_for_each(|section| section.commit()) else { return true };
+        assert_eq!(error, Error::Conflict(None));
+        assert!(terms(&cluster.wait_healthy()) > at_first, "one lost, and no leader has changed");
+        false
+    });
+    let first = 1000 * round.expect("in no round did all commit");
+    let words = space.run_read_only(|section| {
+        (first..first + 1000).map(|nth| get(section, at(nth * 64))).collect::<Result<Vec<_>>>()
+    });
+    assert_eq!(words, Ok(vec![1; 1000]));
 }
 
 #[test]

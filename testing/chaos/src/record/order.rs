@@ -19,17 +19,21 @@ pub fn check(space: &Space, other: &Space) -> Result<()> {
     let block = until_answered(|| space.run(|section| section.alloc(BLOCK_BYTES, Addr::NULL)))?;
     let mut pages = (0..BLOCK_BYTES as u64).step_by(PAGE_BYTES).map(|offset| block + offset);
     if let Some(later) = pages.find(|&page| space.home_of(page) != space.home_of(block)) {
-        (1..=ROUNDS).try_for_each(|round| check_round(space, other, block, later, round))?;
+        let judged = (1..=ROUNDS).map(|round| check_round(space, other, block, later, round));
+        ensure!(judged.collect::<Result<Vec<_>>>()?.contains(&true), "the check of order got no answer");
     }
-    Ok(space.run(|section| section.free(block))?)
+    // After a lost answer a second free would be refused, and a block that stays does no harm.
+    _ = space.run(|section| section.free(block));
+    Ok(())
 }
 
-fn check_round(space: &Space, other: &Space, earlier: Addr, later: Addr, round: u64) -> Result<()> {
+/// Returns whether the reader got its answers.
+fn check_round(space: &Space, other: &Space, earlier: Addr, later: Addr, round: u64) -> Result<bool> {
     let beside_it = earlier + PAGE_BYTES as u64 / 2;
     set(other, later, 2 * round)?;
     // The home of `later` hears nothing of these times.
     (0..3).try_for_each(|_| set(space, beside_it, round))?;
-    let mut reader = space.begin_read_only()?;
+    let mut reader = until_answered(|| space.begin_read_only())?;
     let begun = get(&mut reader, beside_it);
     set(space, earlier, round)?;
     set(other, later, 2 * round + 1)?;
@@ -39,8 +43,9 @@ fn check_round(space: &Space, other: &Space, earlier: Addr, later: Addr, round: 
             first == round || second == 2 * round,
             "{DISORDER}: the one at {later}, without the one at {earlier}"
         );
+        return Ok(true);
     }
-    Ok(())
+    Ok(false)
 }
 
 fn set(space: &Space, at: Addr, value: u64) -> Result<(), Error> {

@@ -480,7 +480,7 @@ fn nor_is_it_left_in_doubt_there() {
 }
 
 /// They need none of its lines. They get at least half as far as without it. At any one speed of the disks they are lucky
-/// about every other time, so it takes many.
+/// about two times in three, so it takes many.
 #[test]
 fn and_the_small_ones_go_on_while_it_waits() {
     let small_commits = |kibibytes_per_s: u64, is_large_asking| {
