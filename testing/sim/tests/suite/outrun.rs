@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Death, Program};
+use holdfast_sim::world::{Death, Envelope, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_storage::{MemoryDisk, inspect};
+use holdfast_wire::message::{Message, ReplicaBody};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
 use holdfast_wire::status::Setback;
 use holdfast_wire::{GroupId, NodeId, Peer};
@@ -177,4 +178,53 @@ fn status_names_a_checkpoint_that_does_not_fit() {
     world.disk(2).set_capacity(10 * DATA_BYTES);
     world.ask_for_checkpoint(2, HOME);
     assert!(world.run_until(5 * SECOND, |world| !has_setback(world, 2, Setback::CheckpointLacksRoom)));
+}
+
+/// Node 2 returns empty behind a link of so many bytes a second, and is sent chunks of the real size. All homes must be whole within
+/// one and a half times what the link needs for the data.
+fn catch_up_over_a_narrow_link(homes: u32, mibs: u64, bytes_per_s: u64) {
+    let mut setup = Setup { chunk_bytes: 256 << 10, stream_bytes_per_s: 70 << 20, ..Setup::new(3, homes, 3) };
+    setup.storage.log_limit_bytes = Some(1 << 30);
+    setup.storage.max_segment_bytes = 1 << 20;
+    let (mut world, a, _) = stage_with(setup);
+    world.oracle = None;
+    for at in (0..mibs << 20).step_by(64 << 10) {
+        let body = async move |it: &mut Try<Program>| it.write(at, &[1; 64 << 10]);
+        assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
+    }
+    world.limp(&[Peer::Node(2)], Limp::Narrow(bytes_per_s));
+    return_with_an_empty_disk(&mut world, 2);
+    let least = (mibs << 20) * SECOND / bytes_per_s;
+    assert!(!world.run_until(least * 9 / 10, World::is_whole), "the data must cross the link");
+    assert!(world.run_until(least * 6 / 10, World::is_whole), "{}", world.describe());
+}
+
+/// Each part takes the link longer than the leader waits for an acknowledgement.
+#[test]
+fn parts_that_queue_for_a_narrow_link_are_not_sent_again() {
+    catch_up_over_a_narrow_link(1, 6, 450_000);
+}
+
+#[test]
+fn homes_that_wait_for_their_turn_leave_a_narrow_link_to_the_copy() {
+    catch_up_over_a_narrow_link(12, 24, 2_500_000);
+}
+
+#[test]
+fn parts_that_are_lost_are_sent_again_within_the_same_copy() {
+    let (mut world, _, _) = loaded(1 << 20);
+    let is_part = |number| {
+        move |envelope: &Envelope| {
+            matches!(&envelope.message, Message::Replica(it)
+                if it.group == HOME && matches!(it.body, ReplicaBody::Copy { part, .. } if part == number))
+        }
+    };
+    return_with_an_empty_disk(&mut world, 2);
+    assert!(world.run_until_sent(5 * SECOND, is_part(100)).is_some());
+    let leader = Peer::Node(world.leader(HOME).unwrap());
+    world.network.cut(leader, Peer::Node(2));
+    world.run_for(50 * MILLI);
+    world.network.mend(leader, Peer::Node(2));
+    assert!(world.run_until_sent(3 * SECOND, is_part(0)).is_none());
+    assert!(world.is_whole(), "{}", world.describe());
 }

@@ -202,9 +202,8 @@ impl SharedState {
     pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
         if self.own.is_none() {
             let mut requests = lock(&self.backlog.requests);
-            let request = requests
-                .entry(stream)
-                .or_insert_with(|| ChunkRequest { chunk_bytes, ..ChunkRequest::default() });
+            let request = requests.entry(stream).or_default();
+            request.chunk_bytes = chunk_bytes;
             if !request.is_over && request.wanted < MAX_CHUNKS_BEHIND {
                 request.wanted += 1;
                 self.unoffered_chunks += 1;

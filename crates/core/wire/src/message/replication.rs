@@ -77,7 +77,8 @@ pub enum ReplicaBody {
         /// The leader sends only so far ahead of this.
         parts: u64,
     },
-    /// The receiver is busy with another copy, or has lost this one.
+    /// The receiver is busy with another copy, or does not know this one. A leader learns so that its earlier parts have
+    /// arrived or are lost: it sends a part of a copy that it never began.
     CopyRefused {
         /// As in the `Copy` that this answers.
         copy: u64,

@@ -1,7 +1,12 @@
-//! The leader's side of a copy. A follower acknowledges the parts that it has written, and the rest of the window is sent again.
+//! The leader's side of a copy. A follower acknowledges the parts that it has written.
+//!
+//! Parts that go unacknowledged may be lost, or may still queue for a narrow link, where repeats would crowd out all progress. So the
+//! leader first sends a *probe* after them: an empty part of a copy that does not exist, which the follower refuses. If that refusal
+//! comes and no acknowledgement has, the parts are no longer on their way, and the window is sent again.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::room::RoomNote;
@@ -17,6 +22,9 @@ use crate::replica::election::Election;
 
 /// Parts sent and not yet written by the follower. They queue ahead of commits on the same connection.
 const MAX_PARTS_IN_FLIGHT: usize = 8;
+/// A node takes one large copy at a time, and its other homes keep offering their first parts meanwhile. So that one is this much
+/// smaller than a chunk, which is still enough for the storage to take the file for a large one.
+const FIRST_PART_ONE_IN: usize = 16;
 
 #[derive(Debug)]
 struct Outbound {
@@ -30,7 +38,9 @@ struct Outbound {
     end: Option<Position>,
     began_at: Now,
     progressed_at: Now,
-    resend_at: Now,
+    probe_at: Now,
+    /// Names the probes that were sent since the last acknowledgement or repeat.
+    probe: Option<u64>,
 }
 
 impl Outbound {
@@ -43,7 +53,8 @@ impl Outbound {
     /// Returns false if the stream has broken.
     fn make_parts<M: StateMachine>(&mut self, core: &Core, machine: &mut M, cx: &Host<M::Shared>) -> bool {
         while self.next_wake().is_some() && self.pace.take(cx.settings.copy_bytes_per_s, cx) {
-            let (chunks, end) = match machine.stream(self.copy, cx.settings.chunk_bytes) {
+            let one_in = if self.next_number == 0 { FIRST_PART_ONE_IN } else { 1 };
+            let (chunks, end) = match machine.stream(self.copy, cx.settings.chunk_bytes.div_ceil(one_in)) {
                 Streamed::More(chunks) => (chunks, None),
                 Streamed::Last(chunks) => (chunks, Some(core.applied_state())),
                 Streamed::Overrun => return false,
@@ -63,15 +74,24 @@ impl Outbound {
     }
 
     fn send_parts<S>(&mut self, core: &Core, follower: NodeId, cx: &mut Host<S>) {
-        if cx.clock.now >= self.resend_at {
-            self.resend_at = cx.clock.now + cx.timers.stall;
-            self.sent = 0;
+        if self.sent == 0 {
+            self.probe_at = cx.clock.now + cx.timers.stall;
+        } else if cx.clock.now >= self.probe_at {
+            self.send_probe(core, follower, cx);
         }
         for part in self.parts.iter().take(MAX_PARTS_IN_FLIGHT).skip(self.sent) {
             let Part { term, copy, number, bytes, end } = part.clone();
             core.send(follower, ReplicaBody::Copy { term, copy, part: number, bytes, end }, cx);
         }
         self.sent = self.parts.len().min(MAX_PARTS_IN_FLIGHT);
+    }
+
+    fn send_probe<S>(&mut self, core: &Core, follower: NodeId, cx: &mut Host<S>) {
+        self.probe_at = cx.clock.now + cx.timers.stall;
+        let copy = *self.probe.get_or_insert_with(|| cx.random());
+        // Any part but the first, which would begin a copy.
+        let probe = ReplicaBody::Copy { term: core.term(), copy, part: 1, bytes: Bytes::new(), end: None };
+        core.send(follower, probe, cx);
     }
 }
 
@@ -145,7 +165,8 @@ impl CopySender {
             end: None,
             began_at: cx.clock.now,
             progressed_at: cx.clock.now,
-            resend_at: cx.clock.now + cx.timers.stall,
+            probe_at: cx.clock.now + cx.timers.stall,
+            probe: None,
         };
         machine.open_stream(copy.copy);
         self.chases.note_begun(follower, core);
@@ -169,7 +190,8 @@ impl CopySender {
         while copy.parts.front().is_some_and(|part| part.number < parts) {
             copy.parts.pop_front();
             copy.sent = copy.sent.saturating_sub(1);
-            copy.resend_at = cx.clock.now + cx.timers.stall;
+            copy.probe_at = cx.clock.now + cx.timers.stall;
+            copy.probe = None;
         }
         if let (Some(end), true) = (copy.end, copy.parts.is_empty()) {
             self.chases.note_copied(from, end.index, cx.clock.now - copy.began_at, cx);
@@ -186,7 +208,11 @@ impl CopySender {
         id: u64,
         cx: &Host<M::Shared>,
     ) {
-        if self.outbound.get(&from).is_some_and(|copy| copy.copy == id) {
+        let Some(copy) = self.outbound.get_mut(&from) else { return };
+        if copy.probe == Some(id) {
+            copy.probe = None;
+            copy.sent = 0;
+        } else if copy.copy == id {
             self.close(machine, from);
             core.peers.entry(from).copy_after = cx.clock.now + cx.timers.failover;
         }
