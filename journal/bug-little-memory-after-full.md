@@ -23,4 +23,5 @@ It showed at `0613cb58` in two plain runs of two, and in `holdfast chaos --seed 
 **Cost.** More checkpoints after frees that are spread over many homes, each smaller than what its home has freed. A build that does not read `.cargo/config.toml`, as by `cargo install --git`, has the slack again.
 The allocator's flag cost no speed that showed, in three short runs each of `holdfast bench rewrite` on six nodes: 32,300 to 33,100 sections a second without it, and 32,900 to 34,600 with it. With `--whole-pages` it was 3,570 to 4,570, and 4,020 to 4,310.
 
-**Afterwards.** `crowded-disks` filled 286 MiB again, and in `long-doubt` no node passed 153 MiB. That was on a busy machine, with 219,000 commits where a quiet one allows up to 1.5 million.
+**Afterwards.** No node has exited since, in four runs of `long-doubt` with up to a million commits, and none passed 172 MiB. The command above passed on cores of its own, and so did the four faults that follow `long-doubt`.
+On a busier machine it missed the 2 s in `full-memory`, with a section of 7.6 s, while a node took its copies. That node had been away for so long that its replicas were rebuilt, and then moved back. The miss was not traced.
