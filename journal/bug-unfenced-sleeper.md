@@ -31,22 +31,33 @@ That alone would miss two stamps that share only the stopped replica. So the pro
 The first version took the reading in a relay's answer for the leader's, and failed tries in calm runs with cells. Three tests in `seeds::` showed that.
 
 **Fix, for a pause that the allowance for drift hid.** A tester on real processes found two more, with only the program's clock stopped. An outage of 20 s hid a pause of 10 s that followed it, and 3.7 s of idleness hid one of 5.5 s.
-A reading that is as new as the last stamp now gets no allowance beyond the 4 s. It is old only after an outage, where a false alarm costs a retry. Older readings keep the allowance.
+A reading that is as new as the last stamp now gets no allowance beyond the 4 s. It is old only after an outage, where a false alarm costs a retry.
+Older readings kept the allowance, and so hid a pause if only a stopped replica confirmed both stamps. Another tester showed that on real processes too. Now there is no allowance: clocks that differ by 100 parts in a million take eleven hours to drift by 4 s.
 
-**Still open, and no fix can exist.** The clocks of the program and of the root's machines all stood still. If every machine was stopped, this is to all of them the run in which none was, and in that run the try must commit.
+**Fix, for a running clock that had never been read.** A replica that is new to the program, or has rebooted, shows nothing at its first reading. Beside it, one stopped clock still hid the pause.
+The first attempt failed the open tries whenever a stamp had such a replica, and was run both with and without ending the epoch. It closed the gap, but failed tries with no fault at all: whichever replica is the slowest to answer is new when it first makes a majority.
+`a_program_that_was_idle_through_a_reboot_commits_its_next_try` failed, and so did `a_live_programs_prepare_is_refused_from_the_moment_of_its_fence`, which has cells.
+
+So such a stamp now waits for the other replicas, until the ask is repeated (`Stamper::handle_reply`). The open tries fail only if no majority answers whose clocks can all be compared.
+
+**Still open, and no fix can exist.** The clocks of the program and of a majority of the root all stood still, and that majority answers first. To all of them this is the run in which nothing was stopped and the other replicas are dead, and in that run the try must commit.
 It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
+A clock that ran hides the pause likewise if it has lost as much since it was last read, or if the only answer that the program ever had from it was itself held up across the pause.
 
-**Still open, with one stopped replica.** It hides the pause if the program has read no running clock on both sides of it. Say that of three replicas the second was last heard long before the pause, and the third does not answer after it, or has rebooted.
-With cells the slower replica need not be away for that, since a relay passes on only the readings of its majority. A reading from before the last stamp that is over about 12 s old does not show a pause of 10 s, because of the allowance for drift.
-The program could fail its tries whenever a stamp has a replica whose clock it cannot compare. That was not tried: each reboot or return of one replica would fail the open tries of every program, with no clock at fault.
+**Still open, with cells.** A relay passes on the readings of its first majority, and does not know which clocks each program has read. So the program has no further answer to wait for, and one stopped replica hides the pause if the others of that majority are new to it.
+To fail the tries there is the first attempt above. It breaks the promise that load alone fences nobody: a program would get `HF_FENCED` in a calm run, whenever its relay's majority first has another replica.
+To ask the replicas past the relay would have every program connect to the root, which is what cells are there to prevent.
 
 **Test.** `fences::a_try_that_was_open_through_a_long_silence_does_not_commit_though_no_fence_came` and `fences::nor_does_one_whose_prepare_was_on_its_way`.
 For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still` and `fences::nor_does_one_if_the_roots_machines_rebooted_meanwhile`. 
 For the four, `nor_does_one_if_the_rebooted_machines_show_the_uptime_that_they_had`, `nor_does_one_that_had_read_nothing_by_then` and `nor_does_one_of_a_program_that_had_been_idle`, with `a_program_that_was_idle_through_a_reboot_commits_its_next_try` for the harmless run.
-For one stopped replica, `nor_does_one_if_one_replicas_clock_stood_still_too` and `nor_does_one_if_that_replica_alone_confirmed_both_stamps`, with `a_jump_of_one_replicas_clock_costs_a_program_one_try_at_most` for the price. For the allowance, `nor_does_one_whose_last_stamp_was_old`.
-`fences::nor_does_one_if_every_clock_stood_still` and `nor_does_one_if_that_replica_alone_was_heard_before_and_after` are expected to fail.
+For one stopped replica, `nor_does_one_if_one_replicas_clock_stood_still_too` and `nor_does_one_if_that_replica_alone_confirmed_both_stamps`, with `a_jump_of_one_replicas_clock_costs_a_program_one_try_at_most` for the price. For the allowance, `nor_does_one_whose_last_stamp_was_old` and `nor_does_one_if_that_replica_alone_was_heard_before_and_after`.
+For a new clock, `nor_does_one_if_the_running_clock_was_never_read_before`, with `a_replica_that_is_heard_for_the_first_time_costs_no_try` for the harmless run.
+`fences::nor_does_one_if_every_clock_stood_still` and `nor_does_one_if_a_relay_has_never_passed_that_clock_on` are expected to fail.
 
 **Cost.** A program cannot tell being cut off from an outage of the root. So after an outage of over 4 s, the writing tries that were open through it run again, and a program that was in mid-commit gets a new epoch.
 Each answer to an ask for a stamp has a reading (wire version 38). If the clock of one replica of the root jumps ahead by over 4 s, every program's open writing tries run again, once, and a program that was in mid-commit gets a new epoch. That happens when the program next reads that clock, which with cells can be much later.
 A replica that is paused between reading its clock and answering an ask can look like that too. A try also runs again if it is open between two stamps whose only common replicas have rebooted.
+So can one whose clock has drifted ahead by 4 s since the program last read it.
+A stamp whose first majority has a new or rebooted replica waits for another answer, at most until the ask is repeated. If none comes, the cost is that of a jump, once for each such replica.
 A reading has up to five more bytes. An attach needs a majority of the root to answer, and an idle program asks the root's replicas for a stamp every 4 s.

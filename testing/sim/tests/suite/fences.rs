@@ -1164,12 +1164,73 @@ fn nor_does_one_if_that_replica_alone_confirmed_both_stamps() {
     assert_no_commit_if_the_leaders_clock_stood_still([0, 1], true);
 }
 
-/// The program has read no running clock on both sides of the pause.
+/// The running clock that the program reads after the pause was last read a minute before it.
 #[test]
 fn nor_does_one_if_that_replica_alone_was_heard_before_and_after() {
+    assert_no_commit_if_the_leaders_clock_stood_still([0, 1], false);
+}
+
+fn is_stamp_from(replica: Peer) -> impl Fn(&Envelope) -> bool {
+    move |it| it.from == replica && matches!(it.message, Message::FromRoot(RootReply::Stamp { .. }))
+}
+
+/// A program that has written, and has had no answer from one replica of the root. Returns it, the leader, that replica and the third.
+fn stage_an_unheard_replica(cells: u32) -> (World, Peer, [Peer; 3]) {
+    let mut setup = Setup::new(4, 2, 3);
+    setup.layout.cells = cells;
+    let (mut world, ..) = stage_with(setup);
+    let leader = world.leader(GroupId::Root).unwrap();
+    let others = Vec::from_iter(world.view().unwrap().root.hosts().filter(|&node| node != leader));
+    let replicas = [leader, others[0], others[1]].map(Peer::Node);
+    world.intercept(is_stamp_from(replicas[1]));
+    let a = world.attach();
+    write(&mut world, a, Z, 1);
+    world.run_for(20 * MILLI);
+    world.stop_intercepting();
+    (world, a, replicas)
+}
+
+/// The leader's clock stands still with the program's, and the only other that is read after the pause was never read before it.
+fn assert_no_commit_if_the_running_clock_is_new(cells: u32) {
+    let (mut world, a, [leader, _, third]) = stage_an_unheard_replica(cells);
+    world.intercept(is_stamp_from(third));
+    let attempt = write_both(&mut world, a);
+    let (all, paused_at) = (world.peers(), world.now());
+    all.iter().for_each(|&peer| world.pause(peer));
+    world.run_for(10 * SECOND);
+    for peer in all {
+        if [a, leader].contains(&peer) { world.thaw(peer, paused_at) } else { world.resume(peer) }
+    }
+    _ = commit(&mut world, a, attempt);
+    assert_eq!(read(&mut world, a, [X, Y]), Ok([0, 0]), "the try has committed");
+    write(&mut world, a, X, 2);
+}
+
+#[test]
+fn nor_does_one_if_the_running_clock_was_never_read_before() {
+    assert_no_commit_if_the_running_clock_is_new(0);
+}
+
+#[test]
+fn nor_does_one_if_a_relay_has_never_passed_that_clock_on() {
     known_issue("unfenced-sleeper", "the try has committed", || {
-        assert_no_commit_if_the_leaders_clock_stood_still([0, 1], false)
+        assert_no_commit_if_the_running_clock_is_new(1)
     });
+}
+
+/// The third replica is only a little slower than the one that is new.
+#[test]
+fn a_replica_that_is_heard_for_the_first_time_costs_no_try() {
+    let (mut world, a, [.., third]) = stage_an_unheard_replica(0);
+    world.intercept(is_stamp_from(third));
+    let mut attempt = write_both(&mut world, a);
+    world.spawn(a, async move |_| attempt.commit().await);
+    world.run_for(5 * MILLI);
+    let late = world.stop_intercepting();
+    assert!(!late.is_empty(), "the scenario needs a stamp");
+    late.iter().for_each(|answer| world.deliver(answer));
+    world.run_for(SECOND);
+    assert_eq!(read(&mut world, a, [X, Y]), Ok([1, 1]));
 }
 
 #[test]

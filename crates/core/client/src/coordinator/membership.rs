@@ -60,13 +60,21 @@ pub struct Membership {
     stale_before: Now,
     /// The clocks of those who confirmed the last stamp, and when that was asked for. None until the first.
     compared: Option<(Vec<(NodeId, Uptime)>, Now)>,
-    /// The last reading of each replica of the root that was ever heard, and when that was asked for.
-    last_read: BTreeMap<NodeId, (Uptime, Now)>,
+    /// For each replica of the root that was ever heard.
+    clocks: BTreeMap<NodeId, ReadClock>,
     /// It has ended `last_epoch` itself, and the root may not know.
     has_resigned: bool,
     /// How many nodes it has asked in its search.
     searched: usize,
     shared: Arc<Shared>,
+}
+
+/// What has been read of another machine's clock.
+struct ReadClock {
+    last: Uptime,
+    asked_at: Now,
+    /// For the first reading since that machine's boot.
+    first_asked_at: Now,
 }
 
 impl Membership {
@@ -93,7 +101,7 @@ impl Membership {
             in_touch_at: now,
             stale_before: Now::ZERO,
             compared: None,
-            last_read: BTreeMap::new(),
+            clocks: BTreeMap::new(),
             has_resigned: false,
             searched: 0,
             shared,
@@ -159,12 +167,19 @@ impl Membership {
 
     /// Like [`Membership::note_touch`], for a silence through which this process's clock stood still. Any two stamps were confirmed by
     /// some of the same nodes. If all those machines have rebooted or been replaced, nobody can tell how long it was.
-    pub fn compare_clocks(&mut self, readings: Vec<(NodeId, Uptime)>, asked_at: Now, clock: &Clock) -> bool {
+    /// Nor can anybody if the stamp [`may_hide_pause`](super::stamper::Answer::may_hide_pause).
+    pub fn compare_clocks(
+        &mut self,
+        readings: Vec<(NodeId, Uptime)>,
+        may_hide_pause: bool,
+        asked_at: Now,
+        clock: &Clock,
+    ) -> bool {
         let is_untold = self.compared.as_ref().is_some_and(|(earlier, _)| {
             !(readings.iter())
                 .any(|&(node, now)| earlier.iter().any(|it| it.0 == node && now.since(it.1).is_some()))
         });
-        let mut is_long = is_untold && self.make_tries_stale(clock);
+        let mut is_long = (is_untold || may_hide_pause) && self.make_tries_stale(clock);
         for &(node, reading) in &readings {
             is_long |= self.compare_clock(node, reading, asked_at, clock);
         }
@@ -173,18 +188,28 @@ impl Membership {
     }
 
     /// One clock that has gained on this process's is enough. It may have jumped, but the others may as well have stood still.
-    /// Counting from the earlier ask, no slow message can look like that.
+    /// Counting from the earlier ask, no slow message can look like that. Drift can, over many hours, but an allowance for it would hide a pause.
     pub fn compare_clock(&mut self, node: NodeId, reading: Uptime, asked_at: Now, clock: &Clock) -> bool {
-        let last = self.last_read.entry(node).or_insert((reading, asked_at));
-        if asked_at < last.1 {
+        let first = || ReadClock { last: reading, asked_at, first_asked_at: asked_at };
+        let read = self.clocks.entry(node).or_insert_with(first);
+        if asked_at < read.asked_at {
             return false;
         }
-        let (earlier, since) = std::mem::replace(last, (reading, asked_at));
-        // A reading as new as the last stamp is old only after an outage. An allowance for drift would then hide a pause.
-        let is_recent = self.compared.as_ref().is_none_or(|(_, compared_at)| since >= *compared_at);
-        let drift = if is_recent { Duration::ZERO } else { clock.since(since) / 2 };
-        let most = clock.since(since) + drift + self.fence_after + clock.timers().outage;
-        reading.since(earlier).is_some_and(|time| time > most) && self.make_tries_stale(clock)
+        if reading.boot != read.last.boot {
+            *read = first();
+        }
+        let most = clock.since(read.asked_at) + self.fence_after + clock.timers().outage;
+        let has_gained = reading.since(read.last).is_some_and(|time| time > most);
+        (read.last, read.asked_at) = (reading, asked_at);
+        has_gained && self.make_tries_stale(clock)
+    }
+
+    /// Whether this reading would show a pause since the last stamp.
+    pub fn can_compare(&self, node: NodeId, reading: Uptime) -> bool {
+        self.compared.as_ref().is_none_or(|(_, compared_at)| {
+            let read = self.clocks.get(&node);
+            read.is_some_and(|it| it.last.boot == reading.boot && it.first_asked_at <= *compared_at)
+        })
     }
 
     /// Returns whether it did: a restore is exempt.

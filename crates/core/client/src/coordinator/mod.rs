@@ -673,7 +673,10 @@ impl<T> Coordinator<T> {
                 {
                     self.end_long_silence();
                 }
-                if let Some(answer) = self.stamper.handle_reply(from, ask, mandate, grant) {
+                let can_compare = |node, reading| self.membership.can_compare(node, reading);
+                if let Some(answer) =
+                    self.stamper.handle_reply(from, ask, mandate, grant, can_compare, &self.clock)
+                {
                     self.handle_stamp(answer);
                 }
             }
@@ -730,7 +733,12 @@ impl<T> Coordinator<T> {
 
     fn handle_stamp(&mut self, answer: Answer) {
         self.note_touch();
-        if self.membership.compare_clocks(answer.readings, answer.asked_at, &self.clock) {
+        if self.membership.compare_clocks(
+            answer.readings,
+            answer.may_hide_pause,
+            answer.asked_at,
+            &self.clock,
+        ) {
             self.end_long_silence();
         }
         if answer.map_version > self.view().map_version {

@@ -81,6 +81,8 @@ pub struct Answer {
     /// The end of the stamp's lease.
     pub lease: Time,
     pub readings: Vec<(NodeId, Uptime)>,
+    /// Too few of them can be compared with earlier ones, so a single clock that stood still could hide a pause.
+    pub may_hide_pause: bool,
 }
 
 impl Stamper {
@@ -245,17 +247,30 @@ impl Stamper {
     }
 
     /// Counts one replica's reply. A leader's grant holds only once a majority has confirmed that it still leads.
+    /// If the clocks of that majority cannot all be compared, it waits for the other replicas, until the ask is repeated.
     pub fn handle_reply(
         &mut self,
         from: NodeId,
         token: u64,
         mandate: Mandate,
         grant: Option<Grant>,
+        can_compare: impl Fn(NodeId, Uptime) -> bool,
+        clock: &Clock,
     ) -> Option<Answer> {
         let place = self.asks.iter().position(|ask| ask.token == token)?;
+        let oldest_at = self.asks[0].sent_at;
+        // A relay has chosen its majority, and no other answer will come.
+        let is_relayed = grant.as_ref().is_some_and(|grant| !grant.readings.is_empty());
         let ask = &mut self.asks[place];
         let number = ask.number;
         let (leader, grant) = ask.tally.count(from, mandate, grant)?;
+        let is_compared =
+            |voter| grant.readings.iter().any(|&(node, it)| node == voter && can_compare(node, it));
+        let compared = grant.voters.iter().filter(|(voter, _)| is_compared(*voter)).count();
+        let may_hide_pause = !is_relayed && compared <= grant.voters.len() / 2;
+        if may_hide_pause && !grant.fenced && clock.since(oldest_at) < clock.timeouts.ask_for_stamp_again() {
+            return None;
+        }
         let asked_at = ask.sent_at;
         let epoch = ask.epoch;
         let map_version = grant.map_version;
@@ -268,6 +283,7 @@ impl Stamper {
                 stamp: None,
                 lease,
                 readings: grant.readings,
+                may_hide_pause,
             });
         }
         assert!(
@@ -283,6 +299,14 @@ impl Stamper {
         if !self.is_at_risk(epoch) {
             self.spared_ask = number;
         }
-        Some(Answer { leader, asked_at, map_version, stamp: Some(stamp), lease, readings: grant.readings })
+        Some(Answer {
+            leader,
+            asked_at,
+            map_version,
+            stamp: Some(stamp),
+            lease,
+            readings: grant.readings,
+            may_hide_pause,
+        })
     }
 }
