@@ -40,19 +40,22 @@ The first attempt failed the open tries whenever a stamp had such a replica, and
 
 So such a stamp now waits for the other replicas, until the ask is repeated (`Stamper::handle_reply`). The open tries fail only if no majority answers whose clocks can all be compared.
 
+**Fix, for a fence that was none.** An idle program read a replica's clock 1.4 s after it had jumped, and a try that began after the fault ended in `HF_FENCED`. A seed of `single_faults_keep_their_bounds_after_a_replacement` showed that.
+A try that only the replicas' clocks cast doubt on now fails with `HF_CONFLICT`. It is still `HF_FENCED` if the program's own clock saw the silence, or if the program was in mid-commit and gave up its epoch.
+
 **Still open, and no fix can exist.** The clocks of the program and of a majority of the root all stood still, and that majority answers first. To all of them this is the run in which nothing was stopped and the other replicas are dead, and in that run the try must commit.
 It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
 A clock that ran hides the pause likewise if it has lost as much since it was last read, or if the only answer that the program ever had from it was itself held up across the pause.
 
 **Still open, with cells.** A relay passes on the readings of its first majority, and does not know which clocks each program has read. So the program has no further answer to wait for, and one stopped replica hides the pause if the others of that majority are new to it.
-To fail the tries there is the first attempt above. It breaks the promise that load alone fences nobody: a program would get `HF_FENCED` in a calm run, whenever its relay's majority first has another replica.
+To fail the tries there is the first attempt above. It breaks the promise that sections conflict only on one line: a lone program would lose a try in a calm run, whenever its relay's majority first has another replica. In mid-commit it would lose its epoch.
 To ask the replicas past the relay would have every program connect to the root, which is what cells are there to prevent.
 
 **Test.** `fences::a_try_that_was_open_through_a_long_silence_does_not_commit_though_no_fence_came` and `fences::nor_does_one_whose_prepare_was_on_its_way`.
 For a stopped clock, `fences::nor_does_one_whose_programs_clock_stood_still` and `fences::nor_does_one_if_the_roots_machines_rebooted_meanwhile`. 
 For the four, `nor_does_one_if_the_rebooted_machines_show_the_uptime_that_they_had`, `nor_does_one_that_had_read_nothing_by_then` and `nor_does_one_of_a_program_that_had_been_idle`, with `a_program_that_was_idle_through_a_reboot_commits_its_next_try` for the harmless run.
 For one stopped replica, `nor_does_one_if_one_replicas_clock_stood_still_too` and `nor_does_one_if_that_replica_alone_confirmed_both_stamps`, with `a_jump_of_one_replicas_clock_costs_a_program_one_try_at_most` for the price. For the allowance, `nor_does_one_whose_last_stamp_was_old` and `nor_does_one_if_that_replica_alone_was_heard_before_and_after`.
-For a new clock, `nor_does_one_if_the_running_clock_was_never_read_before`, with `a_replica_that_is_heard_for_the_first_time_costs_no_try` for the harmless run.
+For a new clock, `nor_does_one_if_the_running_clock_was_never_read_before`, with `a_replica_that_is_heard_for_the_first_time_costs_no_try` for the harmless run. For the status, `a_jump_that_is_read_late_is_not_reported_as_a_fence`.
 `fences::nor_does_one_if_every_clock_stood_still` and `nor_does_one_if_a_relay_has_never_passed_that_clock_on` are expected to fail.
 
 **Cost.** A program cannot tell being cut off from an outage of the root. So after an outage of over 4 s, the writing tries that were open through it run again, and a program that was in mid-commit gets a new epoch.

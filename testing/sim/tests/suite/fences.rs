@@ -1250,6 +1250,18 @@ fn a_jump_of_one_replicas_clock_costs_a_program_one_try_at_most() {
     }
 }
 
+/// The program is idle, and so first reads that clock for a try that began after the jump.
+#[test]
+fn a_jump_that_is_read_late_is_not_reported_as_a_fence() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    write(&mut world, a, Z, 1);
+    world.jump_clock(Peer::Node(world.leader(GroupId::Root).unwrap()), 3_600 * SECOND);
+    world.run_for(2 * SECOND);
+    let mut attempt = write_both(&mut world, a);
+    assert_eq!(world.perform(a, async move |_| attempt.commit().await), Err(Failure::Conflict(None)));
+    assert!(!is_fenced(&world));
+}
+
 /// To every process, this is the run in which nothing was paused.
 #[test]
 fn nor_does_one_if_every_clock_stood_still() {

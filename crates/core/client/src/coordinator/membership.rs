@@ -58,6 +58,8 @@ pub struct Membership {
     in_touch_at: Now,
     /// A try that began before this was open through a silence that is long enough for a fence.
     stale_before: Now,
+    /// One that began before this may have been, to judge by the clocks of the root's replicas.
+    suspect_before: Now,
     /// The clocks of those who confirmed the last stamp, and when that was asked for. None until the first.
     compared: Option<(Vec<(NodeId, Uptime)>, Now)>,
     /// For each replica of the root that was ever heard.
@@ -100,6 +102,7 @@ impl Membership {
             heard_any_node_at: now,
             in_touch_at: now,
             stale_before: Now::ZERO,
+            suspect_before: Now::ZERO,
             compared: None,
             clocks: BTreeMap::new(),
             has_resigned: false,
@@ -215,7 +218,7 @@ impl Membership {
     /// Returns whether it did: a restore is exempt.
     fn make_tries_stale(&mut self, clock: &Clock) -> bool {
         if !self.purpose.is_restore() {
-            self.stale_before = clock.now();
+            self.suspect_before = clock.now();
         }
         !self.purpose.is_restore()
     }
@@ -227,8 +230,12 @@ impl Membership {
         self.epoch.is_some() && self.compared.as_ref().is_none_or(|(_, since)| clock.since(*since) > interval)
     }
 
-    pub fn is_stale(&self, began: Now) -> bool {
-        began < self.stale_before
+    /// How a stale try ends. A suspicion may be false, and may arise long after its cause, so it costs no more than a lost race.
+    pub fn failure_if_stale(&self, began: Now) -> Option<Failure> {
+        if began < self.stale_before {
+            return Some(Failure::Fenced);
+        }
+        (began < self.suspect_before).then_some(Failure::Conflict(None))
     }
 
     #[inline]

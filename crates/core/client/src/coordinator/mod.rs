@@ -450,10 +450,10 @@ impl<T> Coordinator<T> {
             &self.clock,
             &mut self.router,
         ) {
-            Verdict::Ready(ready) if self.membership.is_stale(ready.unsent.commit.began) => {
-                self.end_commit(ready.unsent.end(Failure::Fenced))
-            }
-            Verdict::Ready(ready) => self.send_prepares(ready),
+            Verdict::Ready(ready) => match self.membership.failure_if_stale(ready.unsent.commit.began) {
+                Some(failure) => self.end_commit(ready.unsent.end(failure)),
+                None => self.send_prepares(ready),
+            },
             Verdict::Failed(ended) => self.end_commit(ended),
             Verdict::Waits => {}
         }
