@@ -7,6 +7,7 @@
 **Cause.** The only copy has gone back.
 
 **Why no fix can exist.** Take a second run, in which the cluster loses power when the copy is made. The node starts with the same bytes, and no other node took part in its commits. It must then go on.
+A marker that outlives the directory could tell the two runs apart only if each commit were flushed to it too, and if it did not go back with the disk. Even then the node could not tell an accident from a directory that was put back on purpose, which the same line must start (`directories_that_are_all_put_back_on_purpose_go_on`).
 On two nodes the *root* could be given a second replica. That was weighed, and not built: the same disk takes the node's homes back, so the write is lost all the same, and either node's death would then stop the whole cluster.
 
 **What was done.** `init`, `remove` and `replace` say so for a single replica, and say what a pair cannot notice. The [marker](bug-all-empty.md) stops a directory from before the root last changed its members.
