@@ -123,10 +123,12 @@ hf_status hf_retry(hf_section *section);
 /* Frees the section, dropping whatever was not committed. */
 void hf_end(hf_section *section);
 
-/* The present try's id; it may be taken, and stored, before hf_commit. */
+/* The present try's id; it may be taken, and stored, before hf_commit. Unless the try is read-only,
+ * its commit is then logged even if it has written nothing, and so may end as HF_UNKNOWN. */
 hf_section_id hf_id(const hf_section *section);
-/* From any node, for a try that wrote. Asking settles a try that is still open, so it may make
- * it fail. HF_OK: it committed. HF_CONFLICT: it did not and never will. HF_UNAVAILABLE: ask
+/* From any node, for a try that wrote, even if it changed no byte.
+ * Asking settles a try that is still open, so it may make it fail.
+ * HF_OK: it committed. HF_CONFLICT: it did not and never will. HF_UNAVAILABLE: ask
  * again. HF_FORGOTTEN: not within 2 minutes of the try, nor, for the tries of a fenced node's
  * last 2 minutes, within a day, nor while a live process that got HF_UNKNOWN for it has not yet
  * been able to learn the answer, however long the outage. */

@@ -8,6 +8,7 @@
 
 **Why no fix can exist.** Take a second run, in which all lose power at the moment when the two copies were made. The three nodes start with the same bytes, and hear the same from each other. Nothing was lost in that run, and a cluster must come back from a power loss by itself.
 A record of each commit on yet another disk would only be one more disk to go back.
+Where the markers do not go back, as in the test, such a record in them would catch many cases. That was [not built](bug-lone-root-old-disk.md).
 
 **Test.** In `testing/sim/tests/suite/limits.rs`: `two_old_disks_and_one_that_was_behind_lose_no_write`, marked as expected to fail, and `three_go_on_after_a_power_loss_that_found_one_behind`, which demands the progress.
 

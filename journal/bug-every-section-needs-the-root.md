@@ -6,6 +6,6 @@
 
 **Cause.** Every section takes a stamp from the root, which is what orders it in real time.
 
-**Why it is open.** It is the design. No fix has been tried in this round.
+**Why it is open.** It is the design. No fix has been tried.
 
 **Test.** `open::a_home_with_its_majority_goes_on_without_the_root`. It is expected to fail.

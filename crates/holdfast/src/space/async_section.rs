@@ -218,7 +218,7 @@ impl AsyncSection {
     }
 
     /// The present try's id, for [`Space::outcome`]. It may be taken, and stored, before the commit. It is cheapest
-    /// once the try has read or written something.
+    /// once the try has read or written something. Unless the try is read-only, its commit is then logged even without writes.
     pub fn id(&mut self) -> SectionId {
         // A run in a batch is no try of its own. In its caller's process it will be.
         if let Some(run) = &mut self.in_executor {

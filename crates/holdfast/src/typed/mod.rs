@@ -75,7 +75,8 @@ impl Section {
         block_on(self.as_async().root(name))
     }
 
-    /// Sets the named root, and records its type. Null unsets it.
+    /// Sets the named root, and records its type. Null unsets it, but the name keeps that type and its 512 bytes.
+    /// [`Section::root_set`] with null removes both.
     pub fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
         block_on(self.as_async().set_root(name, ptr))
     }
