@@ -124,9 +124,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
 [slow-link-never-commits](bug-slow-link-never-commits.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
 [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
-[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
-[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
-[very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
+[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
@@ -161,9 +161,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [full-node-refuses-backups](bug-full-node-refuses-backups.md), [full-node-refuses-operator](bug-full-node-refuses-operator.md),
 [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
 [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md),
-[hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md),
-[id-after-snapshot](bug-id-after-snapshot.md), [large-entry-election](bug-large-entry-election.md), [large-read-times-out](bug-large-read-times-out.md),
-[large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md), [late-machine-failover](bug-late-machine-failover.md),
+[hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [hung-home-blocks-start](bug-hung-home-blocks-start.md),
+[hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [large-entry-election](bug-large-entry-election.md),
+[large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md), [late-machine-failover](bug-late-machine-failover.md),
 [latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md), [libc-heap-first-use-races](bug-libc-heap-first-use-races.md),
 [library-replaced-before-define](bug-library-replaced-before-define.md), [little-memory-after-full](bug-little-memory-after-full.md), [local-pointer](bug-local-pointer.md),
 [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
@@ -201,10 +201,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md),
 [twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md),
 [two-old-disks](bug-two-old-disks.md), [unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
-[unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchecked-between-steps](bug-unchecked-between-steps.md), [unchecked-closures](bug-unchecked-closures.md),
-[unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md),
-[untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md), [up-in-a-copy](bug-up-in-a-copy.md),
-[vanished-last-segment](bug-vanished-last-segment.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md),
-[wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md),
-[wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md),
-[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md).
+[unchecked-between-steps](bug-unchecked-between-steps.md), [unchecked-closures](bug-unchecked-closures.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md),
+[unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md),
+[up-in-a-copy](bug-up-in-a-copy.md), [vanished-last-segment](bug-vanished-last-segment.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
+[wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md),
+[wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md),
+[wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md).

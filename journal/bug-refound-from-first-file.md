@@ -12,7 +12,7 @@
 So a node leaves a second one where no line names it: in `$XDG_STATE_HOME/holdfast`, or `~/.local/state/holdfast`. The systemd unit has no home, and sets that variable.
 
 It is an empty file, which only forbids a founding. A copy of the note there would outlast a folder that is put back whole, and hold that cluster up.
-It never allows a founding, and none waits for it, so a first start needs what it did before, with or without a home. The line that starts a node is the same, and all its data is still in its directory.
+It never allows a founding, and none waits until it is written, so a first start needs no home. It does wait for [a home that hangs](bug-hung-home-blocks-start.md). The line that starts a node is the same, and all its data is still in its directory.
 Clusters that are thrown away leave none: those of `holdfast up`, the demo, `holdfast chaos` and the benchmarks, and any node whose directory is among the temporary files.
 
 **What is left, and why no fix can exist.** Machines that have lost both markers, and have only the file as `init` wrote it, still found a cluster. They hold exactly what they held at the first start, which the same line must carry out.

@@ -34,6 +34,17 @@ impl Markers {
         name: &str,
         note: &mut Note,
     ) -> Markers {
+        Markers::recall_with(state_folder, cluster_file, chosen, dir, name, note)
+    }
+
+    fn recall_with(
+        state_folder: fn() -> Option<PathBuf>,
+        cluster_file: &Path,
+        chosen: Option<PathBuf>,
+        dir: &Path,
+        name: &str,
+        note: &mut Note,
+    ) -> Markers {
         let target = cluster_file.is_symlink().then(|| fs::canonicalize(cluster_file).ok()).flatten();
         let beside =
             [cluster_file].into_iter().chain(target.as_deref()).map(|file| file.with_file_name(name));
@@ -42,7 +53,8 @@ impl Markers {
         let others = markers.split_off(1);
         let is_wanted = |it: &Marker| it.exists() || chosen.is_none() && it.check_writable().is_ok();
         markers.extend(others.into_iter().filter(is_wanted));
-        Markers { kept: markers, fallback: Fallback::locate(dir, name) }
+        let fallback = Fallback { dir: dir.into(), name: name.into(), state_folder };
+        Markers { kept: markers, fallback: Some(fallback) }
     }
 
     pub fn exist(&self) -> bool {
@@ -64,47 +76,51 @@ impl Markers {
 
 /// An empty file in the user's state folder, which says only that the cluster was founded. A node that cannot have one does without.
 struct Fallback {
-    path: PathBuf,
-    /// Data among the temporary files is not meant to last, and its marker would.
-    is_wanted: bool,
+    /// The node's.
+    dir: PathBuf,
+    name: String,
+    /// Called as late as can be, since a home may be on a file server that is slow or down.
+    state_folder: fn() -> Option<PathBuf>,
+}
+
+fn state_folder() -> Option<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    // Under `sudo` the home may be another's, who could not use the folders that root made there.
+    let home = || env::home_dir().filter(|home| fs::metadata(home).is_ok_and(|it| it.uid() == user));
+    let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    named.or_else(|| Some(home()?.join(".local/state"))).filter(|state| state != Path::new("/dev/null"))
 }
 
 impl Fallback {
-    fn locate(dir: &Path, name: &str) -> Option<Fallback> {
-        let user = rustix::process::geteuid().as_raw();
-        // Under `sudo` the home may be another's, who could not use the folders that root made there.
-        let home = || env::home_dir().filter(|home| fs::metadata(home).is_ok_and(|it| it.uid() == user));
-        let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-        let state = named.or_else(|| Some(home()?.join(".local/state")))?;
-        (state != Path::new("/dev/null"))
-            .then(|| Fallback { path: state.join("holdfast").join(name), is_wanted: !is_temporary(dir) })
+    fn path(&self) -> Option<PathBuf> {
+        Some((self.state_folder)()?.join("holdfast").join(&self.name))
     }
 
     fn forbids_founding(&self) -> bool {
-        let exists = self.path.exists();
-        if exists {
-            tracing::warn!(marker = %self.path.display(), "the directory is empty, but this cluster was founded before");
-        }
-        exists
+        tracing::info!("looking for a marker in the user's state folder");
+        let Some(path) = self.path().filter(|path| path.exists()) else { return false };
+        tracing::warn!(marker = %path.display(), "the directory is empty, but this cluster was founded before");
+        true
     }
 
-    /// On a thread of its own, since a home may be on a file server that is slow. If it fails, the next start tries again.
+    /// On a thread of its own. If it fails, the next start tries again.
     fn write_soon(self) {
-        if self.is_wanted {
-            let _ = thread::Builder::new().name("marker".into()).spawn(move || {
-                if let Err(error) = self.write() {
-                    tracing::info!(%error, marker = %self.path.display(), "going without a second marker");
-                }
-            });
-        }
+        let _ = thread::Builder::new().name("marker".into()).spawn(move || {
+            // Data among the temporary files is not meant to last, and its marker would.
+            if let Some(path) = self.path().filter(|_| !is_temporary(&self.dir))
+                && let Err(error) = write_empty(&path)
+            {
+                tracing::info!(%error, marker = %path.display(), "going without a second marker");
+            }
+        });
     }
+}
 
-    fn write(&self) -> io::Result<()> {
-        let folder = self.path.parent().expect("it was joined to one");
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        File::create(&self.path)?.sync_all()?;
-        File::open(folder)?.sync_all()
-    }
+fn write_empty(path: &Path) -> io::Result<()> {
+    let folder = path.parent().expect("it was joined to one");
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    File::create(path)?.sync_all()?;
+    File::open(folder)?.sync_all()
 }
 
 /// The directory need not exist yet.
@@ -236,6 +252,19 @@ mod tests {
         assert_eq!(recalled(&path, note(7, 3)), note(7, 5));
         assert_eq!(recalled(&path, note(7, 6)), note(7, 6));
         assert_eq!(recalled(&path, note(8, 3)), note(8, 3), "a directory keeps its own history");
+    }
+
+    #[test]
+    fn a_node_that_knows_its_cluster_never_waits_for_its_users_home() {
+        let hung_home = || {
+            assert_eq!(thread::current().name(), Some("marker"), "the node's own thread would hang");
+            None
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let (file, mut note) = (folder.path().join("cluster.toml"), note(7, 5));
+        let mut markers = Markers::recall_with(hung_home, &file, None, folder.path(), "marker", &mut note);
+        markers.follow(&note, Now::ZERO);
+        assert!(markers.exist());
     }
 
     #[test]
