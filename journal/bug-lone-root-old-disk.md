@@ -8,10 +8,8 @@
 
 **Why no fix can exist.** Take a second run, in which the cluster loses power when the copy is made. The node starts with the same bytes, and no other node took part in its commits. It must then go on.
 A marker that outlives the directory could tell the two runs apart only if each commit were flushed to it too, and if it did not go back with the disk. Even then the node could not tell an accident from a directory that was put back on purpose, which the same line must start (`directories_that_are_all_put_back_on_purpose_go_on`).
+One that followed the log's end less closely would still catch many old directories, at that same price. It was not built.
 On two nodes the *root* could be given a second replica. That was weighed, and not built: the same disk takes the node's homes back, so the write is lost all the same, and either node's death would then stop the whole cluster.
-
-That argument takes a marker that goes back with the directory. Where only the directory does, as in the test, a marker that followed the log's end would catch many old directories. That was not built.
-Unless each commit waited for it, it would miss the latest writes. And it would hold up directories that are all put back on purpose, which `directories_that_are_all_put_back_on_purpose_go_on` lets go on.
 
 **What was done.** `init`, `remove` and `replace` say so for a single replica, and say what a pair cannot notice. The [marker](bug-all-empty.md) stops a directory from before the root last changed its members.
 And a lone root is now `LOST` if a home on any node remembers an epoch that the root's log has not begun. That catches the root's old disk even after both nodes have restarted, if some later program had its witness on the other node for a few seconds. It costs a field in accounts, and nothing on the disk.
