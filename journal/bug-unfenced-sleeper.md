@@ -47,6 +47,9 @@ A try that only the replicas' clocks cast doubt on now fails with `HF_CONFLICT`.
 It is validated as ever, and no fence has been told to anybody. If a fence did come, it [holds](bug-suspended-program-commits.md).
 A clock that ran hides the pause likewise if it has lost as much since it was last read, or if the only answer that the program ever had from it was itself held up across the pause.
 
+**Still open, in mid-commit.** A tester on real processes paused everything just after the root had answered a committing program's ask for a stamp. Only the clocks of the program and of one node stood still, and the try committed in 10 runs of 10.
+By reading, that node led its home. The stamp's readings are from before the pause, so only the home's check of the prepare's age is left, and [no fix can exist](bug-late-fenced-write.md) for a home whose clock stood still. This form has no test of its own.
+
 **Still open, with cells.** A relay passes on the readings of its first majority, and does not know which clocks each program has read. So the program has no further answer to wait for, and one stopped replica hides the pause if the others of that majority are new to it.
 To fail the tries there is the first attempt above. It breaks the promise that sections conflict only on one line: a lone program would lose a try in a calm run, whenever its relay's majority first has another replica. In mid-commit it would lose its epoch.
 To ask the replicas past the relay would have every program connect to the root, which is what cells are there to prevent.
