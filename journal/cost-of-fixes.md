@@ -57,6 +57,31 @@ All the fixes together cost about three to four tenths of the rate, and each run
 The runs are too unsteady to tell what the later fixes alone cost: the new code's rates overlap those of the last sitting. From round to round, the ratio of `rewrite` ranged from 0.56 to 0.81, and that of `trees` from 0.63 to 0.92.
 The virtual machine's cores waited for their host for over 25 s in all during the old code's first round and the new code's third, and for under 4 s during each of the others.
 
+### With the fixes for memory, narrow links and clocks
+`b30b8ef7` and `1cd50ae0` ran in turn, three times each and with the same options, as the sitting `cost-of-fixes-5`. Every run verified its data. Later changes, such as the fix for [a hung home folder](bug-hung-home-blocks-start.md), were not timed.
+
+| workload | sections a second before | after | ratio | median section | p99 |
+|---|---|---|---|---|---|
+| `rewrite` | 54,700 (47,000 to 60,900) | 34,200 (32,900 to 35,800) | 0.63 | 10.4 to 15.4 ms | 28 to 45 ms |
+| `trees` | 14,900 (11,000 to 15,300) | 9,200 (9,100 to 11,100) | 0.62 | 15.7 to 26.1 ms | 44 to 56 ms |
+| `queues --calls` | 33,500 (27,900 to 34,100) | 20,500 (18,600 to 20,900) | 0.61 | 20.0 to 26.4 ms | 48 to 90 ms |
+
+**What the runs tell.** All the fixes together cost nearly two fifths of each median rate. The new code was the slower one in every round of every workload.
+The size is rough: from round to round, the ratio of `rewrite` ranged from 0.59 to 0.70, that of `trees` from 0.60 to 0.82, and that of `queues --calls` from 0.61 to 0.67.
+The host was busy in the first round, when the virtual machine's cores waited for it for 157 s in all under the old code and 75 s under the new. In the other rounds they waited for under 5 s. That round flatters the new code: it gave the highest ratio of each workload, and a run of the old `trees` that was slower than the best of the new.
+
+**What they cannot tell.** They do not show what the fixes since `5416e15c` cost, because that version did not run beside these two, and machines differ between sittings.
+The new code's rates for `trees` and `queues --calls` overlap those of the last sitting. Those for `rewrite` do not: each run was slower than any in the four sittings before. Its median fell by 12% from the last sitting, and the old code's by 3%.
+So `rewrite` may have lost more. But its ratio is within the last sitting's range, and next to the 0.64 of the one before, so three runs neither show that nor rule it out.
+Nor do runs of 10 to 12 s on one machine, without faults, say anything of many machines, slow links or recovery.
+
+To repeat a round, run this in a checkout of each version:
+
+    bench/linked/build
+    bench/box --seconds 12
+    bench/box --workload trees --parts 2 --threads 256 --warmup 5 --seconds 10
+    bench/box --workload queues --calls --parts 4 --seconds 10
+
 ## New waits
 - With one member of three dead, a second one's restart waits for the first, or for `holdfast give-up`. This gives up promise D30 on purpose: keeping it [lost writes](bug-two-old-disks.md).
 - When most of a group restarts beside [an empty disk](bug-old-and-empty.md), or one that has lost the record of its log's end, the group waits for `give-up`.
