@@ -45,6 +45,15 @@ fn a_process_that_cannot_start_an_executor_runs_its_calls_itself() {
 }
 
 #[test]
+fn no_call_times_out_among_dozens_of_processes_that_cannot_start_an_executor() {
+    let cluster = Cluster::start(1, 1);
+    let program = compile(&cluster, "gcc -O1 -Wextra", &program("c/no_threads.c"), "holdfast");
+    for barren in ["caller", "holdfast-watch"] {
+        run(&cluster, &program, &[barren, "crowd"]);
+    }
+}
+
+#[test]
 fn calls_take_effect_once_while_executors_and_callers_are_killed() {
     run_case("executors_and_callers_are_killed");
 }

@@ -8,11 +8,13 @@
 
 #include "check.h"
 
-enum { CALLERS = 18, REFUSALS = 3 };
+enum { CALLERS = 18, REFUSALS = 3, CROWD = 80 };
 
 /* The name of the threads that may start no other. */
 static const char *barren;
-static atomic_int refusals, calls;
+static atomic_int refusals, calls, calls_sent;
+static atomic_bool has_last_sent;
+static hf_space *crowd[CROWD];
 static hf_addr counter;
 
 /* It stands for a limit on threads, which would not bind root. */
@@ -41,6 +43,33 @@ static void *keep_calling(void *unused) {
   return unused;
 }
 
+/* Each is a compute node of its own. To ask them all in turn takes a home 16 s, and a call times out after 10.
+ * The last to be asked is no "caller", so where only those are barren, it can start an executor. */
+static void *call_in_a_crowd(void *nth) {
+  hf_space *own = crowd[(size_t)nth];
+  hf_statistics stats = {0};
+  int64_t earlier;
+  const bool is_last = (size_t)nth == CROWD - 1;
+  if (!is_last) prctl(PR_SET_NAME, "caller");
+  for (; calls_sent < CROWD || !has_last_sent; ++calls) {
+    const uint64_t sent_before = stats.calls_sent;
+    OK(hf_call(own, "count", counter, NULL, 0, &earlier));
+    OK(hf_stats(own, &stats, sizeof stats));
+    calls_sent += stats.calls_sent > sent_before;
+    if (is_last && stats.calls_sent > 0) has_last_sent = true;
+  }
+  return NULL;
+}
+
+static void be_a_crowd(const char *file) {
+  for (size_t nth = 0; nth < CROWD; ++nth) {
+    OK(hf_attach(file, &crowd[nth]));
+    OK(hf_define(crowd[nth], "count", count, 8, NULL));
+  }
+  in_threads(CROWD, call_in_a_crowd);
+  for (size_t nth = 0; nth < CROWD; ++nth) hf_detach(crowd[nth]);
+}
+
 static hf_status verify(hf_section *section, void *unused) {
   int64_t counted;
   (void)unused;
@@ -49,14 +78,15 @@ static hf_status verify(hf_section *section, void *unused) {
   return HF_OK;
 }
 
-/* The arguments are a cluster file, and that name. */
+/* The arguments are a cluster file, that name, and perhaps "crowd". */
 int main(int argc, char **argv) {
-  CHECK(argc == 3);
+  CHECK(argc == 3 || argc == 4);
   barren = argv[2];
   OK(hf_attach(argv[1], &space));
   OK(hf_define(space, "count", count, 8, NULL));
   counter = fresh(4 * KIB);
-  in_threads(CALLERS, keep_calling);
+  if (argc == 4) be_a_crowd(argv[1]);
+  else in_threads(CALLERS, keep_calling);
   OK(hf_run(space, HF_READ_ONLY, verify, NULL));
   hf_detach(space);
   return 0;
