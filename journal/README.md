@@ -120,13 +120,13 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [outgoing-loss](bug-outgoing-loss.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
-[rejected-majority](bug-rejected-majority.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md),
-[round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
-[slow-link-never-commits](bug-slow-link-never-commits.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
+[rejected-majority](bug-rejected-majority.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [repair-before-comparison](bug-repair-before-comparison.md),
+[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
+[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
 [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
-[unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
-[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
-[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
+[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
+[very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
@@ -201,9 +201,10 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md),
 [twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md),
 [two-old-disks](bug-two-old-disks.md), [unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
-[unchecked-between-steps](bug-unchecked-between-steps.md), [unchecked-closures](bug-unchecked-closures.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md),
-[unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md),
-[up-in-a-copy](bug-up-in-a-copy.md), [vanished-last-segment](bug-vanished-last-segment.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
-[wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md),
-[wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md),
-[wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md).
+[unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchecked-between-steps](bug-unchecked-between-steps.md), [unchecked-closures](bug-unchecked-closures.md),
+[unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md),
+[untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md), [up-in-a-copy](bug-up-in-a-copy.md),
+[vanished-last-segment](bug-vanished-last-segment.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md),
+[wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md),
+[wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md),
+[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md).

@@ -9,7 +9,7 @@ It was mended with a peer's version of the entry that differs. The home stayed i
 
 **Fix.** It also does so if that peer, or any other that has answered, knows of one.
 
-**What is left.** As in that bug: if no peer that has answered knows of a dispute, the repair takes the whole run. So it does if they only know of a suspect.
+**What is left.** If no peer that has answered knows of a dispute, or they only know of a suspect, it is [a bug of its own](bug-repair-before-comparison.md).
 
 **Test.** `disks::suspects::a_replica_that_has_not_heard_of_a_dispute_takes_only_the_entry_that_it_lacks`, in the simulator.
 

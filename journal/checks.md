@@ -418,62 +418,12 @@ The read needs about a seventeenth of a core, and with less its timeout ends it,
 |---|---|---|
 | `a_read_lets_go_of_what_it_has_fetched_*` | moved, as above | as strict. The move removes only the suite's share of the load, so a crowded machine can still fail it |
 | `a_backup_outlasts_its_old_versions_and_a_leader` | It looked up its data in a single try, which failed when the test's own process was fenced. That look-up is now retried | as strict. As before, any error ends its wait for dropped versions, where only a conflict should |
-| `one_thread_keeps_many_sections_open` | A commit got a conflict while the root changed its leader, which the header allows. At first, any section could then be retried alone | **weaker.** Replaced as the reader asked: all 1,000 must commit at their first try in one round of three, a round may fail only if a term rose in it, and all words are read back. Nobody has read that since |
+| `one_thread_keeps_many_sections_open` | A commit got a conflict while the root changed its leader, which the header allows. At first, any section could then be retried alone | **weaker.** Replaced as the reader asked: all 1,000 must commit at their first try in one round of three, a round may fail only if a term rose in it, and all words are read back. A second reader found that as strict, and its read-back stricter |
 | `nor_is_it_left_in_doubt_there` | the same six speeds, also with one larger disk | stricter |
 | `and_the_small_ones_go_on_while_it_waits` | 21 speeds, with the former four among them | stricter |
 | chaos | a new check of order without load | stricter. It could pass without a read, and now demands one |
 
-### Tests that had not been seen to fail
-Each fix was taken out, a part at a time, and its tests were run.
-
-| taken out | what failed |
-|---|---|
-| a page's checksum at a read, or at a write | `a_bit_that_flips_in_memory_*`, for each |
-| the checksum of an old version, a prepared write, a prepare on its way, an entry, a waiting command, or an outcome and a result | at least one test for each, named for it |
-| [start-after-moves](bug-start-after-moves.md): making way, or keeping the readers' bytes | both of its tests; the second |
-| the same: a leader's handing over of its versions | **nothing** among the simulator's tests of moves and versions. `a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers` is new, and fails |
-| [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md): skipping freed pages, or writing those that are used again | its test, for each |
-| [going round a lost home](bug-others-wait-for-a-lost-home.md): the detour, or the other turnstile | `blocks_of_a_few_runs_*` and `so_do_large_blocks_*`, for each |
-| the same: the section's word on who answers | `blocks_of_a_few_runs_*` |
-| the same: asking all homes before "no room" | `a_space_whose_last_room_*` and `so_do_large_blocks_*` |
-| the same: a second peek, after the first has found a home silent | **nothing.** The exact search then goes round that home, so only conflicts are saved. No test was added |
-
-### unseen.cpp
-The file is younger than `b30b8ef7`, so it was compared with its first version, `bd43bf15`, by someone who wrote neither. It was read, not run. **It is as strict.**
-Every `CHECK` is the same, each case still needs three runs in a worker's executor, and the limit on the wait is the same. The only addition is that the process attaches anew if it has become the executor itself. Runs there never counted, and still do not.
-
-### After `9e93b870`
-Each verdict is by reading, and by a tester who had not written the change.
-
-| test | change and why | verdict |
-|---|---|---|
-| all tests on the testbed | it [starts nodes without a fork](bug-large-read-times-out.md); no test was touched | as strict. Only the chance meeting of a fork and a section is gone |
-| `no_restart_winds_back_the_programs_own_heap`, `a_pointer_to_the_processs_own_memory_is_not_saved`, `two_bodies_under_one_name_*` | more cases | stricter |
-| `the_runtime_takes_nothing_from_a_pool_*`, `a_dispute_does_not_end_because_the_right_replica_*`, `many_short_waits_cost_*`, `so_do_first_tries_*`, `nor_does_one_that_had_read_nothing_by_then` | no longer expected to fail | stricter |
-| `a_dispute_does_not_end_because_its_record_is_damaged` | its helpers were split | as strict |
-| `a_block_that_fits_goes_round_an_allocation_in_doubt` | no longer expected to fail; also a free in doubt, and a check of the heap | stricter, but its timeout had been raised from 10 s to 60 s. That was put back |
-| the simulator's calm seeds | a reader that does not dawdle must keep 2 s | stricter |
-| `and_the_small_ones_go_on_while_it_waits`, `nor_is_it_left_in_doubt_there` | Both are expected to fail, and stopped showing their bug when timing shifted. They now try more speeds of disk, which were picked by a scan | stricter as demands. But one speed that fails is enough to keep them expected, and the second fails at only one |
-| `so_do_those_that_lose_a_conflict_on_their_way_to_it` | its outage was cut from 80 s to 15 s | **weaker.** That was put back |
-| `a_disputed_home_comes_with_the_ways_out`, `typed_beside_c.cpp`, the test of local pointers | more cases | stricter |
-| the heap's test memory; three tests that now build as C++20; the skip of the test of a time namespace | follow the code; the skip is now listed | as strict |
-
-In a full run on a machine with a load of 150 to 220, `a_read_lets_go_of_what_it_has_fetched_*` failed: its read of 192 MiB ran out of its 10 s. It takes 1 s alone, and took under 2 s in a full run on a quiet machine.
-It was staged later, with the node and the program on one core. Beside 0, 4, 8 and 14 busy loops the read took 1.2, 2.9, 4.8 and 8.4 s, and the node's own work stayed at 0.5 s. So nothing stalls or is sent twice.
-The read needs about a seventeenth of a core, and with less its timeout ends it, as the header promises. Its timeout and its size are unchanged, but it now has a test program of its own, so that the suite's compilers do not take its cores.
-
-### Changed after the runs beside other load
-These were changed by one author, and the verdicts are that author's.
-
-| test | change and why | verdict |
-|---|---|---|
-| `a_read_lets_go_of_what_it_has_fetched_*` | moved, as above | as strict |
-| `a_backup_outlasts_its_old_versions_and_a_leader` | It looked up its data in a single try, which failed when the test's own process was starved and fenced. That look-up is now retried | as strict: what it demands of the backup is unchanged |
-| `one_thread_keeps_many_sections_open` | A commit got a conflict while load made the root change its leader, which the header allows. It may now retry once, only after a conflict that names no address, and only if a term has risen | the same without a change of leader. With one, it no longer demands more than is promised |
-| `nor_is_it_left_in_doubt_there` | the same six speeds, also with one larger disk | stricter |
-| `and_the_small_ones_go_on_while_it_waits` | 21 speeds, with the former four among them | stricter |
-
-### Tests that had not been seen to fail
+### More tests that had not been seen to fail
 Each was run with its fix taken out, and failed.
 
 | test | what was taken out |
@@ -481,3 +431,16 @@ Each was run with its fix taken out, and failed.
 | `the_systemd_unit_hands_the_node_the_kernels_log` | the node's use of its standard input; and each of the unit's two lines, in the text that the test has built in |
 | `an_answer_that_comes_after_a_majority_of_the_root_shows_no_earlier_order` | the rule that only the first majority counts |
 | `an_admission_that_has_not_reached_its_process_casts_no_doubt` | the exception for such an admission |
+
+### After `74369617`
+Each verdict is by reading, and by a tester who had not written the change.
+
+| test | change and why | verdict |
+|---|---|---|
+| `nor_does_one_if_that_replica_alone_was_heard_before_and_after`, `the_right_side_of_a_dispute_outlasts_a_removal_that_is_logged_already` | no longer expected to fail | stricter |
+| `a_pointer_to_the_processs_own_memory_is_not_saved` | two more cases | stricter |
+| `the_right_side_of_a_dispute_outlasts_damage_from_before_it_has_heard_of_it` | its staging moved into a function | as strict |
+| the audit's `strangers` | it [waits for the stranger, and has a larger buffer](bug-audit-strangers-false-alarm.md) | as strict. A slow capture can still fail it for no fault of the nodes |
+| the testbed, chaos and the benchmarks | they leave no [second marker](bug-refound-from-first-file.md) | as strict. Only that marker's own tests see it |
+
+Twice a shift of the simulator's timing made `single_faults_keep_their_bounds_after_a_replacement` fail, in seeds 63 and 231: a try was told `HF_FENCED` well after a clock had jumped. The test is unchanged, and [the library was](bug-unfenced-sleeper.md).

@@ -1,6 +1,7 @@
 //! A replica that has been found to differ does not serve its bytes, whatever it has missed or forgotten.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use holdfast_sim::world::raft_kind;
@@ -1062,11 +1063,65 @@ fn one_that_has_missed_the_end_of_a_dispute_takes_the_entries_beyond_its_own_log
 fn and_those_of_a_long_hole_in_that_log() {
     let mut scene = Scene::new();
     scene.commit_to_all();
-    let lost: Vec<usize> = (0..200).map(|_| scene.commit(1)).collect();
+    let first = scene.commits.len();
+    (0..200).for_each(|_| _ = scene.commit(1));
     scene.end_a_dispute_without_node_1(false);
-    lost.into_iter().for_each(|commit| scene.flip(1, "log", commit));
+    scene.tear(1, first..first + 200);
     let asks = scene.mend_node_1_after_a_loss_of_power();
     holdfast_known::known_issue("stale-dispute-crawls-within-log", "it has asked", || {
         assert!(asks < 40, "it has asked {asks} times");
     });
+}
+
+impl Scene {
+    /// Zeroes a node's log from the first of these commits to the last.
+    fn tear(&self, node: NodeId, commits: Range<usize>) {
+        let places: Vec<_> = commits.flat_map(|commit| self.find(node, "log", commit)).collect();
+        for in_file in places.chunk_by(|a, b| a.0 == b.0) {
+            let ((name, first), (_, last)) = (&in_file[0], &in_file[in_file.len() - 1]);
+            self.world.disk(node).tamper(name, |bytes| bytes[*first..last + 8].fill(0));
+        }
+    }
+
+    /// Node 2 is the only one that is right, and no digest has shown that yet. It loses so many commits before the one that differs.
+    fn reads_only_what_was_written_after_a_repair_of(lost: usize) -> bool {
+        let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+        let commit = scene.commits.len() - 2;
+        assert!((0..3).all(|node| !scene.replica(node).comparisons.is_disputed));
+        lose_all_power(&mut scene.world);
+        scene.world.stop_intercepting();
+        scene.tear(2, commit - lost..commit);
+        scene.restart_all();
+        scene.world.run_for(20 * SECOND);
+        let read = scene.read_the_wrong_commit(commit);
+        read.is_err() || read == Ok([u64::from_le_bytes(label(commit))])
+    }
+}
+
+#[test]
+fn a_repair_before_the_replicas_are_compared_keeps_the_right_entry_behind_a_bad_one() {
+    assert!(Scene::reads_only_what_was_written_after_a_repair_of(1));
+}
+
+#[test]
+fn and_behind_a_longer_hole() {
+    holdfast_known::known_issue("repair-before-comparison", "bytes that nobody wrote", || {
+        for lost in 2..=PAGES as usize {
+            assert!(Scene::reads_only_what_was_written_after_a_repair_of(lost), "bytes that nobody wrote");
+        }
+    });
+}
+
+#[test]
+fn a_long_hole_takes_few_questions_if_nobody_knows_of_a_dispute() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    let first = scene.commits.len();
+    (0..200).for_each(|_| _ = scene.commit(1));
+    scene.world.run_for(SECOND);
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    scene.tear(1, first..first + 200);
+    let asks = scene.mend_node_1_after_a_loss_of_power();
+    assert!(asks < 40, "it has asked {asks} times");
+    scene.assert_all_served();
 }

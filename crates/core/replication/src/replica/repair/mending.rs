@@ -46,6 +46,8 @@ pub(crate) struct Mending<M> {
     pub(super) has_done_what_it_can: bool,
     /// The index of the draft that was dropped to make room for a peer's state.
     dropped_at: Option<u64>,
+    /// How many entries have come from peers since this disk last had one.
+    lent_in_a_row: usize,
 }
 
 struct Source {
@@ -88,6 +90,7 @@ impl<M: StateMachine> Mending<M> {
             gone: None,
             has_done_what_it_can: false,
             dropped_at: None,
+            lent_in_a_row: 0,
         }
     }
 
@@ -173,15 +176,24 @@ impl<M: StateMachine> Mending<M> {
             // Nothing of another history fits. Recovery deals with it.
             inventory = Inventory { leads: inventory.leads, from: inventory.from, ..Inventory::default() };
         }
-        let entries = std::mem::take(&mut inventory.entries);
+        let mut entries = std::mem::take(&mut inventory.entries);
         let asked_for = inventory.from;
+        let is_lent = from != cx.me();
+        // A peer may differ without anybody knowing. So this disk is asked again soon, though less often the longer its hole is.
+        if is_lent && self.may_have_entries_after(asked_for) {
+            entries.truncate(self.lent_in_a_row.max(1));
+        }
         let earlier = self.sources.remove(&from).filter(|source| source.inventory.state == inventory.state);
         let lacks = earlier.as_ref().and_then(|source| source.lacks);
         let tried_below = earlier.map_or(0, |source| source.tried_below);
         self.sources.insert(from, Source { inventory, heard_at: cx.clock.now, lacks, tried_below });
 
         for entry in entries {
+            let wanted = self.wanted();
             self.take(entry, cx);
+            if self.wanted() != wanted {
+                self.lent_in_a_row = if is_lent { self.lent_in_a_row + 1 } else { 0 };
+            }
         }
         if self.wanted() == Some(asked_for) {
             self.sources.get_mut(&from).expect("it was just added").lacks = Some(asked_for);
@@ -329,6 +341,10 @@ impl<M: StateMachine> Mending<M> {
                 source.tried_below = 0;
             }
         }
+    }
+
+    pub(super) fn may_have_entries_after(&self, index: u64) -> bool {
+        index < self.remains.outline.last.index.max(self.remains.may_have_held.index)
     }
 
     pub(super) fn has_source_in_dispute(&self) -> bool {

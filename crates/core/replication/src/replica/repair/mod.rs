@@ -95,8 +95,7 @@ impl<M: StateMachine> Repair<M> {
 
     /// On its own damaged disk.
     pub fn may_have_entries_after(&self, index: u64) -> bool {
-        let Some(Damage::Mending(mending)) = &self.damage else { return false };
-        index < mending.remains.outline.last.index.max(mending.remains.may_have_held.index)
+        matches!(&self.damage, Some(Damage::Mending(mending)) if mending.may_have_entries_after(index))
     }
 
     pub fn salvaged_pages(&self) -> u64 {
