@@ -138,23 +138,24 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md), [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md),
 [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md), [call-many-blocks](bug-call-many-blocks.md),
 [calls-behind-a-miss](bug-calls-behind-a-miss.md), [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md), [cancel-loses-to-restart](bug-cancel-loses-to-restart.md),
-[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [catch-up-floods-link](bug-catch-up-floods-link.md), [chaos-restart-race](bug-chaos-restart-race.md),
-[closed-link-passes-for-death](bug-closed-link-passes-for-death.md), [cluster-file-race](bug-cluster-file-race.md), [commit-in-run](bug-commit-in-run.md),
-[copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md), [copy-inside-a-directory](bug-copy-inside-a-directory.md),
-[copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md), [crossed-turns](bug-crossed-turns.md),
-[cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md), [cut-off-without-view](bug-cut-off-without-view.md),
-[damage-forgets-dispute](bug-damage-forgets-dispute.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md), [dead-callers-batch-late](bug-dead-callers-batch-late.md),
-[demotion-ends-dispute](bug-demotion-ends-dispute.md), [detach-leaves-executor](bug-detach-leaves-executor.md), [discarded-serve](bug-discarded-serve.md),
-[dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md), [dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md),
-[dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md), [dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md),
-[down-wrong-pid](bug-down-wrong-pid.md), [draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md),
-[edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md), [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [endless-copy](bug-endless-copy.md),
-[endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md),
-[executor-static](bug-executor-static.md), [executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md),
-[exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md),
-[fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
-[five-before-they-know](bug-five-before-they-know.md), [force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md),
-[forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
+[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [catch-up-floods-link](bug-catch-up-floods-link.md), [chaos-picks-in-mid-move](bug-chaos-picks-in-mid-move.md),
+[chaos-restart-race](bug-chaos-restart-race.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md), [cluster-file-race](bug-cluster-file-race.md),
+[commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
+[copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md),
+[crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
+[cut-off-without-view](bug-cut-off-without-view.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
+[dead-callers-batch-late](bug-dead-callers-batch-late.md), [demotion-ends-dispute](bug-demotion-ends-dispute.md), [detach-leaves-executor](bug-detach-leaves-executor.md),
+[discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md),
+[dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md),
+[dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md), [down-wrong-pid](bug-down-wrong-pid.md), [draft-dropped-for-less](bug-draft-dropped-for-less.md),
+[echo-of-another-clock](bug-echo-of-another-clock.md), [edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md),
+[empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md),
+[excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md), [executor-static](bug-executor-static.md),
+[executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
+[exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
+[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [five-before-they-know](bug-five-before-they-know.md),
+[force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
+[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
 [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
 [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
 [freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
@@ -169,13 +170,14 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
 [lost-after-put-back](bug-lost-after-put-back.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md),
 [lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
-[many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md),
-[mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
-[narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md),
-[null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md),
-[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
-[other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
-[overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
+[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
+[marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
+[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
+[old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
+[order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
+[outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md),
+[overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
 [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [plain-call-extern-const](bug-plain-call-extern-const.md),
 [plain-union](bug-plain-union.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
 [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),

@@ -101,7 +101,9 @@ impl Trial<'_, '_> {
     }
 
     pub(super) fn death_in_restart(&mut self) -> Result<()> {
-        // The dead node's heir in the root can only be the node that has no replica of it.
+        // The dead node's heir in the root can only be the node that has no replica of it. While one moves, every node has one.
+        let nodes = self.lab.nodes().len();
+        self.status = self.lab.await_whole(|status| status.root.replicas.len() < nodes)?;
         let is_outside = |node: &Host| !hosts(&self.status.root.replicas).contains(node);
         let resting = self.pick(&self.lab.nodes().into_iter().filter(is_outside).collect::<Vec<_>>());
         let dead = self.pick(&self.status.root.replicas.clone());
