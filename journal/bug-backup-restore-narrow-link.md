@@ -28,6 +28,8 @@ On real processes: three nodes and six homes, with `tc tbf` on the command's lin
 In further runs of each command the restored space was compared with the original, and was the same: at 1,000 and at 10 Mbit/s, and over a link that fell from 200 to 10 Mbit/s after 2.5 s.
 
 **Cost.** Three restores of 96 MiB over a quick link took 8 to 26 s on that machine, and three beside them with the old fixed size 13 to 20 s. So any loss there is lost in the noise. A backup takes about five more round trips to reach its full rate. Where a step takes over 2 s for another reason than the link, such as a disk that crawls, both have less under way than they could.
+A restore sends a second section of 1 MiB only if two fit its window. So by arithmetic it stays at one at a time while each takes over 1 s.
+The first version also [kept a distant backup slow](bug-backup-window-stays-shut.md) after one stall.
 A restore that has lost a home gives up after three timeouts, where it took one.
 
 ## What is left

@@ -48,7 +48,15 @@ It is validated as ever, and no fence has been told to anybody. If a fence did c
 A clock that ran hides the pause likewise if it has lost as much since it was last read, or if the only answer that the program ever had from it was itself held up across the pause.
 
 **Still open, in mid-commit.** A tester on real processes paused everything just after the root had answered a committing program's ask for a stamp. Only the clocks of the program and of one node stood still, and the try committed in 10 runs of 10.
-By reading, that node led its home. The stamp's readings are from before the pause, so only the home's check of the prepare's age is left, and [no fix can exist](bug-late-fenced-write.md) for a home whose clock stood still. This form has no test of its own.
+The simulator shows the same if that node leads the try's home. The stamp's readings are from before the pause, so only the leader's check of the prepare's age is left.
+
+If a majority of the home stood still, with its leader, no fix can exist. Take two runs, which are the same until the root has sent the last answer that the commit waits for.
+In the first, all are then paused for 10 s, the clocks of the program and of that majority stand still, and whatever the others send after waking is slow to arrive. In the second nothing is paused, and the others are just as slow.
+The program and that majority read the same clocks and get the same messages in both. The second run has no fault and no rival, so the try must commit, and it needs nobody else for that. So it commits in the first too.
+One more ask of the root only moves the pause to after that answer. To wait for every replica would let one dead node stop the home.
+
+That argument does not cover a leader that stood still alone, which is the tester's case. The commit needs a follower, whose clock saw the pause. But a follower appends whatever its leader has logged, and has no say in a vote.
+To give it one, followers' readings would have to travel with the log's messages, and a vote would have to be revocable after it is logged. That changes the protocol of every commit, and was not tried.
 
 **Still open, with cells.** A relay passes on the readings of its first majority, and does not know which clocks each program has read. So the program has no further answer to wait for, and one stopped replica hides the pause if the others of that majority are new to it.
 To fail the tries there is the first attempt above. It breaks the promise that sections conflict only on one line: a lone program would lose a try in a calm run, whenever its relay's majority first has another replica. In mid-commit it would lose its epoch.
@@ -60,6 +68,7 @@ For the four, `nor_does_one_if_the_rebooted_machines_show_the_uptime_that_they_h
 For one stopped replica, `nor_does_one_if_one_replicas_clock_stood_still_too` and `nor_does_one_if_that_replica_alone_confirmed_both_stamps`, with `a_jump_of_one_replicas_clock_costs_a_program_one_try_at_most` for the price. For the allowance, `nor_does_one_whose_last_stamp_was_old` and `nor_does_one_if_that_replica_alone_was_heard_before_and_after`.
 For a new clock, `nor_does_one_if_the_running_clock_was_never_read_before`, with `a_replica_that_is_heard_for_the_first_time_costs_no_try` for the harmless run. For the status, `a_jump_that_is_read_late_is_not_reported_as_a_fence`.
 `fences::nor_does_one_if_every_clock_stood_still` and `nor_does_one_if_a_relay_has_never_passed_that_clock_on` are expected to fail.
+So are `nor_does_one_that_had_its_stamp_if_its_homes_leader_stood_still` and `nor_does_one_that_had_its_stamp_if_its_homes_majority_stood_still`. In `nor_does_one_that_had_its_stamp` the home's clocks run, and the try fails.
 
 **Cost.** A program cannot tell being cut off from an outage of the root. So after an outage of over 4 s, the writing tries that were open through it run again, and a program that was in mid-commit gets a new epoch.
 Each answer to an ask for a stamp has a reading (wire version 38). If the clock of one replica of the root jumps ahead by over 4 s, every program's open writing tries run again, once, and a program that was in mid-commit gets a new epoch. That happens when the program next reads that clock, which with cells can be much later.

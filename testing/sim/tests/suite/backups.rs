@@ -1,12 +1,14 @@
 //! A backup's later passes, at the moments that chance seldom finds.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_client::{Changes, Copied, Copier, Mode, Try};
-use holdfast_sim::world::Program;
-use holdfast_sim::{MILLI, World};
-use holdfast_wire::Peer;
+use holdfast_sim::world::{Envelope, Limp, Program};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_wire::message::HomeRequest;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
+use holdfast_wire::{Message, Peer};
 
 use crate::stage::*;
 
@@ -96,4 +98,62 @@ fn a_later_pass_follows_a_listing_through_all_its_parts() {
         Vec::from_iter(backup.pages.values().map(|page| page[0]))
     });
     assert_eq!(firsts, [8; PAGES as usize]);
+}
+
+const MANY_PAGES: u64 = 8_192;
+
+fn touch_many_pages(world: &mut World, peer: Peer, value: u64) {
+    for first in (0..MANY_PAGES).step_by(256) {
+        let body = async move |attempt: &mut Try<Program>| {
+            (first..first + 256).for_each(|page| put(attempt, page * PAGE_BYTES as u64, value));
+            Ok(())
+        };
+        world.perform(peer, async move |program| run(&program, Mode::Writing, body).await).unwrap();
+    }
+}
+
+/// The second pass is 300 ms away from the cluster, and its first scan stalls. Returns the most pages of any step after that.
+/// The narrowest window has room for 512, and the widest for 2,048.
+fn widest_step_after_a_stall(between_passes: fn(&mut World, Peer)) -> usize {
+    let mut setup = Setup { ceiling_step: 1 << 20, chunk_bytes: 1 << 20, ..Setup::new(3, 1, 3) };
+    setup.storage.log_limit_bytes = Some(64 << 20);
+    setup.age_step = Some(Duration::from_secs(20));
+    let (mut world, a, b) = stage_with(setup);
+    touch_many_pages(&mut world, a, 7);
+    let mut copier = Backup::after_one_pass(&mut world, b).copier;
+    between_passes(&mut world, a);
+    world.limp(&[b], Limp::Late(300 * MILLI));
+    let job = world.spawn(b, async move |program| {
+        let (mut attempt, mut done) = (program.begin(Mode::ReadOnly), Vec::new());
+        while done.last() != Some(&(MANY_PAGES as usize)) {
+            assert!(matches!(copier.advance(&mut attempt).await.unwrap(), Copied::Some(_)));
+            done.push(copier.progress().0);
+        }
+        done
+    });
+    let is_scan = |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Scan { .. }, _));
+    world.intercept(is_scan);
+    world.run_until_sent(10 * SECOND, is_scan).expect("a scan is sent");
+    world.run_for(2_500 * MILLI);
+    world.stop_intercepting().iter().for_each(|scan| world.deliver(scan));
+    let steps = Vec::from_iter(world.finish(job).windows(2).map(|done| done[1] - done[0]));
+    assert!(steps[1] < steps[0], "the stall narrows the window: {steps:?}");
+    steps.into_iter().skip(1).max().unwrap()
+}
+
+#[test]
+fn a_distant_backup_regains_its_pace_though_each_page_yields_one_line() {
+    assert_eq!(widest_step_after_a_stall(|world, peer| touch_many_pages(world, peer, 8)), 2_048);
+}
+
+/// A home that has forgotten a zeroed page cannot say which pages have changed, so all are asked for again.
+#[test]
+fn so_does_one_whose_pages_yield_nothing() {
+    let forget_a_page = |world: &mut World, peer| {
+        write(world, peer, MANY_PAGES * PAGE_BYTES as u64, 1);
+        let zero = async |attempt: &mut Try<Program>| attempt.zero(MANY_PAGES, 1);
+        world.perform(peer, async move |program| run(&program, Mode::Writing, zero).await).unwrap();
+        world.run_for(120 * SECOND);
+    };
+    assert_eq!(widest_step_after_a_stall(forget_a_page), 2_048);
 }

@@ -1277,6 +1277,55 @@ fn nor_does_one_if_every_clock_stood_still() {
     });
 }
 
+/// All are paused while the answers to a committing program's ask for a stamp lie unread, so no prepare has left.
+/// Its clock stands still, and so do those of so many of its home's replicas, the leader first.
+fn assert_no_commit_with_a_stamp_in_hand(stopped_replicas: usize) {
+    let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+    let leader = world.leader(GroupId::Home(2)).unwrap();
+    let mut replicas = world.view().unwrap().homes[2].members.clone();
+    replicas.sort_by_key(|&node| node != leader);
+    let stopped = Vec::from_iter(replicas[..stopped_replicas].iter().map(|&node| Peer::Node(node)));
+    world.intercept(|it| is_prepare(it, 2));
+    let job = world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, W, 1);
+        attempt.commit().await
+    });
+    let is_stamp = move |it: &Envelope| it.to == a && is_stamp_from(it.from)(it);
+    world.run_until_sent(SECOND, is_stamp).expect("the root answers");
+    world.pause(a);
+    let paused_at = world.now();
+    world.run_for(10 * MILLI);
+    assert!(world.stop_intercepting().is_empty(), "a prepare has left before the pause");
+
+    let (nodes, nodes_paused_at) = (Vec::from_iter(world.nodes().map(Peer::Node)), world.now());
+    nodes.iter().for_each(|&node| world.pause(node));
+    world.run_for(10 * SECOND);
+    for node in nodes {
+        if stopped.contains(&node) { world.thaw(node, nodes_paused_at) } else { world.resume(node) }
+    }
+    world.thaw(a, paused_at);
+    _ = world.finish(job);
+    assert_eq!(read(&mut world, b, [W]), Ok([5]), "the try has committed");
+}
+
+#[test]
+fn nor_does_one_that_had_its_stamp() {
+    assert_no_commit_with_a_stamp_in_hand(0);
+}
+
+/// The followers' clocks saw the pause, but only the leader judges a prepare's age.
+#[test]
+fn nor_does_one_that_had_its_stamp_if_its_homes_leader_stood_still() {
+    known_issue("unfenced-sleeper", "the try has committed", || assert_no_commit_with_a_stamp_in_hand(1));
+}
+
+/// To the program and that majority, this is a run in which nothing was paused.
+#[test]
+fn nor_does_one_that_had_its_stamp_if_its_homes_majority_stood_still() {
+    known_issue("unfenced-sleeper", "the try has committed", || assert_no_commit_with_a_stamp_in_hand(2));
+}
+
 /// The program's beats are lost, and it commits late. It may leave then. The root's leader is replaced once or twice before the fence.
 #[test]
 fn no_failover_of_the_root_shortens_the_notice() {

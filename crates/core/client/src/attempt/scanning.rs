@@ -114,10 +114,10 @@ impl Copier {
         if !pass.ahead.is_empty() {
             let began = attempt.port.now();
             let fetched = attempt.scan(&mut pass.ahead, period, self.window.bytes()).await;
-            let fetched_bytes = fetched.iter().flatten().map(|it| it.bytes.len()).sum();
+            let used_bytes = fetched.as_ref().map_or(0, |&(_, used_bytes)| used_bytes);
             let took = attempt.port.now().saturating_sub(began);
-            self.window.note_step(fetched_bytes, took, attempt.port.timeout());
-            return fetched.map(Copied::Some);
+            self.window.note_step(used_bytes, took, attempt.port.timeout());
+            return fetched.map(|(changes, _)| Copied::Some(changes));
         }
         if !pass.is_mixed {
             return Ok(Copied::All);
@@ -176,12 +176,15 @@ impl Copier {
 
 impl<P: Port> Try<P> {
     /// Fetches the changes to some of the first pages side by side, and takes those pages off the list.
+    ///
+    /// Also returns how much of `round_bytes` that has used. A page counts as guessed even if it yields less: otherwise a full
+    /// round of small changes would look like a link that carries little.
     async fn scan(
         &mut self,
         ahead: &mut VecDeque<PageNo>,
         period: Period,
         round_bytes: usize,
-    ) -> Result<Vec<Changes>, Failure> {
+    ) -> Result<(Vec<Changes>, usize), Failure> {
         let page_bytes = if period.since == Time::ZERO { PAGE_BYTES } else { GUESSED_CHANGE_BYTES };
         let count = ahead.len().min(round_bytes.div_ceil(page_bytes));
         let mut by_home = BTreeMap::<HomeId, Vec<PageNo>>::new();
@@ -216,8 +219,10 @@ impl<P: Port> Try<P> {
             }
             fetched.push(Changes { lines, bytes });
         }
+        let fetched_bytes: usize = fetched.iter().map(|it| it.bytes.len()).sum();
+        let used_bytes = fetched_bytes.max((count - left_out.len()) * page_bytes);
         ahead.drain(..count);
         left_out.into_iter().for_each(|page| ahead.push_front(page));
-        Ok(fetched)
+        Ok((fetched, used_bytes))
     }
 }
