@@ -10,6 +10,7 @@
 //! Any replica may be the only one that is right. So a home in dispute keeps its members, and none that has a state takes a copy.
 //! A demotion may be under way by then, so learners are compared too. They make no majority, but they are a side, as voters are.
 //! And a home removes a learner only after [a pass of its own](super::leavers), whose samples follow each other without a pause.
+//! Each of those has a heartbeat sent for it.
 //!
 //! The others may end a dispute without the replica that is wrong. So each voter *doubts* its own copy of those pages until a majority
 //! has had the same digest of them. If it is elected before that, it opens the dispute again.
@@ -152,6 +153,7 @@ impl Comparison {
         self.agreed_below = 0;
         self.answered = None;
         self.doubt = None;
+        self.leavers.forget_findings();
     }
 
     pub fn is_borrowed(&self) -> bool {
@@ -189,12 +191,19 @@ impl Comparison {
     }
 
     /// Whether a leaver waits for the next sample, and all who can be expected to answer this one have agreed.
-    fn may_hurry<S>(&self, cx: &Host<S>) -> bool {
+    #[inline]
+    pub fn may_hurry<S>(&self, cx: &Host<S>) -> bool {
         let is_owed = |&node: &NodeId| self.leavers.yields_digests(node, cx) && !self.has_digest_of(node);
         self.leavers.awaited(cx).next().is_some()
             && self.dispute.is_none()
             && !self.has_differing_digests()
             && !self.asked.iter().any(is_owed)
+    }
+
+    /// Whether a leaver waits for a question that has not left yet.
+    pub fn has_urgent_question<S>(&self, cx: &Host<S>) -> bool {
+        let is_unsent = |node| matches!(self.outbox.get(&node), Some(CompareMessage::Ask { .. }));
+        self.dispute.is_none() && self.leavers.awaited(cx).any(|(node, _)| is_unsent(node))
     }
 
     pub fn tally(&self) -> Comparisons {
@@ -228,7 +237,7 @@ impl Comparison {
             self.round = None;
             self.asked.clear();
             self.next_at = None;
-            self.leavers = Leavers::default();
+            self.leavers.rest(core);
             self.dispute = self.dispute.filter(|_| !is_alone);
             return Verdict::Stands;
         }
@@ -254,6 +263,10 @@ impl Comparison {
                 }
             }
             let votes = core.members().voters.iter().filter(|it| digest_of(it) == own).count();
+            if own.is_some() && votes > core.members().voters.len() / 2 {
+                let absent = leavers.iter().filter(|it| self.asked.contains(it) && !digests.contains_key(it));
+                absent.for_each(|&node| self.leavers.note_miss(node));
+            }
             let outvoted = self.judge(core, sample, digests, cx);
             agreed = (is_unanimous && self.dispute.is_none()).then_some(sample);
             if self.dispute.is_none() && votes > core.members().voters.len() / 2 {
@@ -368,6 +381,10 @@ impl Comparison {
         match message {
             CompareMessage::Ask { sample, agreed, upheld, suspects } => {
                 if core.raft.leader() == Some(from) {
+                    let moves_on = |last: Sample| last.at.term == sample.at.term && last.from != sample.from;
+                    if self.answered.is_some_and(|(last, _)| moves_on(last)) {
+                        self.leavers.forget_misses();
+                    }
                     self.doubt = span(self.dispute, self.doubt);
                     if let Some((sample, digest)) = upheld.filter(|_| upheld == self.answered) {
                         self.doubt = self.doubt.and_then(|pages| without(pages, sample.from, digest.next));

@@ -1,6 +1,7 @@
 //! A replica that has been found to differ does not serve its bytes, whatever it has missed or forgotten.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -927,6 +928,84 @@ fn a_leaver_that_agrees_is_removed_after_a_whole_pass_without_pauses() {
     let before = scene.replica(1).comparisons.passes;
     assert!(scene.run_until_node_0_has_left(6 * SECOND));
     assert!(scene.replica(1).comparisons.passes > before);
+}
+
+/// At one sample for each heartbeat, it would take a second and a half.
+#[test]
+fn a_leavers_pass_does_not_wait_for_heartbeats() {
+    let mut scene = Scene::with_many_pages(Setup::new(3, 1, 2));
+    scene.demote_node_0_uncompared();
+    scene.world.stop_intercepting();
+    scene.world.run_until_sent(3 * SECOND, asks_past_page_0).unwrap();
+    assert!(scene.world.run_until(400 * MILLI, |world| replica_of(world, 1).members.learners.is_empty()));
+}
+
+fn asks_past_page_0(envelope: &Envelope) -> bool {
+    matches!(compare_of(envelope), Some(CompareMessage::Ask { sample, .. }) if sample.from > 0)
+}
+
+impl Scene {
+    /// Node 0 of three is to leave, and node 3 takes its place. Returns at node 0's demotion, with no digest let through yet.
+    fn demote_node_0_of_three_uncompared(&mut self) {
+        let view = self.world.view().unwrap().clone();
+        self.world.intercept(is_digest);
+        self.world.order_resize(&view, 0, &[0]);
+        assert!(self.world.run_until(30 * SECOND, |world| replica_of(world, 1).members.voters == [1, 2, 3]));
+    }
+
+    fn unseat_the_leader(&mut self) {
+        assert!(self.world.run_until(5 * SECOND, |world| world.leader(HOME).is_some()));
+        let leader = self.world.leader(HOME).unwrap();
+        self.world.pause(Peer::Node(leader));
+        self.world.run_for(600 * MILLI);
+        self.world.resume(Peer::Node(leader));
+    }
+
+    fn has_node_0_left(&self) -> bool {
+        replica_of(&self.world, 1).members.all().all(|it| it != 0)
+    }
+}
+
+/// Each leader gets through a third of a pass.
+#[test]
+fn a_move_ends_though_no_leader_lasts_for_a_whole_pass_and_no_page_is_left_out() {
+    let mut scene = Scene::with_many_pages(Setup::new(4, 1, 3));
+    scene.demote_node_0_of_three_uncompared();
+    let compared = Rc::new(RefCell::new(BTreeSet::new()));
+    for _ in 0..12 {
+        scene.unseat_the_leader();
+        let (allowed, compared) = (Cell::new(10), compared.clone());
+        scene.world.intercept(move |it| match compare_of(it) {
+            Some(CompareMessage::Answer { .. }) if it.from == Peer::Node(0) && allowed.get() == 0 => true,
+            Some(CompareMessage::Answer { sample, .. }) if it.from == Peer::Node(0) => {
+                allowed.set(allowed.get() - 1);
+                compared.borrow_mut().insert(sample.from);
+                false
+            }
+            _ => false,
+        });
+        scene.world.run_for(1500 * MILLI);
+        if scene.has_node_0_left() {
+            break;
+        }
+    }
+    assert!(scene.has_node_0_left());
+    assert!(compared.borrow().len() >= 30, "only {compared:?}");
+}
+
+/// No leader lasts for the five seconds that a leaver is given.
+#[test]
+fn a_move_ends_though_its_leaver_is_dead_and_the_lead_keeps_changing() {
+    let mut scene = Scene::with(Setup::new(4, 1, 3));
+    scene.commit_to_all();
+    scene.demote_node_0_of_three_uncompared();
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    scene.world.stop_intercepting();
+    for _ in 0..10 {
+        scene.unseat_the_leader();
+        scene.world.run_for(3 * SECOND);
+    }
+    assert!(scene.has_node_0_left());
 }
 
 /// It answers everything else, as one whose disk hangs does.
