@@ -31,5 +31,5 @@ These fail without the second part: `the_right_side_of_a_dispute_outlasts_a_remo
 
 On real processes, a page was forged in one checkpoint of a pair of 100 MiB, and the right node was removed at once. Before the fix `remove` said `Done`, and a read gave the forged bytes. With it the home is `DISPUTED`, and the right files stay. That is one run of each.
 
-**Cost.** A move takes longer by a pass, at one exchange with the members for each 256 pages, and the old replica keeps its room that long. Every member hashes the whole home once, and a new leader begins the pass again.
+**Cost.** A move takes longer by a pass, at one exchange with the members for each 256 pages, and the old replica keeps its room that long. Every member hashes the whole home once, and a new leader begins the pass again, which [was a bug](bug-move-restarts-with-each-leader.md).
 On real processes, in one run of a debug build on an overloaded machine, the pass over a busy home of 256 MiB took 10 s, and its copy 12 s. A leaver that is dead holds its move up for a second more, or for up to 6 s if it has only just died or the leader is new. No format changes.

@@ -416,8 +416,16 @@ impl Group {
         };
         let spare = caught_up.len().saturating_sub(voters.len() / 2 + 1);
         let machines = caught_up.iter().filter_map(|&node| survey.view.nodes.get(node as usize));
+        let is_leaving = |node: NodeId, replica: &ReplicaStatus| {
+            matches!(replica.group, GroupId::Home(_))
+                && replica.standing == Standing::Following
+                && replica.repair.is_none()
+                && !voters.contains(&node)
+                && !view.wanted.contains(&node)
+        };
         let behind = behind.into_iter().map(|node| {
             let progress = match answers.get(&node) {
+                Some(replica) if is_leaving(node, replica) => "is leaving, and is compared first".into(),
                 Some(replica) => progress(replica, leading),
                 None if survey.status_of(node).is_some() => "has not started the replica".into(),
                 None => "is down".into(),

@@ -147,6 +147,15 @@ fn a_copy_shows_its_progress() {
 }
 
 #[test]
+fn a_leaver_is_not_said_to_be_out_of_step() {
+    let mut scene = Scene::new(3, 3, 1);
+    scene.of_home_0(0).members = Members { voters: vec![0, 1], learners: vec![2], ..Members::default() };
+    assert!(scene.status().to_string().contains("node 2 is not yet in step"));
+    scene.survey.view.homes[0].wanted = vec![0, 1];
+    assert!(scene.status().to_string().contains("node 2 is leaving, and is compared first"));
+}
+
+#[test]
 fn a_thousand_nodes_without_a_root_fit_on_a_screen() {
     let mut scene = Scene::new(1000, 1000, 2000);
     scene.survey.answers[..100].fill(Answer::Silent);
