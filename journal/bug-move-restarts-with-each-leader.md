@@ -20,4 +20,6 @@ and also how long a dead leaver had been silent.
 **Test.** In the simulator's `disks::suspects`: `a_leavers_pass_does_not_wait_for_heartbeats`, `a_move_ends_though_no_leader_lasts_for_a_whole_pass_and_no_page_is_left_out`
 and `a_move_ends_though_its_leaver_is_dead_and_the_lead_keeps_changing`. In `holdfast-admin`: `a_leaver_is_not_said_to_be_out_of_step`. Each fails without the fix.
 
+On real processes, one run each: the case of 350 MiB is done in 10 s, before the first pause. One of 100 MiB at `--failover-ms 2000` takes 8 s, where it took 60 s.
+
 **Cost.** During a pass the members hash as fast as they can exchange digests, with one heartbeat more for each 256 pages. The 5 s for which a leaver is awaited may now be spread over several terms. No format changes.
