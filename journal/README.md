@@ -134,13 +134,13 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md),
 [audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
 [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md), [backup-restore-narrow-link](bug-backup-restore-narrow-link.md),
-[bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [bad-block-ahead](bug-bad-block-ahead.md), [bad-in-every-last-frame](bug-bad-in-every-last-frame.md),
-[bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md), [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md),
-[call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md), [call-many-blocks](bug-call-many-blocks.md),
-[calls-behind-a-miss](bug-calls-behind-a-miss.md), [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md), [cancel-loses-to-restart](bug-cancel-loses-to-restart.md),
-[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [catch-up-floods-link](bug-catch-up-floods-link.md), [chaos-picks-in-mid-move](bug-chaos-picks-in-mid-move.md),
-[chaos-restart-race](bug-chaos-restart-race.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md), [cluster-file-race](bug-cluster-file-race.md),
-[commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
+[backup-window-stays-shut](bug-backup-window-stays-shut.md), [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [bad-block-ahead](bug-bad-block-ahead.md),
+[bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md),
+[blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md),
+[call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md), [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md),
+[cancel-loses-to-restart](bug-cancel-loses-to-restart.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [catch-up-floods-link](bug-catch-up-floods-link.md),
+[chaos-picks-in-mid-move](bug-chaos-picks-in-mid-move.md), [chaos-restart-race](bug-chaos-restart-race.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md),
+[cluster-file-race](bug-cluster-file-race.md), [commit-in-run](bug-commit-in-run.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
 [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md), [crash-kills-executors](bug-crash-kills-executors.md),
 [crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
 [cut-off-without-view](bug-cut-off-without-view.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
@@ -172,12 +172,12 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
 [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
 [marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
-[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
-[narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
-[old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
-[order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
-[outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md),
-[overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
+[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
+[narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md),
+[null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md),
+[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
+[other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
+[overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
 [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [plain-call-extern-const](bug-plain-call-extern-const.md),
 [plain-union](bug-plain-union.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
 [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),
