@@ -115,9 +115,10 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
 [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
-[map-keeps-its-tables](bug-map-keeps-its-tables.md), [narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md),
-[one-key-no-roles](bug-one-key-no-roles.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md),
-[outgoing-loss](bug-outgoing-loss.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
+[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [narrow-leader](bug-narrow-leader.md),
+[node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
+[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
+[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
 [rejected-majority](bug-rejected-majority.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [repair-before-comparison](bug-repair-before-comparison.md),
@@ -170,14 +171,14 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
 [lost-after-put-back](bug-lost-after-put-back.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md),
 [lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
-[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
-[marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
-[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
-[narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md),
-[null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md),
-[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
-[other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
-[overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
+[many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md),
+[mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md),
+[move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
+[old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
+[order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
+[outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md),
+[overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
 [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [plain-call-extern-const](bug-plain-call-extern-const.md),
 [plain-union](bug-plain-union.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
 [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),

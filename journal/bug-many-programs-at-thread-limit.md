@@ -1,4 +1,4 @@
-# many-programs-at-thread-limit: calls timed out before their programs were asked to execute
+# many-programs-at-thread-limit: calls timed out before their programs were asked to execute (open)
 
 **How it showed.** 64 programs, all at their limit of threads, called one procedure on one line. About half of the calls ended in `HF_UNAVAILABLE` (234 of 480), in a healthy cluster. The counter stayed exact.
 It is what was left of [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md).
@@ -7,20 +7,9 @@ It is what was left of [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-l
 
 **Cause.** A program learned that it could not start an executor only when a home asked it to, and a home asks one every 0.2 s. To ask 64 takes longer than the timeout.
 
-**Fix.** A program whose call has waited for 1 s tries to start two idle threads, unless it has an executor. If it cannot, it recalls its calls as a volunteer would, and sends none for 5 s. No format changed.
-Both halves are needed. To remember a volunteer's failure would leave the first calls waiting for 13 s. And without the 5 s, the one program of the 64 that did have threads was not asked in time, and its first two calls failed.
+**Tried, and undone.** In `83f9d827`, a program whose call had waited for 1 s tried to start two idle threads. If it could not, it recalled its calls and ran them itself for 5 s. No call failed then, and the longest took 1.6 s.
+But such a program cannot tell a missing executor from a slow one. A second tester had 1,600 threads in limited programs call a healthy executor, and paused the nodes once for 1.3 s.
+All left the executor and fought it for the line, which made the next calls wait in turn. The rate fell from 20,000 a second or more to between 100 and 500, and stayed there in three runs of three. That takes only an ordinary fault, so the fix was undone.
+To remember only a volunteer's failure would leave the first calls waiting for 13 s. The witness knows whether a call has an executor, and could decline it; that was not built.
 
-**Test.** `no_call_times_out_among_dozens_of_processes_that_cannot_start_an_executor`, in `crates/ffi/tests/suite/calls.rs`, has 80 compute nodes. In one run the last can start threads, and in the other none can start the second.
-
-On real processes, for 25 s each, no call failed and the counter was exact:
-
-| Programs at the limit | Calls | Median | Longest |
-|---|---|---|---|
-| 64 of 64, the case that showed it | 8,652 | 0.32 s | 1.59 s |
-| the same, while nodes are killed and paused | 8,114 | 0.32 s | 2.17 s |
-| 63 of 64 | 164,772 | 0.01 s | 1.51 s |
-| none | 176,432 | 0.01 s | 0.13 s |
-
-**Cost.** A sent call's thread now sleeps with a timer, whose price was not measured. A program whose calls wait for over a second starts two short-lived threads a second.
-One that lacks threads cannot tell a missing executor from a slow one. So behind a saturated executor too, it runs its calls itself for 5 s, and they fight that executor for the line.
-A program that has threads still waits for its turn to be asked. Among many hundreds that lack them, that would by reading take over 2 s. That was not staged.
+**Test.** `no_call_times_out_among_dozens_of_processes_that_cannot_start_an_executor`, in `crates/ffi/tests/suite/calls.rs`, has 80 compute nodes. It is expected to fail.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::{Context, Poll, Wake, Waker};
-use std::time::{Duration, Instant};
 
 use holdfast_transport::spawn_without_signals;
 use rustix::thread::futex;
@@ -30,10 +29,9 @@ impl Wake for Bed {
 
 impl Bed {
     /// May return without having been called.
-    fn sleep(&self, at_most: Option<Duration>) {
+    fn sleep(&self) {
         if self.0.compare_exchange(AWAKE, ASLEEP, Acquire, Acquire).is_ok() {
-            let at_most = at_most.and_then(|it| futex::Timespec::try_from(it).ok());
-            let _ = futex::wait(&self.0, futex::Flags::PRIVATE, ASLEEP, at_most.as_ref());
+            let _ = futex::wait(&self.0, futex::Flags::PRIVATE, ASLEEP, None);
         }
         self.0.swap(AWAKE, Acquire);
     }
@@ -50,11 +48,11 @@ impl Sleeper {
         Sleeper { waker: bed.clone().into(), bed }
     }
 
-    fn run<T>(&self, longest_sleep: Option<Duration>, mut poll: impl FnMut(&mut Context) -> Poll<T>) -> T {
+    fn run<T>(&self, mut poll: impl FnMut(&mut Context) -> Poll<T>) -> T {
         loop {
             match poll(&mut Context::from_waker(&self.waker)) {
                 Poll::Ready(value) => return value,
-                Poll::Pending => self.bed.sleep(longest_sleep),
+                Poll::Pending => self.bed.sleep(),
             }
         }
     }
@@ -73,33 +71,9 @@ pub(crate) fn prepare_thread() {
 #[inline]
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let mut future = pin!(future);
-    with_sleeper(|sleeper| sleeper.run(None, |context| future.as_mut().poll(context)))
-}
-
-/// Like [`block_on`], and invokes `remind` about once in each `period` that the future goes on waiting.
-pub(crate) fn block_on_with_reminder<T>(
-    future: impl Future<Output = T>,
-    period: Duration,
-    remind: impl Fn(),
-) -> T {
-    let mut future = pin!(future);
-    let mut since = Instant::now();
-    let poll = |context: &mut Context| {
-        let poll = future.as_mut().poll(context);
-        if poll.is_pending() && since.elapsed() >= period {
-            remind();
-            since = Instant::now();
-        }
-        poll
-    };
-    with_sleeper(|sleeper| sleeper.run(Some(period), poll))
-}
-
-#[inline]
-fn with_sleeper<T>(wait: impl FnOnce(&Sleeper) -> T) -> T {
     // Another thread-local's destructor may use a section after ours is gone.
     let sleeper = SLEEPER.try_with(|spare| spare.take()).ok().flatten().unwrap_or_else(Sleeper::new);
-    let value = wait(&sleeper);
+    let value = sleeper.run(|context| future.as_mut().poll(context));
     let _ = SLEEPER.try_with(|spare| spare.set(Some(sleeper)));
     value
 }

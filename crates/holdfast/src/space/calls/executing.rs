@@ -43,19 +43,11 @@ const DECLINE_SLOW_FOR: Duration = Duration::from_secs(1);
 const NICENESS: libc::c_int = -10;
 /// As much as the thread of a C program would have.
 const STACK_BYTES: usize = 8 << 20;
-/// A call that has waited this long has its process [probed](Executing::probe).
-pub(super) const PROBE_EVERY: Duration = Duration::from_secs(1);
-/// After a probe has failed the process sends no call for so long, so that the homes get round to asking one that has threads.
-const STAY_AWAY_FOR: Duration = Duration::from_secs(5);
 
 /// A process's one executor, if it has one now.
 #[derive(Default)]
 pub(super) struct Executing {
     watcher: Mutex<Option<JoinHandle<()>>>,
-    /// When a probe last found that an executor could have its threads.
-    had_threads_at: Mutex<Option<Instant>>,
-    /// When one last found that it could not.
-    lacked_threads_at: Mutex<Option<Instant>>,
     is_closed: AtomicBool,
     /// How many threads may be in a procedure, those that were left behind included. Each releases as it leaves, since
     /// the program may free what its procedures use once detach has seen none.
@@ -64,13 +56,6 @@ pub(super) struct Executing {
     own_calls: AtomicUsize,
     /// By procedure, in the order of definition.
     paces: Mutex<Vec<Pace>>,
-}
-
-/// Why a watcher is started.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    Execute,
-    Probe,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -137,11 +122,7 @@ impl Drop for OwnCall<'_> {
 
 impl Executing {
     /// Nothing, if the process is exiting. Its executor could only decline, and would keep others from taking over.
-    /// Nor if it has lately lacked the threads for one.
     pub fn may_send(&self) -> Option<OwnCall<'_>> {
-        if is_within(STAY_AWAY_FOR, &self.lacked_threads_at) {
-            return None;
-        }
         self.own_calls.fetch_add(1, SeqCst);
         Some(OwnCall(self)).filter(|_| !exits::has_begun())
     }
@@ -149,53 +130,21 @@ impl Executing {
     /// Starts an executor on the lane, unless the process has one. If it cannot have its two threads, the lane's calls of the
     /// procedure come back to their callers.
     pub fn volunteer(&self, space: &Space, lane: &Arc<Lane>, procedure: ProcedureId) {
-        self.start_watcher(space, lane, procedure, Purpose::Execute);
-    }
-
-    /// Recalls the calls as a volunteer would, if an executor could not have its threads, but starts none. A home asks only five
-    /// callers a second, so among dozens that all lack threads, a call would time out before its process was asked.
-    pub fn probe(&self, space: &Space, lane: &Arc<Lane>, procedure: ProcedureId) {
-        if !is_within(PROBE_EVERY, &self.had_threads_at) {
-            self.start_watcher(space, lane, procedure, Purpose::Probe);
-        }
-    }
-
-    /// Does nothing while there is a watcher.
-    fn start_watcher(&self, space: &Space, lane: &Arc<Lane>, procedure: ProcedureId, purpose: Purpose) {
         let mut watcher = lock(&self.watcher);
         if self.is_closed.load(Relaxed) || watcher.as_ref().is_some_and(|thread| !thread.is_finished()) {
             return;
         }
-        if purpose == Purpose::Execute {
-            exits::watch_any_thread();
-        }
-        let give_up = move |executing: &Executing, lane: &Arc<Lane>| {
-            if purpose == Purpose::Probe {
-                *lock(&executing.lacked_threads_at) = Some(Instant::now());
-            }
-            recall_calls(&mut LanePort::new(lane), procedure);
-        };
+        exits::watch_any_thread();
         let (space, its_lane) = (space.for_library(), lane.clone());
         let work = move || {
-            let executing = &space.0.calls.executing;
-            let started = match purpose {
-                Purpose::Execute => watch(&space, &its_lane),
-                Purpose::Probe => executing.start_idle_runner(),
-            };
-            if started.is_err() {
-                give_up(executing, &its_lane);
+            if watch(&space, &its_lane).is_err() {
+                recall_calls(&mut LanePort::new(&its_lane), procedure);
             }
         };
         *watcher = spawn_with_stack("holdfast-watch", 256 << 10, work).ok();
         if watcher.is_none() {
-            give_up(self, lane);
+            recall_calls(&mut LanePort::new(lane), procedure);
         }
-    }
-
-    fn start_idle_runner(&self) -> io::Result<()> {
-        spawn_with_stack("holdfast-probe", STACK_BYTES, || {})?.join().expect("it does nothing");
-        *lock(&self.had_threads_at) = Some(Instant::now());
-        Ok(())
     }
 
     /// Ends the executor, and waits for a procedure that is running, since it may use what its program is about to free.
@@ -215,10 +164,6 @@ impl Executing {
             std::thread::sleep(LOOK_EVERY / 10);
         }
     }
-}
-
-fn is_within(span: Duration, of: &Mutex<Option<Instant>>) -> bool {
-    lock(of).is_some_and(|at| at.elapsed() < span)
 }
 
 /// Fails if a runner cannot be started.

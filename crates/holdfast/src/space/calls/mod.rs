@@ -17,12 +17,11 @@ use holdfast_client::{BusyAddresses, Sent, send_call};
 pub use holdfast_wire::message::MAX_CALL_BYTES;
 use holdfast_wire::space::Lines;
 
-use self::executing::{Executing, PROBE_EVERY};
+use self::executing::Executing;
 use self::procedures::{Defined, Registry, decode_failure};
 pub use self::procedures::{RawProcedure, check_call_input};
 pub(super) use self::procedures::{in_place_of_unknown, refuse_in_procedure};
-use crate::wait::block_on_with_reminder;
-use crate::{Addr, Error, Result, SPACE_BASE, Section, Space};
+use crate::{Addr, Error, Result, SPACE_BASE, Section, Space, block_on};
 
 /// What a process keeps for its calls.
 #[derive(Default)]
@@ -189,10 +188,8 @@ impl Space {
         let mut port = self.0.port();
         let shared = port.shared().clone();
         let volunteer = || self.0.calls.executing.volunteer(self, &self.0.lane_of(&shared), procedure.id);
-        let probe = || self.0.calls.executing.probe(self, &self.0.lane_of(&shared), procedure.id);
         let its_input = input.to_vec().into();
-        let sending = send_call(&mut port, &shared, procedure.id, line, its_input, reads, volunteer);
-        let sent = block_on_with_reminder(sending, PROBE_EVERY, probe);
+        let sent = block_on(send_call(&mut port, &shared, procedure.id, line, its_input, reads, volunteer));
         drop(own_call);
         let sent = sent.map_err(|failure| self.describe(failure))?;
         about.into_iter().for_each(|about| busy.note_sent(about, line, &sent, now()));

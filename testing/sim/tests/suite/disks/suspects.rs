@@ -1096,7 +1096,7 @@ impl Scene {
         self.commit_wrongly_at(&[1]);
         let commit = self.commits.len() - 1;
         self.world.pause(Peer::Node(2));
-        assert!(self.world.run_until(60 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
+        assert!(self.world.run_until(10 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
         if checkpoints {
             self.checkpoint(1);
         }
@@ -1156,6 +1156,7 @@ impl Scene {
     /// Zeroes a node's log from the first of these commits to the last.
     fn tear(&self, node: NodeId, commits: Range<usize>) {
         let places: Vec<_> = commits.flat_map(|commit| self.find(node, "log", commit)).collect();
+        assert!(!places.is_empty(), "node {node} has none of them in its log");
         for in_file in places.chunk_by(|a, b| a.0 == b.0) {
             let ((name, first), (_, last)) = (&in_file[0], &in_file[in_file.len() - 1]);
             self.world.disk(node).tamper(name, |bytes| bytes[*first..last + 8].fill(0));
@@ -1200,6 +1201,19 @@ fn a_long_hole_takes_few_questions_if_nobody_knows_of_a_dispute() {
     scene.world.run_for(SECOND);
     scene.world.kill(Peer::Node(1), Death::Killed);
     scene.tear(1, first..first + 200);
+    let asks = scene.mend_node_1_after_a_loss_of_power();
+    assert!(asks < 40, "it has asked {asks} times");
+    scene.assert_all_served();
+}
+
+#[test]
+fn so_do_many_short_ones() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    let lost: Vec<usize> = (0..200).map(|_| scene.commit(1)).collect();
+    scene.world.run_for(SECOND);
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    lost.into_iter().for_each(|commit| scene.flip(1, "log", commit));
     let asks = scene.mend_node_1_after_a_loss_of_power();
     assert!(asks < 40, "it has asked {asks} times");
     scene.assert_all_served();

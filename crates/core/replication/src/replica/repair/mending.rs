@@ -26,6 +26,9 @@ use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::Stored;
 
+/// Each costs a read of the peer's log, for which a group that has lost power waits. Later ones come in runs.
+const ENTRIES_LENT_SINGLY: usize = 2;
+
 pub(crate) struct Mending<M> {
     group: GroupId,
     pub(super) remains: Remains,
@@ -46,8 +49,8 @@ pub(crate) struct Mending<M> {
     pub(super) has_done_what_it_can: bool,
     /// The index of the draft that was dropped to make room for a peer's state.
     dropped_at: Option<u64>,
-    /// How many entries have come from peers since this disk last had one.
-    lent_in_a_row: usize,
+    /// How many entries have come from peers.
+    lent_entries: usize,
 }
 
 struct Source {
@@ -90,7 +93,7 @@ impl<M: StateMachine> Mending<M> {
             gone: None,
             has_done_what_it_can: false,
             dropped_at: None,
-            lent_in_a_row: 0,
+            lent_entries: 0,
         }
     }
 
@@ -179,9 +182,9 @@ impl<M: StateMachine> Mending<M> {
         let mut entries = std::mem::take(&mut inventory.entries);
         let asked_for = inventory.from;
         let is_lent = from != cx.me();
-        // A peer may differ without anybody knowing. So this disk is asked again soon, though less often the longer its hole is.
-        if is_lent && self.may_have_entries_after(asked_for) {
-            entries.truncate(self.lent_in_a_row.max(1));
+        // A peer may differ without anybody knowing. So this disk is asked again for the next.
+        if is_lent && self.lent_entries < ENTRIES_LENT_SINGLY && self.may_have_entries_after(asked_for) {
+            entries.truncate(1);
         }
         let earlier = self.sources.remove(&from).filter(|source| source.inventory.state == inventory.state);
         let lacks = earlier.as_ref().and_then(|source| source.lacks);
@@ -191,9 +194,7 @@ impl<M: StateMachine> Mending<M> {
         for entry in entries {
             let wanted = self.wanted();
             self.take(entry, cx);
-            if self.wanted() != wanted {
-                self.lent_in_a_row = if is_lent { self.lent_in_a_row + 1 } else { 0 };
-            }
+            self.lent_entries += usize::from(is_lent && self.wanted() != wanted);
         }
         if self.wanted() == Some(asked_for) {
             self.sources.get_mut(&from).expect("it was just added").lacks = Some(asked_for);
