@@ -123,11 +123,11 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
 [rejected-majority](bug-rejected-majority.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [repair-before-comparison](bug-repair-before-comparison.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
-[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
-[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
-[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
-[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
-[very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
+[stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
+[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
+[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),

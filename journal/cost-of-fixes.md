@@ -97,6 +97,9 @@ To repeat a round, run this in a checkout of each version:
 - A dispute in which a replica was [damaged](bug-damage-forgets-dispute.md) blocks its home, unless two others can decide.
 - A home in dispute [is not moved or rebuilt](bug-rebuild-ends-dispute.md), so `remove` and `replace` wait for it. Its [learners](bug-demotion-ends-dispute.md) must answer too, and a [damaged replica](bug-bad-bit-costs-right-side.md) takes no copy.
 - `restart` [waits for health](bug-chaos-restart-race.md) before it refuses, and a command that has seen an [older view](bug-cut-off-before-order.md) may have to be run again.
+- A move waits until its leaver [has been compared](bug-removal-costs-right-side.md) on every page, and a leader that restarts [begins that again](bug-move-restarts-with-each-leader.md).
+- A writing try whose id was taken [is logged](bug-same-value-outcome-denied.md) even if it changes nothing.
+- A node with an empty directory and no other marker [waits for its user's home](bug-hung-home-blocks-start.md).
 
 ## Formats
 The wire is version 38, the disk format 19 (a directory of 18 is read, and there is no way back), the cluster file 3, backups 3, and the collections' layout 2. Data from `b30b8ef7` is carried over by a backup with the former version, and a restore into a new cluster.

@@ -222,5 +222,19 @@ Further testers then read each fix, and attacked it on real processes. The machi
 
 A fresh reader went through the documents, and found [second-observer](bug-second-observer.md).
 
-**Not attacked.** The fixes for the last row's two bugs, for [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md) and [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+**Not attacked then.** The fixes for the last row's two bugs, for [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md) and [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
 the last two for [unfenced-sleeper](bug-unfenced-sleeper.md), and that for [salvage-obeys-restart](bug-salvage-obeys-restart.md).
+
+## The last testers
+Three new testers each had about an hour at `74369617`: on the core and [the promises](../bench/results/checks/promises.md), the client libraries, and the operator's commands. None lost a confirmed write.
+They found one wrong answer, [same-value-outcome-denied](bug-same-value-outcome-denied.md), and waits [at a limit of threads](bug-calls-stuck-at-thread-limit.md), [on an idle queue](bug-idle-poppers-swamp-homes.md), and for [backups](bug-backup-restore-narrow-link.md) and [copies](bug-catch-up-floods-link.md) on narrow links.
+One carried clusters over 6 times by backup and 16 times in place, with maps among the data, and all came through.
+Further testers read each fix, and attacked it on real processes. The machine was overloaded, so none of them judged the 2 s closely, and most cases ran once.
+
+| fixes | what held | what broke |
+|---|---|---|
+| the eight that had not been attacked | 92 repairs with checkpoints that differed; waits at 4,096 to 4,100 homes; 8 salvages; 96 pauses of nodes with no false alarm | [unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md), [merged stores](bug-merged-stores-hide-pointer.md), [nested arrays](bug-pointers-past-256-unchecked.md), [a clock heard too late](bug-unfenced-sleeper.md) |
+| the first four of those; tries without writes | 25,693 named tries under 61 faults; 114 types and cases, each with six settings of the compiler | [a hole within the log](bug-stale-dispute-crawls-within-log.md); an id [taken after the commit](bug-same-value-outcome-denied.md) |
+| leavers, a node's memory, calls without threads, surveys, late ids | 2,445 surveys under 72 kills; 15,906 tries; a start within 256 MiB with 24 homes. With 96 a run hung in its harness, and a second one passed | [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md) |
+| backups on narrow links, the second marker, clocks | five backups restored exactly under 13 faults; a copied cluster file founds nothing | [backup-window-stays-shut](bug-backup-window-stays-shut.md), [hung-home-blocks-start](bug-hung-home-blocks-start.md), [a pause in mid-commit](bug-unfenced-sleeper.md) |
+| repairs, copies on narrow links, the probe for threads, moves, the backup's window | copies at 50 to 100 Mbit/s under load; moves with leaders paused every 8 s | [a slow repair](bug-repair-before-comparison.md), which was mended, and [the probe](bug-many-programs-at-thread-limit.md), which was undone |
