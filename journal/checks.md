@@ -443,6 +443,7 @@ Each verdict is by reading, and by a tester who had not written the change.
 | the audit's `strangers` | it [waits for the stranger, and has a larger buffer](bug-audit-strangers-false-alarm.md) | as strict. A slow capture can still fail it for no fault of the nodes |
 | chaos `death-in-restart` | it [waits for a move of the root to end](bug-chaos-picks-in-mid-move.md) before it picks its nodes | as strict |
 | `one_that_has_missed_the_end_of_a_dispute_*`, `and_those_of_a_long_hole_in_that_log` | Both are new. Their staging was shared, and the second's damage became one stretch | slightly **looser**: a wait had grown from 10 s to 60 s, and nothing checked that the stretch was damaged. Both were put right |
+| `no_call_times_out_among_dozens_*` | It is new. Its fix was undone, so it is expected to fail | **weaker**, as the undoing requires. It accepted any status, and now only `HF_UNAVAILABLE`. Its program failed so in 19 runs of 19 |
 | the testbed, chaos and the benchmarks | they leave no [second marker](bug-refound-from-first-file.md) | as strict. Only that marker's own tests see it |
 
 Twice a shift of the simulator's timing made `single_faults_keep_their_bounds_after_a_replacement` fail, in seeds 63 and 231: a try was told `HF_FENCED` well after a clock had jumped. The test is unchanged, and [the library was](bug-unfenced-sleeper.md).

@@ -1183,6 +1183,26 @@ fn a_repair_before_the_replicas_are_compared_keeps_the_right_entry_behind_a_bad_
     assert!(Scene::reads_only_what_was_written_after_a_repair_of(1));
 }
 
+/// Both peers are asked for the second, and the later answer must not bring the entries that follow it.
+#[test]
+fn and_behind_two() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.dismiss_oracle();
+    scene.commit_wrongly_at(&[1, 2]);
+    let commit = scene.commits.len() - 1;
+    scene.world.intercept(is_digest);
+    scene.world.run_for(100 * MILLI);
+    assert!((0..3).all(|node| !scene.replica(node).comparisons.is_disputed));
+    lose_all_power(&mut scene.world);
+    (commit - 2..commit).for_each(|earlier| scene.flip(0, "log", earlier));
+    scene.world.drive(0).latency = 20 * MILLI;
+    scene.restart_all();
+    scene.world.run_for(5 * SECOND);
+    assert_eq!(scene.replica(0).repair, None);
+    assert!(!scene.find(0, "checkpoint", commit).is_empty(), "its state no longer has the right bytes");
+}
+
 #[test]
 fn and_behind_a_longer_hole() {
     holdfast_known::known_issue("repair-before-comparison", "bytes that nobody wrote", || {

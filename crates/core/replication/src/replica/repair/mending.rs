@@ -183,7 +183,11 @@ impl<M: StateMachine> Mending<M> {
         let asked_for = inventory.from;
         let is_lent = from != cx.me();
         // A peer may differ without anybody knowing. So this disk is asked again for the next.
-        if is_lent && self.lent_entries < ENTRIES_LENT_SINGLY && self.may_have_entries_after(asked_for) {
+        let is_late = self.wanted() != Some(asked_for);
+        if is_lent
+            && (self.lent_entries < ENTRIES_LENT_SINGLY || is_late)
+            && self.may_have_entries_after(asked_for)
+        {
             entries.truncate(1);
         }
         let earlier = self.sources.remove(&from).filter(|source| source.inventory.state == inventory.state);
