@@ -2,7 +2,7 @@
 
 **How it shows.** In chaos's `full-memory`, a node is away while about 400 MiB are overwritten, and then takes a copy of each of its homes. Twice, sections took over 2 s then. No answer was wrong.
 
-**Found by.** Runs of `holdfast chaos`.
+**Found by.** [Runs of `holdfast chaos`](../bench/results/checks/2027-01-06-last.json).
 
 **Cause.** In seed 1880151, 21 sections took up to 4.1 s. A second chaos ran on other cores and the same disk, and was in the same fault. The cores of both fell idle in the same seven seconds, and the nodes' slowest flushes took 0.33 to 0.43 s.
 So that was most likely [a disk that stalls for all nodes](bug-erratic-disks.md), under both runs' copies.

@@ -239,5 +239,4 @@ Further testers read each fix, and attacked it on real processes. The machine wa
 | backups on narrow links, the second marker, clocks | five backups restored exactly under 13 faults; a copied cluster file founds nothing | [backup-window-stays-shut](bug-backup-window-stays-shut.md), [hung-home-blocks-start](bug-hung-home-blocks-start.md), [a pause in mid-commit](bug-unfenced-sleeper.md) |
 | repairs, copies on narrow links, the probe for threads, moves, the backup's window | copies at 50 to 100 Mbit/s under load; moves with leaders paused every 8 s | [a slow repair](bug-repair-before-comparison.md), which was mended, and [the probe](bug-many-programs-at-thread-limit.md), which was undone |
 | that mended repair, and the undoing | 100 bad sectors are mended in under 3 s; one bad entry, in 82 runs | [the second bad entry](bug-repair-before-comparison.md) |
-
-**Not attacked.** The last change for that bug, which is one condition.
+| the second bad entry | 200 repairs of two entries, with three and five replicas. Not under load, or with slow disks | nothing |
