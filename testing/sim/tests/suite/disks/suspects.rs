@@ -1238,3 +1238,21 @@ fn so_do_many_short_ones() {
     assert!(asks < 40, "it has asked {asks} times");
     scene.assert_all_served();
 }
+
+#[test]
+fn the_right_side_of_a_dispute_outlasts_the_loss_of_its_whole_log() {
+    let (mut scene, commit) = Scene::with_the_right_one_of_a_pair_down();
+    assert!(!scene.find(0, "checkpoint", commit).is_empty());
+    let disk = scene.world.disk(0);
+    for (name, _) in disk.list().unwrap() {
+        if name.starts_with("log") || name.starts_with("end") {
+            disk.tamper(&name, |bytes| bytes.fill(0));
+        }
+    }
+    scene.world.start(0);
+    scene.world.run_for(20 * SECOND);
+    scene.assert_unavailable(commit);
+    holdfast_known::known_issue("lost-log-costs-right-side", "the right bytes are gone", || {
+        assert!(!scene.find(0, "checkpoint", commit).is_empty(), "the right bytes are gone");
+    });
+}
