@@ -194,16 +194,17 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [second-round-keeps-locks](bug-second-round-keeps-locks.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
 [short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [shut-window](bug-shut-window.md),
 [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slow-procedure](bug-slow-procedure.md),
-[spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md),
-[stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md), [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md),
-[stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md), [stamps-run-out](bug-stamps-run-out.md), [start-after-moves](bug-start-after-moves.md),
-[start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md),
-[steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md), [strstr-on-the-space](bug-strstr-on-the-space.md),
-[subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md), [tag-collision](bug-tag-collision.md),
-[term-that-never-was](bug-term-that-never-was.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md), [torn-beside-damage](bug-torn-beside-damage.md),
-[torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md),
-[twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md),
-[two-old-disks](bug-two-old-disks.md), [unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
+[spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
+[stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md), [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md),
+[stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md), [stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md),
+[stamps-run-out](bug-stamps-run-out.md), [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md),
+[start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md), [steps-forget-the-commit](bug-steps-forget-the-commit.md),
+[storms-spared-removed-founders](bug-storms-spared-removed-founders.md), [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md),
+[suspended-program-commits](bug-suspended-program-commits.md), [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md),
+[test-became-its-own-executor](bug-test-became-its-own-executor.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),
+[twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md), [twin-wipes-marker](bug-twin-wipes-marker.md),
+[twins-under-forced-root](bug-twins-under-forced-root.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-old-disks](bug-two-old-disks.md),
+[unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
 [unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchecked-between-steps](bug-unchecked-between-steps.md), [unchecked-closures](bug-unchecked-closures.md),
 [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md),
 [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md), [up-in-a-copy](bug-up-in-a-copy.md),

@@ -444,6 +444,7 @@ Each verdict is by reading, and by a tester who had not written the change.
 | chaos `death-in-restart` | it [waits for a move of the root to end](bug-chaos-picks-in-mid-move.md) before it picks its nodes | as strict |
 | `one_that_has_missed_the_end_of_a_dispute_*`, `and_those_of_a_long_hole_in_that_log` | Both are new. Their staging was shared, and the second's damage became one stretch | slightly **looser**: a wait had grown from 10 s to 60 s, and nothing checked that the stretch was damaged. Both were put right |
 | `no_call_times_out_among_dozens_*` | It is new. Its fix was undone, so it is expected to fail | **weaker**, as the undoing requires. It accepted any status, and now only `HF_UNAVAILABLE`. Its program failed so in 19 runs of 19 |
+| `a_root_that_is_forced_on_from_empty_disks_*` | it [stages its cluster anew](bug-staging-hangs-on-placement.md) if the homes are not placed as it needs | as strict |
 | the testbed, chaos and the benchmarks | they leave no [second marker](bug-refound-from-first-file.md) | as strict. Only that marker's own tests see it |
 
 Twice a shift of the simulator's timing made `single_faults_keep_their_bounds_after_a_replacement` fail, in seeds 63 and 231: a try was told `HF_FENCED` well after a clock had jumped. The test is unchanged, and [the library was](bug-unfenced-sleeper.md).

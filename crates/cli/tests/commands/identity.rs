@@ -232,8 +232,9 @@ fn a_program_from_before_a_restore_is_refused_and_so_are_its_ids() {
     assert_eq!(get(&new), Ok(2));
 }
 
-#[test]
-fn a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes() {
+/// None if the root has evened out the nodes by moving one home wholly, and left the other beside its own replicas. That is as good a
+/// placement, and which it makes depends on how soon each move ends.
+fn with_each_home_on_an_added_node() -> Option<Cluster> {
     let mut cluster = Cluster::start_with(6, 2, |layout| layout.nodes = on_three_machines(6));
     put(&attach(cluster.folder()), 7);
     resize(&mut cluster, "replace --id 3,4,5 --with", on_three_machines(3));
@@ -241,9 +242,14 @@ fn a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes() {
     await_quiet(&mut cluster);
 
     let status = cluster.status();
-    let root = &status.root.replicas;
-    let is_spared = |node: &NodeId| *node >= 6 && !root.contains(node);
-    assert!(status.homes.iter().all(|home| home.replicas.iter().any(is_spared)), "{status:#}");
+    let is_spared = |node: &NodeId| *node >= 6 && !status.root.replicas.contains(node);
+    status.homes.iter().all(|home| home.replicas.iter().any(is_spared)).then_some(cluster)
+}
+
+#[test]
+fn a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes() {
+    let mut cluster = (0..8).find_map(|_| with_each_home_on_an_added_node()).expect("it can be staged");
+    let root = cluster.status().root.replicas;
     root.iter().for_each(|&node| cluster.wipe(node));
     root.iter().for_each(|&node| cluster.start_node(node));
     cluster.wait_for("every node", |status| status.nodes.iter().all(|node| node.state == NodeState::Up));
