@@ -1,6 +1,6 @@
 /* Holdfast's C interface: one shared memory space across many machines, updated in
  * failure-atomic sections. Link with -lholdfast. docs/guides/c.md shows how to use it.
- * The README's known issues list the open bugs against what is promised here. */
+ * KNOWN_ISSUES.md lists the limits and open bugs against what is promised here. */
 #ifndef HOLDFAST_H
 #define HOLDFAST_H
 #include <stddef.h>

@@ -103,7 +103,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 Each says how the bug showed, its cause, the fix, the test and the cost. [cost-of-fixes](cost-of-fixes.md) sums the costs up, and [second-readings](second-readings.md) has the attempts to break the fixes.
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
-**Open,** wholly or in part, and among the README's [known issues](../README.md#known-issues):
+**Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
 [16-MiB-refused](bug-16-MiB-refused.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md),
 [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md),
 [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),

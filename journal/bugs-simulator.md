@@ -71,7 +71,7 @@ but the replica's own log is one, and the root's is small. A node now keeps it f
 
 ## Open
 
-Nothing, when this section was written. The seeds [further down](#half-a-million-seeds) came later, and the README's [known issues](../README.md#known-issues) have what is open now. [bugs-members.md](bugs-members.md) has the bugs that came after these in moves of replicas, and what remains assumed.
+Nothing, when this section was written. The seeds [further down](#half-a-million-seeds) came later, and the [known issues](../KNOWN_ISSUES.md) have what is open now. [bugs-members.md](bugs-members.md) has the bugs that came after these in moves of replicas, and what remains assumed.
 
 ## Where the test was wrong
 

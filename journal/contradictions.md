@@ -1,6 +1,6 @@
 # Contradictions, weakened tests and flaky tests
 At `b30b8ef7`, a reading of the documents and the history listed 24 statements that contradicted one another, 17 weakened tests and 13 that had failed now and then. This entry says what became of each, under the list's own numbers.
-A promise that is still broken keeps its words, and points to the README's [known issues](../README.md#known-issues).
+A promise that is still broken keeps its words, and points to the [known issues](../KNOWN_ISSUES.md).
 
 ## Contradictions
 | | the statement | what became of it |

@@ -4,7 +4,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 [contradictions](contradictions.md) has the list's contradictions and flaky tests.
 
 - **Refused** means that the library or the command now says no, before anything is saved. An **allowed wait** blocks where data is in doubt.
-- **Impossible** means that the bug's file argues that no design can keep the promise. Those rows are among the README's [known issues](../README.md#known-issues) too.
+- **Impossible** means that the bug's file argues that no design can keep the promise. Those rows are among the [known issues](../KNOWN_ISSUES.md) too.
 - A test marked † is expected to fail.
 
 ## Lost data
@@ -171,4 +171,4 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | W14 | Two smaller scopes of models | back as random walks; still not searched in full | [checks](checks.md#rows-w10-to-w14) | [`walks_keep_real_time_order_through_an_election`](../testing/model/tests/models/reads.rs), [`so_it_does_on_walks_with_more_runs`](../testing/model/tests/models/calls.rs) |
 | W15 | Tests that were loosened and put back | fixed earlier |  |  |
 | W16 | The outside check missed a forgery | fixed | [contradictions](contradictions.md#weakened-tests) |  |
-| W17 | No failing seed in `make test` | fixed for each open bug that is staged. It still runs only low seeds | [README](../README.md#known-issues) | [`the_readmes_known_issues_are_the_tests_that_are_expected_to_fail`](../testing/structure/src/documents.rs) |
+| W17 | No failing seed in `make test` | fixed for each open bug that is staged. It still runs only low seeds | [README](../KNOWN_ISSUES.md) | [`the_readmes_known_issues_are_the_tests_that_are_expected_to_fail`](../testing/structure/src/documents.rs) |

@@ -1,7 +1,7 @@
 //! Marks the test of an open bug as expected to fail, and a test that cannot run as skipped.
 //!
 //! The test of an open bug demands what is promised, and runs like any other. It is green only while it fails, and for the stated reason. So a fix
-//! turns it red, until the mark and the entry under the README's known issues are taken away.
+//! turns it red, until the mark and the row in KNOWN_ISSUES.md are taken away.
 
 #![deny(missing_docs)]
 
@@ -15,7 +15,7 @@ use std::panic::{self, AssertUnwindSafe};
 
 pub use skip::skip;
 
-/// Runs `test`, which must panic with a message that contains `reason`. `name` is the bug's, as the README has it.
+/// Runs `test`, which must panic with a message that contains `reason`. `name` is the bug's, as KNOWN_ISSUES.md has it.
 ///
 /// The name is added to the file `$HOLDFAST_KNOWN_ISSUES`, which `make test` prints at its end.
 pub fn known_issue(name: &str, reason: &str, test: impl FnOnce()) {
@@ -31,7 +31,7 @@ fn expect_failure(name: &str, reason: &str, test: impl FnOnce()) {
     assert!(!reason.is_empty(), "the known issue `{name}` needs a reason");
     let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) else {
         panic!(
-            "the known issue `{name}` no longer shows: if it is fixed, unmark its test and update the README"
+            "the known issue `{name}` no longer shows: if it is fixed, unmark its test and update KNOWN_ISSUES.md"
         );
     };
     let message = message_of(&*failure);

@@ -104,7 +104,7 @@ fn every_relative_link_leads_somewhere() {
 }
 
 #[test]
-fn the_readmes_known_issues_are_the_tests_that_are_expected_to_fail() {
+fn the_known_issues_are_the_tests_that_are_expected_to_fail() {
     let mut marked = BTreeSet::new();
     for file in files_under(&repository(), "rs") {
         let code = fs::read_to_string(file).unwrap();
@@ -114,8 +114,8 @@ fn the_readmes_known_issues_are_the_tests_that_are_expected_to_fail() {
             calls.filter_map(|it| Some(it.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())),
         );
     }
-    let readme = fs::read_to_string(repository().join("README.md")).unwrap();
-    let rows = readme.lines().filter_map(|line| line.strip_prefix("| [")?.split_once("](journal/bug-"));
+    let list = fs::read_to_string(repository().join("KNOWN_ISSUES.md")).unwrap();
+    let rows = list.lines().filter_map(|line| line.strip_prefix("| [")?.split_once("](journal/bug-"));
     assert_eq!(BTreeSet::from_iter(rows.map(|(name, _)| name.to_owned())), marked);
 }
 

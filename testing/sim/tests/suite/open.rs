@@ -1,6 +1,6 @@
 //! Promises of time and of progress that are still broken. Each test demands the promise, and is expected to fail.
 //!
-//! The README's known issues describe them. Open bugs that need an area's own staging are in that area's file.
+//! KNOWN_ISSUES.md describes them. Open bugs that need an area's own staging are in that area's file.
 
 use std::cell::Cell;
 use std::rc::Rc;
