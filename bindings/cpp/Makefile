@@ -20,7 +20,7 @@ TO := $(abspath $(DESTDIR)$(PREFIX))
 .PHONY: install install-plain FORCE
 
 install: $(if $(filter x86_64,$(shell uname -m)),install-plain)
-	install -D -t "$(TO)/bin" "$(BUILT)/holdfast"
+	install -D -t "$(TO)/bin" "$(BUILT)/holdfast" $(wildcard $(BUILT)/holdfast-tools)
 	install -D -t "$(TO)/lib" "$(BUILT)/libholdfast.so"
 	cd ../.. && for file in $$(find include -type f); do install -D -m 644 $$file "$(TO)/$$file" || exit; done
 	install -d "$(TO)/lib/pkgconfig" "$(TO)/lib/cmake/Holdfast"

@@ -143,7 +143,9 @@ impl<'a> Lab<'a> {
         // A copy, so that a rebuild in mid-run cannot change the program under test.
         let (program, cluster_file) =
             (dir.join(DISKS).join("holdfast"), dir.join(DISKS).join("cluster.toml"));
-        fs::copy("/proc/self/exe", &program)?;
+        let built = std::env::current_exe()?.with_file_name("holdfast");
+        fs::copy(&built, &program).with_context(|| format!("cannot copy {}", built.display()))?;
+        fs::copy("/proc/self/exe", program.with_file_name("holdfast-tools"))?;
         let addresses: Vec<_> = nodes.map(Lab::address).collect();
         let layout = ["--nodes", &addresses.join(","), "--homes", &args.homes.to_string(), "--space", "8GiB"];
         run(Command::new(&program)

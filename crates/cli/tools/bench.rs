@@ -2,8 +2,7 @@
 
 use holdfast::Space;
 use holdfast_bench::{counter, heap, queue, rewrite, slow};
-
-use crate::options::ClusterOption;
+use holdfast_cli::options::ClusterOption;
 
 const EXAMPLES: &str = "\
 Examples:
