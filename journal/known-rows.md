@@ -107,7 +107,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | H23 | A cluster file whose nodes are all gone | refused, as before | [guarantees](../docs/reference/guarantees.md#known-misses) |  |
 | H24 | A single replica's old disk keeps a lock | allowed wait | [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md) | [`a_single_replicas_old_disk_gives_no_half_of_a_section_that_it_has_in_doubt`](../testing/sim/tests/suite/limits.rs) |
 | H25 | Stamps run out | refused | [stamps-run-out](bug-stamps-run-out.md) | [`stamps_that_have_run_out_do_not_begin_again`](../testing/sim/tests/suite/confused.rs) |
-| H26 | Ordinary C++ stops the program | refused, as before | [cpp](../docs/guides/cpp.md#what-a-section-may-call) | [`what_cannot_be_undone_stops_the_program`](../crates/ffi/tests/suite/plain/mod.rs) |
+| H26 | Ordinary C++ stops the program | refused, as before | [cpp](../docs/guides/plain-sections.md#what-a-section-may-call) | [`what_cannot_be_undone_stops_the_program`](../crates/ffi/tests/suite/plain/mod.rs) |
 | H27 | A program's records had no cap | refused at a cap, which is a known issue | [program-bits-uncapped](bug-program-bits-uncapped.md), [fenced-too-often](bug-fenced-too-often.md) | [`a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits`](../testing/sim/tests/suite/epochs.rs), [`a_program_rejoins_however_often_it_was_fenced`](../testing/sim/tests/suite/epochs.rs) † |
 | H28 | Programs outrun a backup | refused, as before. No test reaches the refusal | [running](../docs/operations/running.md#backups) |  |
 
