@@ -16,6 +16,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
+use crate::destination;
 use crate::options::ClusterOption;
 use crate::progress::meter;
 
@@ -83,10 +84,10 @@ fn describe(summary: Summary) -> String {
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     let out = args.out.display();
-    let replaced = version_of(&args.out);
+    let path = destination::resolve(&args.out)?;
+    let replaced = version_of(&path);
     if replaced.is_some() {
-        ensure!(args.out.is_file(), "{out} is not a plain file: give --out the name of one");
-        let is_ours = backup::may_replace(&args.out).with_context(|| format!("cannot read {out}"))?;
+        let is_ours = backup::may_replace(&path).with_context(|| format!("cannot read {out}"))?;
         ensure!(is_ours, "{out} exists and is not a backup, so it is left alone. Give --out another name");
         // The older backup may be the better one.
         ensure!(
@@ -96,23 +97,20 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     }
     let space = backup::attach(&args.cluster.path)?;
     let began = Instant::now();
-    let folder = args.out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let folder = destination::folder_of(&path);
     let cannot_write = || format!("cannot write {out}");
     let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempfile_in(folder);
     let draft = draft.with_context(cannot_write)?;
     let trickle = Trickle { file: draft.as_file(), unflushed_bytes: 0 };
     let summary = backup::take(&space, trickle, &meter("copied")).with_context(cannot_write)?;
     draft.as_file().sync_all().with_context(cannot_write)?;
-    publish(draft, &args.out, folder, replaced).with_context(cannot_write)?;
+    publish(draft, &path, folder, replaced).with_context(cannot_write)?;
     crate::print(&format!("Wrote {out} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
 }
 
 /// Tells one file under this name from another. The inode's number alone may be used again.
 fn version_of(path: &Path) -> Option<(u64, i64, i64)> {
-    path.metadata()
-        .or_else(|_| path.symlink_metadata())
-        .ok()
-        .map(|file| (file.ino(), file.mtime(), file.mtime_nsec()))
+    path.symlink_metadata().ok().map(|file| (file.ino(), file.mtime(), file.mtime_nsec()))
 }
 
 /// Replaces only the file that was there when the backup began. One that has appeared since may hold later commits.

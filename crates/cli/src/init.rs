@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bytesize::ByteSize;
 use holdfast_admin::local::PORTS_PER_NODE;
 use holdfast_transport::{ClusterFile, split_address};
@@ -85,8 +85,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for warning in warnings(&file.layout)? {
         eprintln!("warning: {warning}");
     }
-    keep_existing(&out)?;
-    file.save(&out)?;
+    let path = crate::destination::resolve(&out)?;
+    keep_existing(&path)?;
+    file.save(&path)?;
     let out = out.display();
     let nodes = file.layout.nodes.len();
     let space = ByteSize(space);
@@ -142,10 +143,10 @@ pub fn what_goes_unnoticed(replicas: u32) -> Option<&'static str> {
 /// The old file may be the only key to a cluster's data.
 fn keep_existing(path: &Path) -> anyhow::Result<()> {
     let Ok(existing) = fs::metadata(path) else { return Ok(()) };
-    ensure!(existing.is_file(), "{} is not a plain file: give --out the name of one", path.display());
     if existing.len() > 0 {
         let names = (1..).map(|number| PathBuf::from(format!("{}.old{number}", path.display())));
-        let kept = names.into_iter().find(|name| !name.exists()).expect("the names never end");
+        let kept =
+            names.into_iter().find(|name| name.symlink_metadata().is_err()).expect("the names never end");
         fs::rename(path, &kept)
             .with_context(|| format!("cannot move the existing {} aside", path.display()))?;
         eprintln!(

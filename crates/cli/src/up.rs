@@ -133,7 +133,8 @@ fn stop_when_emptied(lock: Arc<File>, stop: Arc<AtomicBool>) {
 
 fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
     let path = local::cluster_file_in(&args.dir);
-    if path.exists() {
+    // A link that leads nowhere may be to a volume that has not mounted.
+    if path.exists() || path.is_symlink() {
         let file = ClusterFile::load(&path)?;
         let Layout { nodes, homes, replicas, space_bytes, .. } = &file.layout;
         ensure!(

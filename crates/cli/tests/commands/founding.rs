@@ -184,7 +184,7 @@ fn the_systemd_unit_keeps_the_marker_where_it_lasts() {
     let mut cluster = Cluster::create(1, 1, |_| {});
     let folder = &cluster.folder().to_owned();
     let line = value_of("ExecStart=/usr/local/bin/holdfast ");
-    let line = line.replace("%d", "credentials").replace("%S/", "").replace("%i", "0");
+    let line = line.replace("${CREDENTIALS_DIRECTORY}", "credentials").replace("%S/", "").replace("%i", "0");
     let start = || {
         let states = value_of("StateDirectory=").replace("%i", "0");
         let _ = fs::remove_dir_all(folder.join("credentials"));
@@ -198,6 +198,24 @@ fn the_systemd_unit_keeps_the_marker_where_it_lasts() {
     fs::remove_dir_all(folder.join("holdfast")).unwrap();
     let _node = start();
     assert_none_is_founded(&mut cluster);
+}
+
+fn unit_setting(key: &str) -> Option<&'static str> {
+    let unit = include_str!("../../../../packaging/holdfast@.service");
+    unit.lines().rev().find_map(|line| line.strip_prefix(key)?.strip_prefix('='))
+}
+
+/// With a dynamic user, systemd keeps state directories in /var/lib/private, and leaves only links on the volume.
+#[test]
+fn the_systemd_unit_keeps_the_data_where_its_volume_is_mounted() {
+    assert_eq!((unit_setting("DynamicUser"), unit_setting("User")), (None, Some("holdfast")));
+    assert_contains(unit_setting("ExecStart").unwrap(), " --dir %S/holdfast/node%i ");
+}
+
+/// A weight counts only among the children of one slice, and programs run in both system.slice and user.slice.
+#[test]
+fn the_systemd_unit_weighs_the_node_against_every_program() {
+    assert_eq!((unit_setting("Slice"), unit_setting("CPUWeight")), (Some("-.slice"), Some("1000")));
 }
 
 /// The node has no right to open the log there. It shares the open file, and so its flags, with whoever has opened it.
@@ -230,7 +248,7 @@ fn up_refuses_a_folder_whose_nodes_were_emptied() {
 
 /// Unlike [`fails`], ends even if the command runs on.
 #[track_caller]
-fn assert_refused(folder: &Path, words: &str, advice: &str) {
+pub fn assert_refused(folder: &Path, words: &str, advice: &str) {
     let mut child = Background(command(folder, words).stderr(Stdio::piped()).spawn().unwrap());
     eventually("the command is refused", || child.0.try_wait().unwrap().is_some());
     assert_eq!(child.0.wait().unwrap().code(), Some(1));

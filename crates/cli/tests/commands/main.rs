@@ -9,6 +9,7 @@ mod founding;
 mod give_up;
 mod identity;
 mod init;
+mod links;
 mod load;
 mod memory;
 mod mistakes;
