@@ -1,13 +1,12 @@
 //! Reading the DIMACS shortest-path formats, gzipped or not: `.gr` for arcs and `.co` for coordinates.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::BufRead;
 use std::path::Path;
-use std::str::{FromStr, SplitAsciiWhitespace};
+use std::str::SplitWhitespace;
 
 use anyhow::{Context, Result, bail, ensure};
-use flate2::bufread::MultiGzDecoder;
 
+use crate::input::{self, end, node, number, open, set_once};
 use crate::roads::{Arc, Graph, Point};
 
 /// Ten times the largest graph of the challenge. It keeps a mistyped header from exhausting memory.
@@ -22,13 +21,6 @@ pub fn read_graph(path: &Path) -> Result<Graph> {
 pub fn read_coordinates(path: &Path, nodes: usize) -> Result<Vec<Point>> {
     parse_coordinates(open(path)?, nodes)
         .with_context(|| format!("{} does not hold this graph's DIMACS coordinates", path.display()))
-}
-
-fn open(path: &Path) -> Result<Box<dyn BufRead>> {
-    let unreadable = || format!("cannot read {}", path.display());
-    let mut file = BufReader::new(File::open(path).with_context(unreadable)?);
-    let gzipped = file.fill_buf().with_context(unreadable)?.starts_with(&[0x1f, 0x8b]);
-    Ok(if gzipped { Box::new(BufReader::new(MultiGzDecoder::new(file))) } else { Box::new(file) })
 }
 
 fn parse_graph(text: impl BufRead) -> Result<Graph> {
@@ -67,8 +59,8 @@ fn parse_coordinates(text: impl BufRead, nodes: usize) -> Result<Vec<Point>> {
             "p" => words.for_each(drop),
             "v" => {
                 let node = node(words, nodes)? as usize;
-                points[node] =
-                    Some(Point { x: number(words, "a longitude")?, y: number(words, "a latitude")? });
+                let point = Point { x: number(words, "a longitude")?, y: number(words, "a latitude")? };
+                set_once(&mut points[node], point)?;
             }
             _ => bail!("expected `v NODE X Y`"),
         }
@@ -89,32 +81,14 @@ fn parse_coordinates(text: impl BufRead, nodes: usize) -> Result<Vec<Point>> {
 /// Hands each line that is no comment to `parse`, which must use up its words.
 fn each_line(
     text: impl BufRead,
-    mut parse: impl FnMut(&str, &mut SplitAsciiWhitespace) -> Result<()>,
+    mut parse: impl FnMut(&str, &mut SplitWhitespace) -> Result<()>,
 ) -> Result<()> {
-    for (index, line) in text.lines().enumerate() {
-        let line = line.with_context(|| format!("line {}", index + 1))?;
-        let mut words = line.split_ascii_whitespace();
-        let Some(kind) = words.next().filter(|kind| !kind.starts_with('c')) else { continue };
-        let parsed = parse(kind, &mut words).and_then(|()| match words.next() {
-            Some(extra) => bail!("unexpected `{extra:.20}` at the end"),
-            None => Ok(()),
-        });
-        parsed.with_context(|| format!("line {} (`{line:.60}`)", index + 1))?;
-    }
-    Ok(())
-}
-
-/// The next word as a number; `what` names it for the error.
-pub(crate) fn number<T: FromStr>(words: &mut SplitAsciiWhitespace, what: &str) -> Result<T> {
-    let word = words.next().with_context(|| format!("expected {what}, but the line ends"))?;
-    word.parse().ok().with_context(|| format!("expected {what}, not `{word:.20}`"))
-}
-
-/// Files count nodes from 1, and the program from 0.
-pub(crate) fn node(words: &mut SplitAsciiWhitespace, nodes: usize) -> Result<u32> {
-    let id: u32 = number(words, "a node")?;
-    ensure!((1..=nodes).contains(&(id as usize)), "node {id} is outside 1 to {nodes}");
-    Ok(id - 1)
+    input::each_line(text, |line| {
+        let mut words = line.split_whitespace();
+        let Some(kind) = words.next().filter(|kind| !kind.starts_with('c')) else { return Ok(()) };
+        parse(kind, &mut words)?;
+        end(&mut words)
+    })
 }
 
 #[cfg(test)]

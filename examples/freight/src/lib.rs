@@ -15,6 +15,7 @@ pub mod demo;
 pub mod dimacs;
 pub mod dispatch;
 pub mod feed;
+mod input;
 pub mod load;
 pub mod model;
 pub mod paths;

@@ -58,7 +58,7 @@ enum Command {
     Verify,
     /// Check shortest paths against known answers, before any feed has run
     Paths {
-        /// A table with a header line, whose first columns are source and target
+        /// A table with a header line, and columns for the source, the target and the answers
         #[arg(long, value_name = "FILE")]
         pairs: PathBuf,
         /// The column with the answers for the graph that was loaded

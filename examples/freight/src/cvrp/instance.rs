@@ -1,14 +1,10 @@
-//! CVRPLIB's files: an instance in, a solution out.
+//! An instance of CVRPLIB, and its solutions.
 
 use std::fmt::Write;
-use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 
-use crate::dimacs::{node, number};
 use crate::roads::Point;
-
-const MAX_SITES: usize = 1 << 24;
 
 holdfast::plain! {
     /// The depot, or a customer.
@@ -34,58 +30,6 @@ pub struct Instance {
 pub type Route = Vec<u32>;
 
 impl Instance {
-    /// Parses a CVRPLIB `.vrp` file.
-    pub fn read(path: &Path) -> Result<Instance> {
-        let text =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Instance::parse(&text).with_context(|| format!("{} is not a CVRPLIB instance", path.display()))
-    }
-
-    fn parse(text: &str) -> Result<Instance> {
-        let (mut capacity, mut part) = (None, "");
-        let mut sites: Vec<(Option<Point>, Option<u32>)> = Vec::new();
-        for (index, line) in text.lines().map(str::trim).enumerate().filter(|(_, line)| !line.is_empty()) {
-            let (key, value) =
-                line.split_once(':').map_or((line, line), |(key, value)| (key.trim(), value.trim()));
-            let words = &mut value.split_ascii_whitespace();
-            let mut parse = || {
-                match (key, part) {
-                    ("CAPACITY", _) => capacity = Some(number(words, "a capacity")?),
-                    ("DIMENSION", _) => {
-                        let count = number(words, "the number of nodes")?;
-                        ensure!((2..=MAX_SITES).contains(&count), "an instance has 2 to {MAX_SITES} nodes");
-                        sites = vec![(None, None); count];
-                    }
-                    ("EDGE_WEIGHT_TYPE", _) => ensure!(value == "EUC_2D", "only EUC_2D is supported"),
-                    ("NAME" | "COMMENT" | "TYPE" | "EOF", _) => {}
-                    ("NODE_COORD_SECTION" | "DEMAND_SECTION" | "DEPOT_SECTION", _) => part = key,
-                    (_, "NODE_COORD_SECTION") => {
-                        let site = node(words, sites.len())? as usize;
-                        sites[site].0 =
-                            Some(Point { x: number(words, "a whole x")?, y: number(words, "a whole y")? });
-                    }
-                    (_, "DEMAND_SECTION") => {
-                        let site = node(words, sites.len())? as usize;
-                        sites[site].1 = Some(number(words, "a demand")?);
-                    }
-                    (_, "DEPOT_SECTION") => ensure!(matches!(line, "1" | "-1"), "the depot must be node 1"),
-                    _ => bail!("this keyword is not supported"),
-                }
-                Ok(())
-            };
-            parse().with_context(|| format!("line {} (`{line:.60}`)", index + 1))?;
-        }
-        let capacity: u64 = capacity.context("it has no CAPACITY")?;
-        ensure!(!sites.is_empty(), "it has no DIMENSION");
-        let site = |((at, demand), id): ((Option<Point>, Option<u32>), usize)| {
-            let (at, demand) =
-                at.zip(demand).with_context(|| format!("node {id} lacks coordinates or a demand"))?;
-            ensure!(u64::from(demand) <= capacity, "node {id} demands more than a vehicle holds");
-            Ok(Site { at, demand })
-        };
-        Ok(Instance { capacity, sites: sites.into_iter().zip(1..).map(site).collect::<Result<_>>()? })
-    }
-
     /// Between two sites, in a straight line and rounded, as CVRPLIB has it.
     pub fn distance(&self, from: u32, to: u32) -> i64 {
         self.sites[from as usize].at.distance(self.sites[to as usize].at)
@@ -136,6 +80,8 @@ pub fn legs(route: &[u32]) -> impl Iterator<Item = (u32, u32)> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use super::*;
 
     #[test]
@@ -153,11 +99,5 @@ mod tests {
             routes[0].pop();
             assert!(instance.check(&routes).is_err());
         }
-    }
-
-    #[test]
-    fn a_malformed_instance_is_told_what_is_wrong() {
-        let error = Instance::parse("DIMENSION: 2\nCAPACITY: 5\nDEMAND_SECTION\n3 1\n").unwrap_err();
-        assert_eq!(format!("{error:#}"), "line 4 (`3 1`): node 3 is outside 1 to 2");
     }
 }

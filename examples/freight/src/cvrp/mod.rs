@@ -6,6 +6,7 @@
 
 mod improve;
 mod instance;
+mod vrp_file;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
