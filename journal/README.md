@@ -69,6 +69,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [backup](backup.md): one moment of a space that is being written
 - [forced-root](forced-root.md): after twelve readings, a forced root takes a census and believes nothing of its own
 - [restores](restores.md): a command is a stale writer too
+- [host-names](host-names.md): names with several addresses, names that move, and look-ups that fail
 - [output-links](output-links.md): writing through links, and where the systemd unit keeps the data
 
 ## Knowing that it is right

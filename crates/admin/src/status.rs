@@ -43,7 +43,13 @@ pub struct Status {
     pub salvage: bool,
     /// The nodes that a group without a leader waits for, and could go on without after `holdfast give-up`. They are down, or have
     /// lost their disks.
+    #[serde(skip)]
     pub awaited: Vec<NodeId>,
+    /// The same, as advice. It is empty if one of them is [unresolved](Status::unresolved): that one may lead, and then nobody waits.
+    #[serde(rename = "awaited")]
+    pub may_give_up: Vec<NodeId>,
+    /// The nodes whose names this machine cannot look up. They count as down, and may well be running.
+    pub unresolved: Vec<NodeId>,
     /// Those that some group cannot go on without.
     pub missing: Vec<NodeId>,
     /// The nodes that are down, and so many that the root takes no new voter.
@@ -229,6 +235,9 @@ impl Status {
         let groups = || homes.iter().map(|home| &home.group).chain(Some(&root));
         let infos = survey.view.node_ids().map(|id| &survey.view.nodes[id as usize]);
         let waits = survey.view.waits(survey.statuses());
+        let is_resolved =
+            |node: &NodeId| !matches!(survey.answers.get(*node as usize), Some(Answer::Unresolved(_)));
+        let is_blind = !waits.awaited.iter().all(is_resolved);
         Status {
             healthy: groups().all(|group| group.state == GroupState::Healthy)
                 && survey.statuses().all(|status| status.scrub.unhealed == 0)
@@ -243,9 +252,11 @@ impl Status {
             awaiting_homes: survey.view.forcing.is_in_census,
             emptied: is_emptied(survey),
             restoring: survey.view.restoring.is_some(),
+            may_give_up: if is_blind { Vec::new() } else { waits.awaited.iter().copied().collect() },
+            unresolved: survey.view.node_ids().filter(|node| !is_resolved(node)).collect(),
             awaited: waits.awaited.into_iter().collect(),
             missing: waits.missing.into_iter().collect(),
-            delaying: waits.delaying.into_iter().collect(),
+            delaying: waits.delaying.into_iter().filter(is_resolved).collect(),
             file_name: "FILE".into(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
             holdups: Holdup::all(survey),
@@ -276,6 +287,7 @@ impl Node {
             Answer::NotRunning => (NodeState::Down, Some("not running".into())),
             Answer::Silent => (NodeState::Down, Some("no answer: paused, cut off or powered off".into())),
             Answer::Denied(why) => (NodeState::Down, Some(why.to_string())),
+            Answer::Unresolved(why) => (NodeState::Down, Some(why.clone())),
         };
         let duty = match survey.view.duty(id) {
             Duty::Draining => Some("draining"),

@@ -13,6 +13,8 @@ pub enum Answer {
     NotRunning,
     /// Something listens at its address, but will not talk to us.
     Denied(Refusal),
+    /// This machine cannot look up its name, for this reason. That says nothing about the node.
+    Unresolved(String),
     /// Nothing came in time. It may be dead, paused, cut off or only slow.
     Silent,
 }

@@ -18,6 +18,8 @@ const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 const GRACE_AFTER_ANSWER: Duration = Duration::from_millis(200);
 /// If no node answers and some are silent, it may be this machine that stood still. A dead node's refusal needs no handshake.
 const SURVEYS_IN_SILENCE: u32 = 3;
+/// By default the C library gives each of up to three name servers 5 s, twice.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(35);
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 /// A view is large. It is asked of the root's replicas and, in case they are down, of about this many others.
@@ -30,6 +32,11 @@ pub enum SurveyError {
     /// No node answered, and this one refused us.
     #[error("node {0} cannot be used: {1}")]
     Denied(NodeId, Refusal),
+    /// No node answered, and this one's name cannot be looked up.
+    #[error(
+        "no node answered, and {1}. That is node {0}'s host: check this machine's name servers and /etc/hosts"
+    )]
+    Unresolved(NodeId, String),
     /// None of this many nodes answered or refused.
     #[error(
         "none of the cluster's {0} nodes answered. Start them with `holdfast node` or `holdfast up`, \
@@ -53,6 +60,8 @@ pub struct Surveyor {
     complete: Vec<History>,
     /// What the root's caught-up voters have answered first, in the order of arrival: the tickets in each one's log.
     pub(crate) first_logs: Vec<(NodeId, Vec<u64>)>,
+    /// Until then, surveys wait for the names that have yet to be looked up.
+    lookups_due: Option<Instant>,
     /// Asks every node for its view, and not only a few.
     pub asks_all_for_views: bool,
     /// How much longer than usual a silent node is waited for.
@@ -71,6 +80,7 @@ impl Surveyor {
             history: History::default(),
             complete: Vec::new(),
             first_logs: Vec::new(),
+            lookups_due: None,
             asks_all_for_views: false,
             patience: Duration::ZERO,
         })
@@ -146,7 +156,13 @@ impl Surveyor {
                 .filter(|&node| wanted(node) && self.view.duty(node) != Duty::Removed)
                 .collect();
             let now = Instant::now();
+            if self.awaits_lookup(&silent, now) {
+                deadline = deadline.max(now + ASK_INTERVAL + TIMEOUT);
+            }
             if silent.is_empty() || now >= deadline {
+                for node in silent {
+                    answers[node as usize] = self.explain_silence(node);
+                }
                 return (Survey { view: self.view.clone(), answers }, has_view);
             }
             if now >= ask_at {
@@ -204,6 +220,24 @@ impl Surveyor {
         }
     }
 
+    /// A node's time to answer begins only once its address is known.
+    fn awaits_lookup(&mut self, silent: &[NodeId], now: Instant) -> bool {
+        let is_looking_up = silent.iter().any(|&node| self.endpoint.is_looking_up(node));
+        self.lookups_due = is_looking_up.then(|| self.lookups_due.unwrap_or(now + LOOKUP_TIMEOUT));
+        self.lookups_due.is_some_and(|due| now < due)
+    }
+
+    fn explain_silence(&self, node: NodeId) -> Answer {
+        let why = match self.endpoint.lookup_failure(node) {
+            Some(error) => error.to_string().replace("failed to lookup address information: ", ""),
+            None if self.endpoint.is_looking_up(node) => "no name server has answered".into(),
+            None => return Answer::Silent,
+        };
+        let info =
+            self.view.nodes.get(node as usize).unwrap_or_else(|| &self.first_view.nodes[node as usize]);
+        Answer::Unresolved(format!("this machine cannot look up the name {} ({why})", info.machine()))
+    }
+
     /// Fails only if no node answered.
     pub fn status(&mut self) -> Result<Status, SurveyError> {
         let survey = self.reach()?;
@@ -224,6 +258,7 @@ impl Surveyor {
         }
         let denied = (0..).zip(&survey.answers).find_map(|(node, answer)| match answer {
             Answer::Denied(why) => Some(SurveyError::Denied(node, *why)),
+            Answer::Unresolved(why) => Some(SurveyError::Unresolved(node, why.clone())),
             _ => None,
         });
         Err(denied.unwrap_or(SurveyError::Unreachable(survey.answers.len())))

@@ -53,6 +53,11 @@ impl Status {
             format!("LOST: too many copies of {lost} of {all} homes are gone. See `holdfast force --help`.")
         } else if self.groups().any(|(_, group)| group.state == GroupState::Disputed) {
             "DISPUTED: replicas differ and no majority agrees, so their home does not serve. See docs/operations/running.md.".into()
+        } else if self.may_miss_leaders() {
+            format!(
+                "UNKNOWN: this machine cannot look up node {}, so it cannot tell whether every group has a leader.",
+                self.unresolved[0]
+            )
         } else if self.root.leader.is_none() {
             "UNAVAILABLE: the root has no leader, so no section can begin.".into()
         } else if leaderless > 0 {
@@ -66,6 +71,13 @@ impl Status {
         } else {
             format!("DEGRADED: everything is served, and {margin}{}", self.limpers())
         }
+    }
+
+    /// Whether each group that shows no leader, and there is one, has a replica whose name cannot be looked up.
+    fn may_miss_leaders(&self) -> bool {
+        let mut leaderless = self.groups().filter(|(_, group)| group.leader.is_none()).peekable();
+        leaderless.peek().is_some()
+            && leaderless.all(|(_, group)| group.replicas.iter().any(|node| self.unresolved.contains(node)))
     }
 
     /// A sentence, if any node limps.
@@ -102,14 +114,26 @@ impl Status {
             writeln!(f, "  Or salvage the right one:")?;
             writeln!(f, "      holdfast force --help\n")?;
         }
-        if !self.awaited.is_empty() {
-            let (nodes, ids) = (plural(self.awaited.len(), "node"), ids(&self.awaited));
+        if !self.unresolved.is_empty() {
+            let (nodes, ids) = (plural(self.unresolved.len(), "node"), ids(&self.unresolved));
+            writeln!(f, "  This machine cannot look up {nodes} {ids}, which may well be running.")?;
+            writeln!(
+                f,
+                "  Check its name servers and /etc/hosts, or run this on one of the cluster's machines."
+            )?;
+            writeln!(
+                f,
+                "  If a machine is gone with its name, see \"When something fails\" in docs/operations/running.md.\n"
+            )?;
+        }
+        if !self.may_give_up.is_empty() {
+            let (nodes, ids) = (plural(self.may_give_up.len(), "node"), ids(&self.may_give_up));
             writeln!(f, "  If this lasts, the groups without a leader are waiting for {nodes} {ids}.")?;
             writeln!(
                 f,
                 "  Bring the machine back first, with its own disk, if you can. That loses nothing:"
             )?;
-            writeln!(f, "      {}", start(&self.awaited))?;
+            writeln!(f, "      {}", start(&self.may_give_up))?;
             writeln!(
                 f,
                 "  If that disk is gone for good, this goes on without it, and trusts the remaining disks:"

@@ -13,6 +13,7 @@ mod links;
 mod load;
 mod memory;
 mod mistakes;
+mod names;
 mod resize;
 mod status;
 mod up;
@@ -35,6 +36,23 @@ fn command(folder: &Path, words: &str) -> Command {
     command.current_dir(folder).args(words.split_whitespace()).env_remove("HOLDFAST_CLUSTER");
     tie_to_starter(&mut command);
     command
+}
+
+/// Runs what is added to it as root of new namespaces of these kinds. None, and the test is skipped, if there can be none.
+fn unshared(kinds: &[&str]) -> Option<Command> {
+    let make = || {
+        let mut command = Command::new("unshare");
+        command.args(["--user", "--map-root-user"]).args(kinds).env_remove("HOLDFAST_MACHINE");
+        // Some systems have the resolver take only a name's first line in the hosts file.
+        command.env("RESOLV_MULTI", "on");
+        tie_to_starter(command.env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin:/sbin"));
+        command
+    };
+    if !make().arg("true").status().is_ok_and(|status| status.success()) {
+        holdfast_testbed::skip("namespaces");
+        return None;
+    }
+    Some(make())
 }
 
 /// Returns standard output and standard error.

@@ -408,6 +408,11 @@ impl Attachment {
         if self.lanes().any(|lane| lane.counters().dials_out_of_files > 0) {
             why.push_str(". This process has also run out of files for its connections (ulimit -Hn)");
         }
+        if let Some(node) = self.lanes().find_map(|lane| lane.counters().unresolved) {
+            why.push_str(&format!(
+                ". This machine could not look up the host name of node {node}, or not in time"
+            ));
+        }
         Error::Unavailable(why)
     }
 

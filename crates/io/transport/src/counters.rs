@@ -23,4 +23,6 @@ pub struct Counters {
     pub strangers_refused: u64,
     /// Dials that failed because the process or the machine could open no more files.
     pub dials_out_of_files: u64,
+    /// Not a total: a node that was dialled, and whose name could not be looked up, or not yet.
+    pub unresolved: Option<holdfast_wire::NodeId>,
 }

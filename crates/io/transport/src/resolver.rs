@@ -1,5 +1,6 @@
 //! Turns nodes' addresses into socket addresses. Names are looked up on other threads, and remembered.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -14,21 +15,44 @@ const MAX_LOOKUPS: usize = 32;
 /// A name is looked up again when it is dialled after this long, since a replaced machine may have moved.
 const REFRESH_AFTER: Duration = Duration::from_secs(2);
 
-/// Blocks. Prefers IPv4, so that a listener and its diallers choose alike.
-pub fn look_up(address: &str) -> io::Result<SocketAddr> {
-    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound.into())
+/// Blocks. Returns at least one address, and those of IPv4 first.
+pub fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
+    let found = BTreeSet::from_iter(address.to_socket_addrs()?);
+    if found.is_empty() { Err(io::ErrorKind::NotFound.into()) } else { Ok(Vec::from_iter(found)) }
 }
 
 struct Entry {
     address: String,
-    known: Option<SocketAddr>,
-    asked_at: Option<Instant>,
+    /// What the last lookup to succeed has found. The one by which the node was last reached is first.
+    known: Vec<SocketAddr>,
+    /// Why the last lookup failed, if it did.
+    failure: Option<io::Error>,
+    is_pending: bool,
+    /// None for a literal address.
+    stale_at: Option<Instant>,
+}
+
+impl Entry {
+    fn new(address: &str) -> Entry {
+        let literal: Option<SocketAddr> = address.parse().ok();
+        Entry {
+            address: address.into(),
+            known: Vec::from_iter(literal),
+            failure: None,
+            is_pending: false,
+            stale_at: literal.is_none().then(Instant::now),
+        }
+    }
+
+    fn is_unresolved(&self) -> bool {
+        self.failure.is_some() || (self.is_pending && self.known.is_empty())
+    }
 }
 
 struct Answer {
     node: NodeId,
     address: String,
-    found: io::Result<SocketAddr>,
+    found: io::Result<Vec<SocketAddr>>,
 }
 
 pub struct Resolver {
@@ -50,7 +74,7 @@ impl Resolver {
 
     pub fn set_nodes(&mut self, nodes: &[NodeInfo]) {
         for (id, node) in nodes.iter().enumerate() {
-            let fresh = || Entry { address: node.address.clone(), known: None, asked_at: None };
+            let fresh = || Entry::new(&node.address);
             match self.entries.get_mut(id) {
                 Some(entry) if entry.address == node.address => {}
                 Some(entry) => *entry = fresh(),
@@ -59,13 +83,10 @@ impl Resolver {
         }
     }
 
-    /// The last address found for the node. May start a lookup, whose end wakes the endpoint.
-    pub fn address(&mut self, node: NodeId, now: Instant) -> Option<SocketAddr> {
-        let entry = self.entries.get_mut(node as usize)?;
-        if let Ok(literal) = entry.address.parse() {
-            return Some(literal);
-        }
-        if self.lookups < MAX_LOOKUPS && entry.asked_at.is_none_or(|at| now >= at + REFRESH_AFTER) {
+    /// The addresses last found for the node. May start a lookup, whose end wakes the endpoint.
+    pub fn addresses(&mut self, node: NodeId, now: Instant) -> &[SocketAddr] {
+        let Some(entry) = self.entries.get_mut(node as usize) else { return &[] };
+        if self.lookups < MAX_LOOKUPS && !entry.is_pending && entry.stale_at.is_some_and(|at| now >= at) {
             let address = entry.address.clone();
             let answers = self.answers.0.clone();
             let waker = self.waker.clone();
@@ -73,18 +94,43 @@ impl Resolver {
                 let _ = answers.send(Answer { node, found: look_up(&address), address });
                 waker.wake();
             });
-            self.lookups += usize::from(lookup.is_ok());
-            entry.asked_at = Some(now);
+            entry.stale_at = Some(now + REFRESH_AFTER);
+            match lookup {
+                Ok(_) => {
+                    entry.is_pending = true;
+                    self.lookups += 1;
+                }
+                Err(error) => entry.failure = Some(error),
+            }
         }
-        entry.known
+        &entry.known
+    }
+
+    /// Has later dials begin with the address that has just worked.
+    pub fn prefer(&mut self, node: NodeId, address: SocketAddr) {
+        self.entries[node as usize].known.sort_by_key(|&it| it != address);
     }
 
     /// Looks the node up now, however lately it was.
     pub fn refresh(&mut self, node: NodeId, now: Instant) {
-        if let Some(entry) = self.entries.get_mut(node as usize).filter(|entry| entry.known.is_some()) {
-            entry.asked_at = None;
-            self.address(node, now);
+        if let Some(entry) = self.entries.get_mut(node as usize).filter(|entry| !entry.known.is_empty()) {
+            entry.stale_at = entry.stale_at.map(|_| now);
+            self.addresses(node, now);
         }
+    }
+
+    /// Whether no lookup of the node's name has ended yet.
+    pub fn awaits_first_answer(&self, node: NodeId) -> bool {
+        self.entries.get(node as usize).is_some_and(|entry| entry.known.is_empty() && entry.failure.is_none())
+    }
+
+    pub fn failure(&self, node: NodeId) -> Option<&io::Error> {
+        self.entries.get(node as usize)?.failure.as_ref()
+    }
+
+    /// A node whose last lookup has failed, or whose first is under way.
+    pub fn first_unresolved(&self) -> Option<NodeId> {
+        self.entries.iter().position(Entry::is_unresolved).map(|node| node as NodeId)
     }
 
     /// Takes in the lookups that have ended, and returns whether there were any. Lists the nodes whose names have moved.
@@ -95,14 +141,30 @@ impl Resolver {
         {
             self.lookups -= 1;
             let entry = &mut self.entries[node as usize];
+            if entry.address != address {
+                continue;
+            }
+            entry.is_pending = false;
+            // From the answer, so that slow lookups leave turns for the other names.
+            entry.stale_at = Some(Instant::now() + REFRESH_AFTER);
             match found {
-                Ok(found) if entry.address == address => {
-                    if entry.known.replace(found).is_some_and(|former| former != found) {
+                Ok(found) => {
+                    entry.failure = None;
+                    if entry.known.iter().any(|former| !found.contains(former)) {
                         moved.push(node);
                     }
+                    let preferred = entry.known.first().copied();
+                    entry.known = found;
+                    if let Some(preferred) = preferred {
+                        self.prefer(node, preferred);
+                    }
                 }
-                Ok(_) => {}
-                Err(error) => tracing::debug!(node, address, %error, "cannot look up a node"),
+                Err(error) => {
+                    if entry.failure.is_none() {
+                        tracing::warn!(node, address, %error, "cannot look up a node's name");
+                    }
+                    entry.failure = Some(error);
+                }
             }
         }
         self.lookups < before
@@ -116,18 +178,29 @@ pub fn local_node(nodes: &[NodeInfo]) -> Option<NodeId> {
         Some(name) => node.machine() == name,
         None => is_local(&node.address),
     };
-    let mut seen = std::collections::BTreeSet::new();
+    let mut seen = BTreeSet::new();
     let mut ours = (0..).zip(nodes).filter(|(_, node)| seen.insert(node.machine()) && is_ours(node));
     ours.next().filter(|_| ours.next().is_none()).map(|(id, _)| id)
 }
 
-/// Whether the address is one of this machine's own.
+/// Whether this machine has the address.
+pub fn is_own(address: &SocketAddr) -> bool {
+    let mut any_port = *address;
+    any_port.set_port(0);
+    std::net::UdpSocket::bind(any_port).is_ok()
+}
+
+/// Whether this machine has any of the host's addresses.
 pub fn is_local(address: &str) -> bool {
-    look_up(address).is_ok_and(|address| std::net::UdpSocket::bind((address.ip(), 0)).is_ok())
+    look_up(address).is_ok_and(|found| found.iter().any(is_own))
+}
+
+/// Whether `HOLDFAST_MACHINE` says that the node's host is this machine.
+pub fn is_named_here(node: &NodeInfo) -> bool {
+    std::env::var("HOLDFAST_MACHINE").is_ok_and(|name| name == node.machine())
 }
 
 /// Whether the node's address is known to be another machine's, and `HOLDFAST_MACHINE` does not say that it leads here.
 pub fn is_foreign(node: &NodeInfo) -> bool {
-    let is_named = std::env::var("HOLDFAST_MACHINE").is_ok_and(|name| name == node.machine());
-    !is_named && look_up(&node.address).is_ok() && !is_local(&node.address)
+    !is_named_here(node) && look_up(&node.address).is_ok_and(|found| !found.iter().any(is_own))
 }

@@ -1,7 +1,7 @@
 //! TCP sockets, tuned so that the kernel's long timeouts do not become the cluster's.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
 use std::time::Duration;
@@ -25,21 +25,15 @@ const HASTY_RETRANSMIT_US: [libc::c_int; 2] = [8_000, 20_000];
 /// What the kernel holds must all be sent, even if another connection has long since delivered it.
 const HASTY_UNSENT_BYTES: u32 = 32 << 10;
 
-/// Listens on `address`, or on every address if this machine does not have that one (as behind NAT).
+/// Listens in the address's own family alone.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address)?;
-    match socket.bind(&address.into()) {
-        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => socket.bind(&any(address).into())?,
-        bound => bound?,
+    if address.ip() == Ipv6Addr::UNSPECIFIED {
+        socket.set_only_v6(true)?;
     }
+    socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(TcpListener::from_std(socket.into()))
-}
-
-/// The same port on every address of the same family.
-pub fn any(address: SocketAddr) -> SocketAddr {
-    let host = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    SocketAddr::new(host, address.port())
 }
 
 /// Starts to connect.

@@ -1,4 +1,4 @@
-//! The listening socket, and the strangers that have come through it and not yet proved themselves.
+//! The listening sockets, and the strangers that have come through them and not yet proved themselves.
 //!
 //! Their number is bounded. A newcomer always gets in, and the one that has waited longest makes room,
 //! a silent one if there is any: a real peer speaks at once, so idle connections cannot keep it out.
@@ -8,17 +8,17 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use holdfast_wire::Peer;
-use mio::net::TcpListener;
-use mio::{Interest, Registry};
+use holdfast_wire::layout::NodeInfo;
+use mio::Registry;
 
-use super::{Endpoint, EndpointError, Key, LISTENER};
+use super::{Endpoint, EndpointError, Key};
 use crate::connection::{Failure, Stage};
 use crate::greeting::Hello;
+use crate::listeners::Listeners;
 use crate::{resolver, socket};
 
 /// Or a quarter of the files that the process may open, if that is less.
@@ -29,9 +29,13 @@ const MAX_ACCEPTS_PER_POLL: usize = 32;
 const STRANGER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A node that was just killed holds its port until the kernel has freed its memory.
 const PORT_WAIT: Duration = Duration::from_secs(2);
+/// How often a node looks whether its own name has moved.
+const FOLLOW_NAME_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Door {
-    listener: TcpListener,
+    listeners: Listeners,
+    /// When to look the node's name up again. None if its address is literal.
+    pub lookup_due: Option<Instant>,
     /// Connections may be waiting.
     pub knocked: bool,
     /// Accepting failed for want of files or memory, and is to be tried again at the next check.
@@ -44,31 +48,29 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn open(address: &str, registry: &Registry) -> Result<Door, EndpointError> {
+    pub fn open(node: &NodeInfo, registry: &Registry) -> Result<Door, EndpointError> {
+        let address = &node.address;
         let failed = |error| EndpointError::Listen(address.into(), error);
-        let mut local = resolver::look_up(address).map_err(failed)?;
-        // Debian maps a machine's own name to a loopback address, which is not what the others will dial.
-        if local.ip().is_loopback()
-            && address.parse::<SocketAddr>().is_err()
-            && !address.starts_with("localhost")
-        {
-            local = socket::any(local);
-        }
+        let found = resolver::look_up(address).map_err(failed)?;
+        let mut listeners = Listeners::new(node);
         let deadline = Instant::now() + PORT_WAIT;
-        let mut listener = loop {
-            match socket::listen(local) {
+        loop {
+            match listeners.follow(&found, registry) {
                 Err(error) if error.kind() != ErrorKind::AddrInUse => return Err(failed(error)),
                 Err(_) if Instant::now() >= deadline => return Err(EndpointError::PortInUse(address.into())),
                 Err(_) => thread::sleep(Duration::from_millis(20)),
-                Ok(listener) => break listener,
+                Ok(()) => break,
             }
-        };
-        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        }
         let files = socket::raise_file_limit();
         let max_strangers = MAX_STRANGERS.min(files / 4);
         let max_connections = files - RESERVED_FILES.max(files / 8).min(files / 2);
         Ok(Door {
-            listener,
+            listeners,
+            lookup_due: address
+                .parse::<std::net::SocketAddr>()
+                .is_err()
+                .then(|| Instant::now() + FOLLOW_NAME_EVERY),
             knocked: true,
             jammed: false,
             strangers: VecDeque::new(),
@@ -82,8 +84,8 @@ impl Endpoint {
     pub(super) fn accept(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_POLL {
             let Some(door) = self.door.as_mut().filter(|door| door.knocked) else { return };
-            match door.listener.accept() {
-                Ok((stream, _)) => {
+            match door.listeners.accept() {
+                Ok(stream) => {
                     if door.strangers.len() >= door.max_strangers {
                         let mut keys = door.strangers.iter().map(|&(key, _)| key);
                         // The newest silent ones may be real peers whose first bytes we have yet to read.
@@ -108,6 +110,18 @@ impl Endpoint {
                     self.check_soon();
                 }
             }
+        }
+    }
+
+    /// Keeps the listeners at the addresses of the node's own name. `has_news` says that some lookup has ended.
+    pub(super) fn follow_own_name(&mut self, now: Instant, has_news: bool) {
+        let (Peer::Node(me), Some(door)) = (self.hello.from, &mut self.door) else { return };
+        if !door.lookup_due.is_some_and(|due| has_news || now >= due) {
+            return;
+        }
+        door.lookup_due = Some(now + FOLLOW_NAME_EVERY);
+        if let Err(error) = door.listeners.follow(self.resolver.addresses(me, now), self.poll.registry()) {
+            tracing::warn!(%error, "cannot listen at a new address of this node's name");
         }
     }
 
@@ -172,6 +186,6 @@ impl Endpoint {
     /// The listener and every connection, for a test to put faults on.
     pub(crate) fn sockets(&self) -> impl Iterator<Item = socket2::SockRef<'_>> {
         let connections = self.connections.iter().map(|(_, connection)| (&connection.stream).into());
-        self.door.iter().map(|door| (&door.listener).into()).chain(connections)
+        self.door.iter().flat_map(|door| door.listeners.sockets()).chain(connections)
     }
 }

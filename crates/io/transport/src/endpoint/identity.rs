@@ -26,14 +26,17 @@ impl Endpoint {
         }
         let Ok(mut endpoint) = Endpoint::for_command(cluster) else { return false };
         let peer = Peer::Node(node);
-        let began = Instant::now();
+        let mut began = Instant::now();
         endpoint.send(peer, &Message::AskStatus { with_view: false });
         let mut is_absent = false;
         while !is_absent && !endpoint.is_linked(peer) {
+            if endpoint.is_looking_up(node) {
+                began = Instant::now();
+            }
             let is_greeting = endpoint.dials.get(&node).is_some_and(|dial| dial.greeting.is_some());
             let limit = if is_greeting { LOOK_FOR_HELLO } else { LOOK_FOR };
             let Some(left) = limit.checked_sub(began.elapsed()) else { break };
-            endpoint.poll(left, |event| {
+            endpoint.poll(left.min(LOOK_FOR / 10), |event| {
                 is_absent |= matches!(event, Event::LinkDown(_) | Event::Denied(..));
             });
         }

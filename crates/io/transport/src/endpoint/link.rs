@@ -76,7 +76,7 @@ impl Endpoint {
                     }
                     Verdict::Full => return Err(Refusal::Full.into()),
                 };
-                self.dial_mut(node).greeting = None;
+                self.dial_succeeded(node);
                 self.begin_link(key, Peer::Node(node), mark, Receipts::default());
             }
             Stage::Stranger => {
@@ -198,7 +198,7 @@ impl Endpoint {
             }
             Stage::Connecting(node) | Stage::AwaitingHello(node) | Stage::AwaitingVerdict(node) => {
                 socket::discard_on_close(&self.remove_connection(key).stream);
-                self.dial_failed(node, Some(key), failure);
+                self.attempt_failed(node, key, failure);
             }
             Stage::Hedge(peer, _) => self.close_hedge(peer, key),
             Stage::Link(peer, _) => {
