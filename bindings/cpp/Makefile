@@ -13,29 +13,37 @@ HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) $(wildcard ../../include/*.h* .
 objects_in = $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/$(1)/*.cpp))
 # A plugin fits one build of GCC: this one. It is made again when that changes.
 GXX ?= g++
-GCC_PLUGINS := $(shell $(GXX) -print-file-name=plugin)
+GCC_PLUGINS = $(shell $(GXX) -print-file-name=plugin)
 PASS := $(OUT)/holdfast_plain_gcc.so
 TO := $(abspath $(DESTDIR)$(PREFIX))
 
-.PHONY: install install-plain FORCE
+# $(call configure,FILE,FOLDER) installs a file of package/.
+configure = install -d "$(TO)/lib/$(2)" && sed 's|@PREFIX@|$(abspath $(PREFIX))|; s|@VERSION@|$(VERSION)|' package/$(1) >"$(TO)/lib/$(2)/$(1)"
 
-install: $(if $(filter x86_64,$(shell uname -m)),install-plain)
+.PHONY: install install-library install-plain FORCE
+
+# An earlier installation's pass and runtime would not fit the new headers.
+install: install-library
+	rm -rf "$(TO)/lib/holdfast/"holdfast_plain* "$(TO)/lib/libholdfast_plain.a" "$(TO)/lib/pkgconfig/holdfast-plain.pc"
+	@$(MAKE) --no-print-directory install-plain || echo "Holdfast is installed, but without plain pointers for $(GXX); see above." >&2
+
+install-library:
 	install -D -t "$(TO)/bin" "$(BUILT)/holdfast" $(wildcard $(BUILT)/holdfast-tools)
 	install -D -t "$(TO)/lib" "$(BUILT)/libholdfast.so"
 	cd ../.. && for file in $$(find include -type f); do install -D -m 644 $$file "$(TO)/$$file" || exit; done
-	install -d "$(TO)/lib/pkgconfig" "$(TO)/lib/cmake/Holdfast"
-	for file in package/*; do \
-	  case $$file in *.pc) folder=pkgconfig ;; *) folder=cmake/Holdfast ;; esac; \
-	  sed 's|@PREFIX@|$(abspath $(PREFIX))|; s|@VERSION@|$(VERSION)|' $$file >"$(TO)/lib/$$folder/$${file##*/}" || exit; \
-	done
+	$(call configure,holdfast.pc,pkgconfig)
+	$(call configure,HoldfastConfig.cmake,cmake/Holdfast)
+	$(call configure,HoldfastConfigVersion.cmake,cmake/Holdfast)
 
 install-plain: $(OUT)/libholdfast_plain.a $(PASS)
 	install -D -m 644 -t "$(TO)/lib" $(OUT)/libholdfast_plain.a
 	install -D -t "$(TO)/lib/holdfast" $(PASS)
+	$(call configure,holdfast-plain.pc,pkgconfig)
 
 $(OUT)/compiler: FORCE
+	@test "$$(uname -m)" = x86_64 || { echo "plain pointers need x86-64" >&2; exit 1; }
 	@test -e "$(GCC_PLUGINS)/include/gcc-plugin.h" || \
-	  { echo "plain pointers need GCC's plugin headers: install gcc-$$($(GXX) -dumpversion)-plugin-dev" >&2; exit 1; }
+	  { echo "plain pointers need the plugin headers of $(GXX); \`scripts/need gcc-pass\` installs them" >&2; exit 1; }
 	@mkdir -p $(OUT)/gcc $(OUT)/runtime
 	@$(GXX) -v 2>&1 | cmp -s - $@ || $(GXX) -v >$@ 2>&1
 

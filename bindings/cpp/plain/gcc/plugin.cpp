@@ -52,27 +52,40 @@ void override_gate(void *runs, void *) {
   if (current_pass && current_pass->name && strcmp(current_pass->name, "comdats") == 0) *static_cast<bool *>(runs) = false;
 }
 
+bool &inhibits_warnings() {
+#if GCCPLUGIN_VERSION_MAJOR >= 14
+  return global_dc->m_inhibit_warnings;
+#else
+  return global_dc->dc_inhibit_warnings;
+#endif
+}
+
 bool were_warnings_inhibited;
 
 void start_function(void *, void *) {
-  were_warnings_inhibited = global_dc->dc_inhibit_warnings;
+  were_warnings_inhibited = inhibits_warnings();
   if (is_twin(current_function_decl)) {
     // The original has had them all.
-    global_dc->dc_inhibit_warnings = true;
+    inhibits_warnings() = true;
   } else {
     require_exempted(current_function_decl);
     make_twin(current_function_decl);
   }
 }
 
-void end_function(void *, void *) { global_dc->dc_inhibit_warnings = were_warnings_inhibited; }
+void end_function(void *, void *) { inhibits_warnings() = were_warnings_inhibited; }
+
+// GCC's own check also compares the paths that it was configured with, which a package manager may rewrite in the headers.
+bool was_built_for(const plugin_gcc_version &version) {
+  return strcmp(version.basever, gcc_version.basever) == 0 && strcmp(version.datestamp, gcc_version.datestamp) == 0;
+}
 
 }  // namespace
 }  // namespace holdfast::pass
 
 int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
   using namespace holdfast::pass;
-  if (!plugin_default_version_check(version, &gcc_version)) {
+  if (!was_built_for(*version)) {
     error("holdfast: %s was built for another GCC (%s); install Holdfast again with GXX set to this one",
           plugin->full_name, gcc_version.basever);
     return 1;

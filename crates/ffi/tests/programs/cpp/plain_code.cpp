@@ -267,7 +267,7 @@ SAME(through_pointers, void *(*volatile copy)(void *, const void *, size_t) = me
      const std::function<long()> next = [=, big = d->tally] { return d->a[1]++ + big.jobs; }; r = next())
 SAME(variable_arguments, r = add_up(mine, 2, &d->a[3], d->tally, &d->b[4], mine->tally))
 SAME(recursion, r = depth_of(d, 20))
-SAME(stack_arrays, long *copy = (long *)alloca(n * 8); EACH copy[i] = d->a[i]; std::sort(copy, copy + n); long more[n];
+SAME(stack_arrays, if (n < 6) abort(); long *copy = (long *)alloca(n * 8); EACH copy[i] = d->a[i]; std::sort(copy, copy + n); long more[n];
      EACH more[i] = copy[i] + d->b[i]; r = std::accumulate(more, more + n, copy[5]))
 SAME(harmless_assembly, asm("bswap %0" : "+r"(n)); asm volatile("" ::: "memory"); r = n + d->a[1])
 SAME(c_heap, long *block = (long *)calloc(4, 8); block[3] = d->a[2]; block = (long *)realloc(block, 4000); r = block[3] + d->a[3]; free(block))
@@ -619,6 +619,7 @@ TEST(a_pure_functions_result_is_undone) {
 static thread_local long logs_freed;
 struct Log {
   HOLDFAST_PURE virtual ~Log() {}
+  static void *operator new(size_t len) { return ::operator new(len); }
   static void operator delete(void *block) {
     ++logs_freed;
     ::operator delete(block);
@@ -640,6 +641,7 @@ static thread_local long journals_freed;
 struct Journal {
   HOLDFAST_PURE static void close() {}
   virtual ~Journal() { close(); }
+  static void *operator new(size_t len) { return ::operator new(len); }
   static void operator delete(void *block) {
     ++journals_freed;
     ::operator delete(block);

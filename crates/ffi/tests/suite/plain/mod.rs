@@ -1,6 +1,7 @@
 //! Plain pointers: the compiler pass, its runtime, and the installed package.
 
 mod generated;
+mod installing;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
