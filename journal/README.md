@@ -70,6 +70,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [forced-root](forced-root.md): after twelve readings, a forced root takes a census and believes nothing of its own
 - [restores](restores.md): a command is a stale writer too
 - [host-names](host-names.md): names with several addresses, names that move, and look-ups that fail
+- [stalled-logs](stalled-logs.md): no process waits for standard error
 - [output-links](output-links.md): writing through links, and where the systemd unit keeps the data
 
 ## Knowing that it is right

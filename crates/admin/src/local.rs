@@ -163,7 +163,9 @@ impl LocalNodes {
         let child = started.recv().expect("the starter always answers")?;
         let pid = child.id();
         self.children.insert(node, child);
-        fs::write(self.dir(node).with_extension("pid"), format!("{pid}\n"))
+        // The node runs, even if its log has filled the disk.
+        let _ = fs::write(self.dir(node).with_extension("pid"), format!("{pid}\n"));
+        Ok(())
     }
 
     /// Sends a signal, such as a stop or a continue, and does not wait. Fails if the node has no process.

@@ -83,7 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let layout = Layout::new(nodes, homes, replicas, space);
     let file = ClusterFile::create(Layout { timing, cells: cells.unwrap_or(layout.cells), ..layout })?;
     for warning in warnings(&file.layout)? {
-        eprintln!("warning: {warning}");
+        holdfast_cli::say!("warning: {warning}");
     }
     let path = crate::destination::resolve(&out)?;
     keep_existing(&path)?;
@@ -149,7 +149,7 @@ fn keep_existing(path: &Path) -> anyhow::Result<()> {
             names.into_iter().find(|name| name.symlink_metadata().is_err()).expect("the names never end");
         fs::rename(path, &kept)
             .with_context(|| format!("cannot move the existing {} aside", path.display()))?;
-        eprintln!(
+        holdfast_cli::say!(
             "warning: {} existed, and is now {}. The new file is for a new cluster; old nodes need the old one",
             path.display(),
             kept.display()

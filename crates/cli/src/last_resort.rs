@@ -45,7 +45,7 @@ fn handle_refusal() {
         if !(*words).is_null() {
             libc::execv(c"/proc/self/exe".as_ptr(), words);
         }
-        libc::write(libc::STDERR_FILENO, LAST_WORDS.as_ptr().cast(), LAST_WORDS.len());
+        holdfast_transport::log::write_last_words(LAST_WORDS.as_bytes());
         libc::_exit(1);
     }
 }

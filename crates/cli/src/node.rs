@@ -104,6 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if holdfast_node::run(server)? == Ending::Restart {
         tracing::info!(program = %program.display(), "restarting");
+        holdfast_transport::log::flush();
         let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
         return Err(error).with_context(|| format!("cannot restart as {}", program.display()));
     }

@@ -34,7 +34,7 @@ impl Watching {
         if self.no_wait {
             return crate::print("The cluster has the order. Run this again without --no-wait to watch.\n");
         }
-        eprintln!("The cluster has the order, and carries on if this command is interrupted.");
+        holdfast_cli::say!("The cluster has the order, and carries on if this command is interrupted.");
         let began = Instant::now();
         let mut printed = None::<(String, Instant)>;
         loop {
@@ -49,7 +49,7 @@ impl Watching {
                 bail!("not done yet, and the order stands: {line}");
             }
             if printed.as_ref().is_none_or(|(last, at)| *last != line && at.elapsed() >= PRINT_INTERVAL) {
-                eprintln!("{:>5}s  {line}", began.elapsed().as_secs());
+                holdfast_cli::say!("{:>5}s  {line}", began.elapsed().as_secs());
                 printed = Some((line, Instant::now()));
             }
             std::thread::sleep(LOOK_INTERVAL);
@@ -74,7 +74,12 @@ pub fn meter(done: &'static str) -> impl Fn(u64, u64) + Sync {
             && printed_at.elapsed() >= PRINT_INTERVAL
         {
             *printed_at = Instant::now();
-            eprintln!("{:>4}%  {} of {} {done}", bytes * 100 / all.max(1), ByteSize(bytes), ByteSize(all));
+            holdfast_cli::say!(
+                "{:>4}%  {} of {} {done}",
+                bytes * 100 / all.max(1),
+                ByteSize(bytes),
+                ByteSize(all)
+            );
         }
     }
 }

@@ -115,7 +115,7 @@ fn resize(
     if let Some(warning) =
         crate::init::what_goes_unnoticed(file.layout.replicas).filter(|_| !leaving.is_empty())
     {
-        eprintln!("warning: {warning}");
+        holdfast_cli::say!("warning: {warning}");
     }
     let mut operator = Operator::new(&file)?;
     let (awaited, survey) = operator.find_awaited(leaving)?;

@@ -86,7 +86,7 @@ fn order_once_healthy(operator: &mut Operator, args: &Args) -> Result<View, Orde
             return result;
         }
         let since = refused_at.get_or_insert_with(|| {
-            eprintln!("Waiting up to {timeout:?} for the cluster to be ready.");
+            holdfast_cli::say!("Waiting up to {timeout:?} for the cluster to be ready.");
             Instant::now()
         });
         if since.elapsed() >= timeout {

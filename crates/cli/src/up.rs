@@ -99,10 +99,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let path = local::cluster_file_in(&args.dir);
     let how = if args.detached { "" } else { "Ctrl-C or " };
     // The empty line tells the process that detached us that it may return.
-    crate::print(&format!(
+    crate::announce(format!(
         "{verdict}\nThe cluster file is {}. Stop it with {how}`holdfast down --dir {dir}`.\n\n",
         path.display()
-    ))?;
+    ));
     supervise(&mut nodes, !args.no_restart, &stop)
 }
 

@@ -23,10 +23,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     if let Err(error) = holdfast_admin::Surveyor::new(&cluster)?.reach() {
-        eprintln!("warning: {error}");
+        holdfast_cli::say!("warning: {error}");
     }
     let address = holdfast_watch::watch(&cluster, args.listen)?;
-    crate::print(&format!("Live page: http://{address}/\nMetrics:   http://{address}/metrics\n"))?;
+    crate::announce(format!("Live page: http://{address}/\nMetrics:   http://{address}/metrics\n"));
     loop {
         std::thread::park();
     }

@@ -1,8 +1,9 @@
 //! A run's figures and its verdict, as one line of JSON or for a person.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -67,27 +68,27 @@ impl Report {
     pub fn conclude(mut self, as_json: bool) -> Result<()> {
         let verified = self.problems.is_empty();
         self.set("verified", verified);
-        if as_json {
+        let printed = if as_json {
             self.set("problems", self.problems.clone());
-            println!("{}", Value::Object(self.figures));
+            writeln!(io::stdout(), "{}", Value::Object(self.figures))
         } else {
             self.figures.shift_remove("timeline");
-            self.figures.iter().for_each(|(name, figure)| print_figure(name, figure, 0));
-        }
+            self.figures.iter().try_for_each(|(name, figure)| print_figure(name, figure, 0))
+        };
         ensure!(verified, "the result is NOT verified: {}", self.problems.join("; "));
-        Ok(())
+        printed.context("cannot print the report")
     }
 }
 
-fn print_figure(name: &str, figure: &Value, indent: usize) {
+fn print_figure(name: &str, figure: &Value, indent: usize) -> io::Result<()> {
     let name = format!("{:indent$}{}", "", name.replace('_', " "));
     match figure {
         Value::Object(fields) => {
-            println!("{name}");
-            fields.iter().for_each(|(name, figure)| print_figure(name, figure, indent + 2));
+            writeln!(io::stdout(), "{name}")?;
+            fields.iter().try_for_each(|(name, figure)| print_figure(name, figure, indent + 2))
         }
-        Value::Array(items) => items.iter().for_each(|item| println!("{name:26} {item}")),
-        _ => println!("{name:26} {figure}"),
+        Value::Array(items) => items.iter().try_for_each(|item| writeln!(io::stdout(), "{name:26} {item}")),
+        _ => writeln!(io::stdout(), "{name:26} {figure}"),
     }
 }
 

@@ -11,6 +11,7 @@ mod identity;
 mod init;
 mod links;
 mod load;
+mod logs;
 mod memory;
 mod mistakes;
 mod names;
@@ -99,6 +100,12 @@ impl Background {
         let lines = std::io::BufRead::lines(std::io::BufReader::new(child.0.stdout.as_mut().unwrap()));
         let rest = lines.map(Result::unwrap).find_map(|line| Some(line.split_once(part)?.1.to_owned()));
         (child, rest.expect("it ended first"))
+    }
+
+    /// Waits for its end. None if that came by a signal.
+    fn exit_code(&mut self) -> Option<i32> {
+        eventually("the command ends", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
     }
 }
 

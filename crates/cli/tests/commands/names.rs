@@ -141,12 +141,12 @@ fn a_dial_goes_past_addresses_that_refuse_have_no_route_or_are_silent() {
     ip("address add 10.1.0.2/32 dev lo");
     ip("route add 10.3.0.0/24 dev lo");
     fs::write(files.join("hosts"), "10.1.0.2 db0\n10.2.0.2 db0\n10.3.0.2 db0\nfd01::2 db0\n").unwrap();
-    let mut cluster = named_cluster(1);
+    let cluster = named_cluster(1);
     fs::write(cluster.folder().join("hosts"), "fd01::2 db0\n").unwrap();
     let line = r#"mount --bind hosts /etc/hosts && exec "$0" node --cluster cluster.toml --id 0 --dir data"#;
     let mut node = unshared(&["--mount"]).unwrap();
     node.args(["sh", "-c", line]).arg(holdfast_testbed::binary()).current_dir(cluster.folder());
     let _node = Background(node.spawn().unwrap());
-    cluster.wait_healthy();
+    succeeds(cluster.folder(), "status --cluster cluster.toml --wait 60");
     assert_eq!(count(&attach(cluster.folder()), 7), 7);
 }

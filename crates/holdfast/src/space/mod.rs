@@ -9,7 +9,6 @@ mod heap;
 mod section;
 pub(crate) mod siblings;
 
-use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -364,10 +363,10 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
     }
 }
 
-/// In one piece, with the time of day. A closed standard error is no reason to fail a section.
+/// In one piece, with the time of day.
 fn write_to_stderr(report: &str) {
     let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    _ = std::io::stderr().write_all(format!("holdfast: {:.3}: {report}\n", now.as_secs_f64()).as_bytes());
+    holdfast_transport::log::write(format!("holdfast: {:.3}: {report}\n", now.as_secs_f64()).as_bytes());
 }
 
 impl Attachment {
