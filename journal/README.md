@@ -71,6 +71,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [restores](restores.md): a command is a stale writer too
 - [host-names](host-names.md): names with several addresses, names that move, and look-ups that fail
 - [stalled-logs](stalled-logs.md): no process waits for standard error
+- [containers-and-options](containers-and-options.md): cgroups, the first process, and values that were half understood
 - [output-links](output-links.md): writing through links, and where the systemd unit keeps the data
 
 ## Knowing that it is right

@@ -4,6 +4,7 @@
 
 pub mod logging;
 pub mod options;
+pub mod signals;
 
 use std::process::ExitCode;
 

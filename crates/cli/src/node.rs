@@ -4,12 +4,15 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use holdfast_admin::local::tie_to_starter;
+use holdfast_cli::signals::{STOPS, stop_flag};
 use holdfast_node::Ending;
 use holdfast_wire::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::last_resort;
 use crate::options::{ClusterOption, parse_size};
@@ -17,6 +20,10 @@ use crate::options::{ClusterOption, parse_size};
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// As in the systemd unit.
 const RESTART_AFTER: Duration = Duration::from_secs(1);
+/// Within the 10 s that Docker allows. A node that takes longer is killed, which is safe.
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
+/// With less, a node would pass for healthy and refuse every write.
+const MIN_DATA_BYTES: u64 = 1 << 20;
 
 /// Run one node in the foreground, until SIGTERM or Ctrl-C
 ///
@@ -78,6 +85,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    ensure!(
+        args.memory_limit
+            .is_none_or(|limit| limit.saturating_sub(args.memory_budget.unwrap_or(0)) >= MIN_DATA_BYTES),
+        "--memory-limit leaves no memory for data. It includes --memory-budget, so raise the limit or lower the budget"
+    );
     // Later the file may have been replaced, and it is the new one that a restart must run.
     let program = crate::options::own_path()?;
     let Some(id) = args.id else { return run_all(&program, &args) };
@@ -102,7 +114,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             holdfast_watch::serve_node_metrics(&args.cluster.load()?, id, server.metrics(), address)?;
         tracing::info!("metrics at http://{address}/metrics");
     }
-    if holdfast_node::run(server)? == Ending::Restart {
+    // Until now, during the replay, these signals ended the process at once, which is always safe.
+    let stop = stop_flag(&STOPS)?;
+    if server.serve(&stop)? == Ending::Restart {
         tracing::info!(program = %program.display(), "restarting");
         holdfast_transport::log::flush();
         let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
@@ -128,7 +142,7 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
     let nodes = file.nodes();
     let first = holdfast_transport::local_node(&nodes).context(
-        "cannot tell which host of the cluster file this machine is. Give --id, or name the host in HOLDFAST_MACHINE",
+        "cannot tell which host of the cluster file this machine is. Check that it can look up its name, give --id, or name the host in HOLDFAST_MACHINE",
     )?;
     let ours = (0..).zip(&nodes).filter(|(_, node)| node.machine() == nodes[first as usize].machine());
     let ours: Vec<_> = ours.filter(|(id, _)| !file.removed.contains(id)).collect();
@@ -142,10 +156,14 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
         let child = tie_to_starter(command.arg(args.dir.join(format!("node{id}")))).spawn();
         child.with_context(|| format!("cannot start node {id}"))
     };
+    let stop = stop_flag(&STOPS)?;
     let wards = ours.into_iter().map(|(id, _)| Ok((id, Ward::Running(start(id)?))));
     let mut wards = wards.collect::<anyhow::Result<Vec<_>>>()?;
     while wards.iter().any(|(_, ward)| matches!(ward, Ward::Running(_))) {
         std::thread::sleep(LOOK_INTERVAL);
+        if stop.load(Ordering::Relaxed) {
+            return stop_all(wards);
+        }
         for (id, ward) in &mut wards {
             match ward {
                 Ward::Running(child) => {
@@ -169,6 +187,23 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
     }
     let failed = wards.iter().filter(|(_, ward)| matches!(ward, Ward::Due(_))).count();
     ensure!(failed == 0, "{failed} of this machine's nodes failed");
+    Ok(())
+}
+
+fn stop_all(mut wards: Vec<(NodeId, Ward)>) -> anyhow::Result<()> {
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while let Some((id, _)) = wards.first() {
+        ensure!(
+            Instant::now() < deadline,
+            "node {id} has not stopped within {STOP_TIMEOUT:?}, and is killed"
+        );
+        // Each time, since a node that restarts itself forgets the signal.
+        wards.retain_mut(|(_, ward)| {
+            let Ward::Running(child) = ward else { return false };
+            matches!(child.try_wait(), Ok(None)) && kill_process(Pid::from_child(child), Signal::TERM).is_ok()
+        });
+        std::thread::sleep(LOOK_INTERVAL);
+    }
     Ok(())
 }
 

@@ -39,7 +39,7 @@ pub fn describe_nodes(addresses: &[String], domains: Vec<String>) -> anyhow::Res
     Ok(addresses
         .iter()
         .zip(domains)
-        .map(|(it, domain)| NodeInfo { address: it.trim().into(), domain })
+        .map(|(it, domain)| NodeInfo { address: it.trim().into(), domain: domain.trim().into() })
         .collect())
 }
 
@@ -66,10 +66,34 @@ pub fn own_path() -> io::Result<PathBuf> {
     }
 }
 
+/// A smaller number without a unit is likelier to mean mebibytes or gibibytes than bytes.
+const MIN_BARE_BYTES: u64 = 1 << 20;
+
 /// Reads a size such as `8GiB`, rounded up to whole pages.
 pub fn parse_size(text: &str) -> Result<u64, String> {
+    let text = text.trim();
+    let has_unit = text.ends_with(char::is_alphabetic);
     let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
     bytes
+        .filter(|bytes| has_unit || !(1..MIN_BARE_BYTES).contains(bytes))
         .and_then(|bytes| bytes.checked_next_multiple_of(PAGE_BYTES as u64))
         .ok_or_else(|| "write a number and a unit, such as 512MiB, 8GiB or 2TiB".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_size;
+
+    #[test]
+    fn a_size_is_understood_in_full_or_refused() {
+        for text in ["1536MiB", "1536 mib", "1.5GiB", "1536Mi", " 1536MiB\r", "1610612736", "1610612736B"] {
+            assert_eq!(parse_size(text), Ok(1536 << 20), "{text}");
+        }
+        for text in [
+            "4096", "8", "1.5", "1,5GiB", "1,536MiB", "1 536MiB", "1.5.3GiB", "1e3MB", "-1GiB", "1G512M",
+            "80%", "",
+        ] {
+            assert!(parse_size(text).is_err(), "{text}");
+        }
+    }
 }

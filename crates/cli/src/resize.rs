@@ -11,7 +11,7 @@ use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{AtFlags, CWD, FlockOperation, StatxAttributes, StatxFlags, flock, statx};
 
 use crate::options::{ClusterOption, describe_nodes};
 use crate::progress::{Watching, hindrance};
@@ -117,6 +117,15 @@ fn resize(
     {
         holdfast_cli::say!("warning: {warning}");
     }
+    if joining.iter().any(|new| file.nodes().iter().all(|listed| listed.address != new.address)) {
+        check_replaceable(path).with_context(|| {
+            format!(
+                "nothing was ordered. The new nodes are written into the cluster file, so give --cluster a copy that can be \
+                 replaced, unlike {}",
+                path.display()
+            )
+        })?;
+    }
     let mut operator = Operator::new(&file)?;
     let (awaited, survey) = operator.find_awaited(leaving)?;
     if !awaited.is_empty() {
@@ -130,7 +139,12 @@ fn resize(
         |&node: &NodeId| joining.iter().any(|it| it.address == view.nodes[node as usize].address);
     let newcomers: Vec<NodeId> = view.node_ids().filter(is_joining).collect();
     if !newcomers.is_empty() {
-        update_file(&common.cluster, &file, &view)?;
+        update_file(&common.cluster, &file, &view).with_context(|| {
+            format!(
+                "the cluster has the order, and nodes {newcomers:?} were added, but not to the cluster file. Run this again \
+                 with a copy that can be written"
+            )
+        })?;
     }
     for &node in &newcomers {
         let address = &view.nodes[node as usize].address;
@@ -152,6 +166,18 @@ fn resize(
         }
         Ok(left)
     })
+}
+
+/// Secrets are often mounted read-only, or as single files.
+fn check_replaceable(path: &Path) -> anyhow::Result<()> {
+    let target = fs::canonicalize(path)?;
+    tempfile::tempfile_in(crate::destination::folder_of(&target))?;
+    let found = statx(CWD, &target, AtFlags::empty(), StatxFlags::empty());
+    ensure!(
+        !found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)),
+        "it is a mount point"
+    );
+    Ok(())
 }
 
 /// Keeps other commands from replacing the file, until the result is dropped.

@@ -78,10 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else if args.detach {
         return detach(&args.dir);
     }
-    let stop = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
-        signal_hook::flag::register(signal, stop.clone())?;
-    }
+    let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
     let lock = Arc::new(lock(&args.dir)?);
     stop_when_emptied(lock.clone(), stop.clone());
     let file = load_or_create(&args)?;

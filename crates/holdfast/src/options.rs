@@ -106,5 +106,5 @@ fn setting<T: FromStr>(name: &str) -> Result<Option<T>> {
             Error::Invalid(format!("{name} is `{value}`; set it to a whole number, or unset it"))
         })
     };
-    env::var(name).ok().map(parse).transpose()
+    env::var_os(name).map(|value| parse(value.to_string_lossy().trim().into())).transpose()
 }

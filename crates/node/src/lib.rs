@@ -19,12 +19,9 @@ mod server;
 mod snapshots;
 
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use holdfast_transport::{ClusterFileError, EndpointError};
 use holdfast_wire::NodeId;
-use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use metrics::{Counters, Metrics};
 pub use salvage::SalvageError;
@@ -119,7 +116,7 @@ pub enum Error {
          it up. If that was a mistake, stop the other one and start this one again"
     )]
     Replaced(NodeId),
-    /// The system refused a thread, a signal handler or the like; the text says which.
+    /// The system refused a thread or the like; the text says which.
     #[error("cannot {0}: {1}. Check this user's limits on processes, memory and open files")]
     System(&'static str, std::io::Error),
 }
@@ -131,17 +128,6 @@ pub enum Ending {
     Stopped,
     /// The operator asked for a restart, or the machine was put back to a snapshot, and the caller should start the node again.
     Restart,
-}
-
-/// Runs a node until SIGTERM or SIGINT, until its disk fails, or until it is told to restart.
-pub fn run(server: Server) -> Result<Ending, Error> {
-    // Until now, during the replay, those signals ended the process at once, which is always safe.
-    let stop = Arc::new(AtomicBool::new(false));
-    for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register(signal, stop.clone())
-            .map_err(|cause| Error::System("handle signals", cause))?;
-    }
-    server.serve(&stop)
 }
 
 fn cores() -> usize {

@@ -25,20 +25,22 @@ pub(crate) fn has_room_for_threads() -> bool {
     }
 }
 
-/// `None` if nothing tells. The machine and the cgroups are taken to be shared evenly with the other `nodes` on it.
+/// `None` if nothing tells. The machine is taken to be shared evenly with the other `nodes` on it.
 pub(crate) fn default_limit_bytes<'a>(
     me: &NodeInfo,
     nodes: impl Iterator<Item = &'a NodeInfo>,
 ) -> Option<u64> {
-    let is_loopback = |node: &NodeInfo| node.machine().starts_with("127.") || node.machine() == "localhost";
+    let is_loopback = |node: &NodeInfo| {
+        node.machine().starts_with("127.") || ["localhost", "[::1]"].contains(&node.machine())
+    };
     let is_here = |node: &&NodeInfo| node.machine() == me.machine() || (is_loopback(node) && is_loopback(me));
     let sharers = nodes.filter(is_here).count().max(1) as u64;
     let machine = fs::read_to_string("/proc/meminfo").ok().and_then(|text| total_bytes(&text));
-    let machine = machine.map(|bytes| bytes - bytes / MACHINES_SPARE_ONE_IN);
+    let machine = machine.map(|bytes| (bytes - bytes / MACHINES_SPARE_ONE_IN) / sharers);
     let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let shared = machine.into_iter().chain(cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &cgroups));
+    let cgroup = cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &cgroups, sharers);
     let own = [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current);
-    shared.map(|bytes| bytes / sharers).chain(own).min()
+    own.chain(machine).chain(cgroup).min()
 }
 
 fn total_bytes(meminfo: &str) -> Option<u64> {
@@ -47,19 +49,27 @@ fn total_bytes(meminfo: &str) -> Option<u64> {
 }
 
 /// The least over the process's cgroup and those above it, in either version. `cgroups` is as in `/proc/self/cgroup`.
-fn cgroup_limit_bytes(mount: &Path, cgroups: &str) -> Option<u64> {
+///
+/// Each is divided among the `sharers`, except the process's own if nothing else is in it, as under systemd or in a container.
+/// The other nodes cannot be counted instead, since they may start later.
+fn cgroup_limit_bytes(mount: &Path, cgroups: &str, sharers: u64) -> Option<u64> {
     let mut limits = Vec::new();
     for line in cgroups.lines() {
-        let (folder, file, path) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", path] => ("", "memory.max", path),
+        let (folder, files, path): (&str, &[&str], &str) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            // Above `memory.high` the kernel throttles a process until it all but stops.
+            [_, "", path] => ("", &["memory.max", "memory.high"], path),
             [_, names, path] if names.split(',').any(|name| name == "memory") => {
-                ("memory", "memory.limit_in_bytes", path)
+                ("memory", &["memory.limit_in_bytes"], path)
             }
             _ => continue,
         };
         for group in Path::new(path.trim_start_matches('/')).ancestors() {
-            let text = fs::read_to_string(mount.join(folder).join(group).join(file)).unwrap_or_default();
-            limits.extend(text.trim().parse::<u64>());
+            let read = |name: &str| {
+                fs::read_to_string(mount.join(folder).join(group).join(name)).unwrap_or_default()
+            };
+            let is_alone = read("cgroup.procs").trim().parse() == Ok(std::process::id());
+            let found = files.iter().filter_map(|name| read(name).trim().parse::<u64>().ok());
+            limits.extend(found.map(|bytes| if is_alone { bytes } else { bytes / sharers }));
         }
     }
     limits.into_iter().min()
@@ -68,6 +78,23 @@ fn cgroup_limit_bytes(mount: &Path, cgroups: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn memory_high_counts_and_only_a_shared_cgroup_is_divided() {
+        let mount = tempfile::tempdir().unwrap();
+        fs::create_dir_all(mount.path().join("slice/unit")).unwrap();
+        let me = std::process::id();
+        for (name, text, limit) in [
+            ("slice/unit/memory.max", "900\n".into(), 300),
+            ("slice/unit/memory.high", "600\n".into(), 200),
+            ("slice/unit/cgroup.procs", format!("1\n{me}\n"), 200),
+            ("slice/unit/cgroup.procs", format!("{me}\n"), 600),
+            ("slice/memory.high", "1500\n".into(), 500),
+        ] {
+            fs::write(mount.path().join(name), text).unwrap();
+            assert_eq!(cgroup_limit_bytes(mount.path(), "0::/slice/unit\n", 3), Some(limit), "{name}");
+        }
+    }
 
     #[test]
     fn the_least_limit_of_a_cgroup_and_its_ancestors_counts() {
@@ -82,7 +109,7 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        let limit = |cgroups| cgroup_limit_bytes(mount.path(), cgroups);
+        let limit = |cgroups| cgroup_limit_bytes(mount.path(), cgroups, 1);
         assert_eq!(limit("0::/slice/unit\n"), Some(3000));
         // In a container, the path is the host's, and the mount shows only the container's own group.
         assert_eq!(limit("5:cpu:/other\n4:memory:/docker/abc\n"), Some(2000));

@@ -190,7 +190,8 @@ impl ClusterFile {
         File::open(path)
             .and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes))
             .map_err(|error| ClusterFileError::Read(path.into(), error))?;
-        let text = str::from_utf8(&bytes).map_err(|_| broken("it is not text".into()))?;
+        let text = str::from_utf8(&bytes)
+            .map_err(|_| broken("it is not text in UTF-8, which is the encoding to save it in".into()))?;
         // The parser's own report quotes the line, which may be the secret.
         let unparsed = |error: toml::de::Error| {
             let before = &bytes[..error.span().map_or(0, |span| span.start).min(bytes.len())];
