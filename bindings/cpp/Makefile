@@ -9,7 +9,8 @@ OUT ?= $(BUILT)/plain
 
 CXXFLAGS ?= -O2 -g -Wall -Wextra
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../../Cargo.toml)
-HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) $(wildcard ../../include/*.h* ../../include/holdfast/*.hpp)
+HEADERS := $(wildcard plain/*.hpp plain/runtime/*.hpp plain/stand_ins/*) $(wildcard ../../include/*.h* ../../include/holdfast/*.hpp)
+POLICY := plain/abi.hpp $(wildcard plain/policy/*.hpp)
 objects_in = $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/$(1)/*.cpp))
 # A plugin fits one build of GCC: this one. It is made again when that changes.
 GXX ?= g++
@@ -44,14 +45,17 @@ $(OUT)/compiler: FORCE
 	@test "$$(uname -m)" = x86_64 || { echo "plain pointers need x86-64" >&2; exit 1; }
 	@test -e "$(GCC_PLUGINS)/include/gcc-plugin.h" || \
 	  { echo "plain pointers need the plugin headers of $(GXX); \`scripts/need gcc-pass\` installs them" >&2; exit 1; }
-	@mkdir -p $(OUT)/gcc $(OUT)/runtime
+	@mkdir -p $(OUT)/gcc $(OUT)/policy $(OUT)/runtime
 	@$(GXX) -v 2>&1 | cmp -s - $@ || $(GXX) -v >$@ 2>&1
 
-$(PASS): $(call objects_in,gcc)
+$(PASS): $(call objects_in,gcc) $(call objects_in,policy)
 	$(GXX) -shared $^ -o $@
 
-$(OUT)/gcc/%.o: plain/gcc/%.cpp plain/gcc/pass.hpp plain/abi.hpp $(OUT)/compiler
+$(OUT)/gcc/%.o: plain/gcc/%.cpp plain/gcc/pass.hpp $(POLICY) $(OUT)/compiler
 	$(GXX) -std=c++17 -fPIC -fno-rtti -isystem "$(GCC_PLUGINS)/include" $(CXXFLAGS) -g0 -c $< -o $@
+
+$(OUT)/policy/%.o: plain/policy/%.cpp $(POLICY) $(wildcard plain/stand_ins/*) $(OUT)/compiler
+	$(GXX) -std=c++17 -fPIC $(CXXFLAGS) -g0 -c $< -o $@
 
 $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 	rm -f $@
@@ -62,5 +66,6 @@ $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 $(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/compiler
 	$(GXX) -std=c++17 -fPIC -fno-semantic-interposition -I../../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -fno-function-sections -c $< -o $@
 
-$(OUT)/runtime/library.o: $(PASS)
-$(OUT)/runtime/library.o: private WITH_PASS = -fplugin=$(PASS) -fno-builtin -fno-tree-loop-distribute-patterns
+INSTRUMENTED := $(patsubst %,$(OUT)/runtime/%.o,library numbers formats clocks)
+$(INSTRUMENTED): $(PASS)
+$(INSTRUMENTED): private WITH_PASS = -fplugin=$(PASS) -fno-builtin -fno-tree-loop-distribute-patterns

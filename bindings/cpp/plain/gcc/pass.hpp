@@ -19,6 +19,8 @@
 #include <stringpool.h>
 #include <attribs.h>
 
+#include "../policy/report.hpp"
+
 namespace holdfast::pass {
 
 // Behind HOLDFAST_PURE.
@@ -96,6 +98,11 @@ bool is_twin(tree function);
 // Null unless a call to `callee` is sure to reach a function that has a twin in this object file, or is its own.
 tree local_twin(tree callee);
 void write_twin_table();
+
+// ---- findings.cpp ----
+
+// Tells the report what an instrumented twin calls and refuses.
+void report_on(function *twin);
 
 // ---- instrument.cpp ----
 

@@ -20,6 +20,7 @@ struct InstrumentTwins : gimple_opt_pass {
   bool gate(function *body) override { return is_twin(body->decl); }
   unsigned execute(function *body) override {
     instrument(body);
+    report_on(body);
     return 0;
   }
 };
@@ -75,6 +76,11 @@ void start_function(void *, void *) {
 
 void end_function(void *, void *) { inhibits_warnings() = were_warnings_inhibited; }
 
+void finish_unit(void *, void *) {
+  write_twin_table();
+  if (!inhibits_warnings()) policy::print_report();
+}
+
 // GCC's own check also compares the paths that it was configured with, which a package manager may rewrite in the headers.
 bool was_built_for(const plugin_gcc_version &version) {
   return strcmp(version.basever, gcc_version.basever) == 0 && strcmp(version.datestamp, gcc_version.datestamp) == 0;
@@ -102,7 +108,7 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
   register_callback(name, PLUGIN_ALL_IPA_PASSES_START, [](void *, void *) { exempt_functions(); }, nullptr);
   register_callback(name, PLUGIN_ALL_PASSES_START, start_function, nullptr);
   register_callback(name, PLUGIN_ALL_PASSES_END, end_function, nullptr);
-  register_callback(name, PLUGIN_FINISH_UNIT, [](void *, void *) { write_twin_table(); }, nullptr);
+  register_callback(name, PLUGIN_FINISH_UNIT, finish_unit, nullptr);
   register_gc_roots(name);
   return 0;
 }

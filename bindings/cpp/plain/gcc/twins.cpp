@@ -150,7 +150,8 @@ void list_in_table(cgraph_node *original, tree twin) {
 void make_twin(tree original) {
   cgraph_node *const node = cgraph_node::get(original);
   if (is_own_twin(original)) return list_in_table(node, NULL_TREE);
-  if (!needs_twin(original) || !can_have_twin(cfun)) return;
+  if (!needs_twin(original)) return;
+  if (!can_have_twin(cfun)) return policy::note_lack_of_twin(link_name(original));
 
   cgraph_node *const copy = copy_function(node);
   const tree twin = copy->decl;

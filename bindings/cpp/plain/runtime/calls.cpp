@@ -90,13 +90,13 @@ TwinTable readers;
 const StandIns &all_stand_ins() {
   const NoFork no_fork;
   static const StandIns *const all = [] {
-    for (const StandIn &stand_in : library_stand_ins()) {
+    auto *const all = new (OwnHeap<StandIns>().allocate(1)) StandIns;
+    const auto add = [all](const StandIns &some) { all->insert(all->end(), some.begin(), some.end()); };
+    for (const auto list : {library_stand_ins, number_stand_ins, format_stand_ins, clock_stand_ins}) add(list());
+    for (const StandIn &stand_in : *all) {
       if (!twins.find(stand_in.instead)) stop({"the runtime's stand-in for ", stand_in.pattern, " is not instrumented"});
     }
-    auto *const all = new (OwnHeap<StandIns>().allocate(1)) StandIns;
-    for (const StandIns &some : {interface_stand_ins(), language_stand_ins(), library_stand_ins()}) {
-      all->insert(all->end(), some.begin(), some.end());
-    }
+    for (const auto list : {interface_stand_ins, language_stand_ins}) add(list());
     return all;
   }();
   return *all;
@@ -159,21 +159,22 @@ void *find_stand_in(void *function, const char *name) {
 // An initialiser is about to run code that is not instrumented.
 void before_unseen_call(const char *name) {
   // No write of a try can change what these return.
-  for (const char *pattern : {"_ZNSt6chrono*_clock3nowEv", "clock", "_ZNSt13random_device*", "_ZNSt3_V2*_categoryEv",
-                              "_ZNSt6thread20hardware_concurrencyEv"}) {
-    if (name && fnmatch(pattern, name, 0) == 0) return;
-  }
+  if (name && fnmatch("_ZNSt3_V2*_categoryEv", name, 0) == 0) return;
   Block::current().before_unseen_reads(name ? name : "a function through a pointer");
 }
 
 __attribute__((noinline)) void *resolve(void *function, const char *name, bool only_reads) {
   if (!function) refuse({"a section called a null pointer"});
   const Symbol symbol(function);
+  const bool is_through_pointer = !name;
   if (!name) name = symbol.name;
-  // The loader takes from `malloc`. The next try finds the function in a table.
-  const bool asks_loader = symbol.is_stub || !name;
   void *instead = symbol.is_stub ? twins.find(behind_stub(symbol.name)) : nullptr;
-  if (!instead) instead = find_stand_in(function, name);
+  if (!instead && name) instead = find_stand_in(function, name);
+  // The loader may know the function by another of its names, such as `__vsnprintf`, or by none.
+  const bool searches_by_address = !instead && is_through_pointer;
+  if (searches_by_address) instead = find_stand_in(function, nullptr);
+  // The loader takes from `malloc`. The next try finds the function in a table.
+  const bool asks_loader = symbol.is_stub || searches_by_address;
   if (!instead && only_reads) {
     readers.insert(function, function);
     if (asks_loader) Block::current().after_malloc();

@@ -18,11 +18,18 @@ struct StandIn {
 };
 using StandIns = OwnVector<StandIn>;
 
-// For holdfast/plain.hpp (interface.cpp); for the heap, statics and exceptions (language.cpp); and for strings and
-// containers (library.cpp).
+// The lists in ../stand_ins are made of these. The passes read them too, to report the calls that are in none.
+#define STAND_IN(pattern, ...) {pattern, __VA_ARGS__},
+#define AS_IT_IS(pattern) {pattern},
+
+// For holdfast/plain.hpp (interface.cpp); for the heap, statics and exceptions (language.cpp); for strings and
+// containers (library.cpp); and those of numbers.cpp, formats.cpp and clocks.cpp.
 StandIns interface_stand_ins();
 StandIns language_stand_ins();
 StandIns library_stand_ins();
+StandIns number_stand_ins();
+StandIns format_stand_ins();
+StandIns clock_stand_ins();
 
 // Null if it has none.
 void *find_twin(const void *function);

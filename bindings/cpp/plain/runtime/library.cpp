@@ -4,20 +4,22 @@
 // -fno-builtin, so that no loop becomes a call to the very function that it stands in for.
 #include <unistd.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstdlib>
 #include <cstring>
-#include <holdfast/plain.hpp>
 #include <list>
 #include <map>
 #include <string>
 #include <unordered_map>
 
-#include "calls.hpp"
+#include "uninstrumented.hpp"
 
 // The headers leave these to libstdc++.so, which has no twins.
 template class std::allocator<char>;
 template class std::basic_string<char>;
+template class std::allocator<wchar_t>;
+template class std::basic_string<wchar_t>;
 
 namespace holdfast::plain {
 namespace {
@@ -38,12 +40,6 @@ const char *find_byte(const char *bytes, int byte, size_t len) {
     if (bytes[nth] == static_cast<char>(byte)) return bytes + nth;
   }
   return nullptr;
-}
-
-size_t bounded_length(const char *text, size_t limit) {
-  size_t len = 0;
-  while (len < limit && text[len]) ++len;
-  return len;
 }
 
 int compare_bounded(const unsigned char *left, const unsigned char *right, size_t limit) {
@@ -119,9 +115,27 @@ char *copy_padded(char *to, const char *from, size_t room) {
   return to;
 }
 
-char *duplicate_text(const char *text) {
-  char *const copy = static_cast<char *>(std::malloc(text_length(text) + 1));
-  return copy ? copy_text(copy, text) : nullptr;
+char *duplicate_bounded(const char *text, size_t limit) {
+  char *const copy = static_cast<char *>(std::malloc(bounded_length(text, limit) + 1));
+  if (!copy) return nullptr;
+  *copy = 0;
+  return append_bounded(copy, text, limit);
+}
+
+char *duplicate_text(const char *text) { return duplicate_bounded(text, SIZE_MAX); }
+
+const char *find_bytes(const char *bytes, size_t len, const char *wanted, size_t wanted_len) {
+  const size_t place = std::string_view(bytes, len).find(wanted, 0, wanted_len);
+  return place == std::string_view::npos ? nullptr : bytes + place;
+}
+
+char *next_token(char *text, const char *separators, char **rest) {
+  if (!text) text = *rest;
+  text += span<true>(text, separators);
+  char *const end = text + span<false>(text, separators);
+  *rest = *end ? end + 1 : end;
+  if (*end) *end = 0;
+  return end == text ? nullptr : text;
 }
 
 // For _FORTIFY_SOURCE.
@@ -146,12 +160,23 @@ char *copy_padded_checked(char *to, const char *from, size_t len, size_t room) {
   return copy_padded(to, from, len);
 }
 
+// ---- What std::wstring calls ----
+
+size_t wide_length(const wchar_t *text) { return bounded_length(text, SIZE_MAX); }
+void *move_wide(wchar_t *to, const wchar_t *from, size_t len) { return std::memmove(to, from, len * sizeof *to); }
+wchar_t *fill_wide(wchar_t *to, wchar_t letter, size_t len) { return std::fill_n(to, len, letter) - len; }
+
+int compare_wide(const wchar_t *left, const wchar_t *right, size_t len) {
+  const auto [in_left, in_right] = std::mismatch(left, left + len, right);
+  return in_left == left + len ? 0 : *in_left < *in_right ? -1 : 1;
+}
+
+const wchar_t *find_wide(const wchar_t *text, wchar_t letter, size_t len) {
+  const wchar_t *const found = std::find_if(text, text + len, [=](wchar_t other) { return other == letter; });
+  return found == text + len ? nullptr : found;
+}
+
 // ---- Functions that the library's own code computes, on local copies ----
-
-using OwnString = std::basic_string<char, std::char_traits<char>, OwnHeap<char>>;
-
-template <class Work>
-HOLDFAST_PURE auto uninstrumented(Work work) { return work(); }
 
 template <class Number, class Part, Number (*split)(Number, Part *)>
 Number split_number(Number number, Part *into) {
@@ -177,6 +202,23 @@ Number log_gamma(Number number) {
   return result;
 }
 
+template <class Number, void (*compute)(Number, Number *, Number *)>
+void sine_and_cosine(Number angle, Number *sine_into, Number *cosine_into) {
+  Number sine, cosine;
+  uninstrumented([&] { compute(angle, &sine, &cosine); });
+  *sine_into = sine;
+  *cosine_into = cosine;
+}
+
+template <auto generator, class Word, size_t count>
+auto draw(Word *state) {
+  Word copy[count];
+  std::copy_n(state, count, copy);
+  const auto number = uninstrumented([&] { return generator(copy); });
+  std::copy_n(copy, count, state);
+  return number;
+}
+
 char *read_environment(const char *name) {
   // An executor declines this read, and so does not answer from its own environment.
   if (!environ) return nullptr;
@@ -197,6 +239,33 @@ auto ask_policy(RehashPolicy *policy, Sizes... sizes) {
 size_t hash_bytes(const char *bytes, size_t len, size_t seed) {
   const OwnString copy(bytes, len);
   return uninstrumented([&] { return std::_Hash_bytes(copy.data(), len, seed); });
+}
+
+// ---- C's algorithms, which must call the twin of their comparison ----
+
+using Compare = int (*)(const void *, const void *);
+
+// Equal elements keep their order, as in the C library's.
+void sort_elements(char *first, size_t count, size_t size, Compare compare) {
+  OwnVector<const char *> order(count);
+  for (size_t nth = 0; nth < count; ++nth) order[nth] = first + nth * size;
+  std::sort(order.begin(), order.end(), [=](const char *left, const char *right) {
+    return left < right ? compare(left, right) <= 0 : left > right && compare(right, left) > 0;
+  });
+  OwnVector<char> sorted(count * size);
+  for (size_t nth = 0; nth < count; ++nth) std::memcpy(&sorted[nth * size], order[nth], size);
+  std::copy(sorted.begin(), sorted.end(), first);
+}
+
+const char *search_elements(const void *key, const char *first, size_t count, size_t size, Compare compare) {
+  for (size_t low = 0, high = count; low < high;) {
+    const size_t middle = (low + high) / 2;
+    const int order = compare(key, first + middle * size);
+    if (order == 0) return first + middle * size;
+    if (order < 0) high = middle;
+    else low = middle + 1;
+  }
+  return nullptr;
 }
 
 // ---- Red-black trees. The header's parent is the root, and its children are the first and last nodes. ----
@@ -354,59 +423,7 @@ void list_reverse(Link *head) {
 
 StandIns library_stand_ins() {
   return {
-      {"memcmp", compare_bytes},
-      {"bcmp", compare_bytes},
-      {"memchr", find_byte},
-      {"strlen", text_length},
-      {"strnlen", bounded_length},
-      {"strcmp", compare_texts},
-      {"strncmp", compare_bounded},
-      {"strchr", find_letter},
-      {"strrchr", find_last_letter},
-      {"memrchr", find_last_byte},
-      {"strstr", find_text},
-      {"strspn", span<true>},
-      {"strcspn", span<false>},
-      {"strpbrk", find_any_letter},
-      {"strcpy", copy_text},
-      {"stpcpy", copy_text_to_end},
-      {"strcat", append_text},
-      {"strncat", append_bounded},
-      {"strncpy", copy_padded},
-      {"strdup", duplicate_text},
-      {"__strcpy_chk", copy_text_checked<copy_text>},
-      {"__stpcpy_chk", copy_text_checked<copy_text_to_end>},
-      {"__strcat_chk", append_text_checked},
-      {"__strncat_chk", append_bounded_checked},
-      {"__strncpy_chk", copy_padded_checked},
-      {"frexp", split_number<double, int, ::frexp>},
-      {"frexpf", split_number<float, int, ::frexpf>},
-      {"frexpl", split_number<long double, int, ::frexpl>},
-      {"modf", split_number<double, double, ::modf>},
-      {"modff", split_number<float, float, ::modff>},
-      {"modfl", split_number<long double, long double, ::modfl>},
-      {"remquo", divide_number<double, ::remquo>},
-      {"remquof", divide_number<float, ::remquof>},
-      {"remquol", divide_number<long double, ::remquol>},
-      {"lgamma", log_gamma<double, ::lgamma_r>},
-      {"lgammaf", log_gamma<float, ::lgammaf_r>},
-      {"lgammal", log_gamma<long double, ::lgammal_r>},
-      {"gamma", log_gamma<double, ::lgamma_r>},
-      {"gammaf", log_gamma<float, ::lgammaf_r>},
-      {"gammal", log_gamma<long double, ::lgammal_r>},
-      {"getenv", read_environment},
-      {"_ZSt18_Rb_tree_increment*", step<true>},
-      {"_ZSt18_Rb_tree_decrement*", step<false>},
-      {"_ZSt29_Rb_tree_insert_and_rebalance*", tree_insert},
-      {"_ZSt28_Rb_tree_rebalance_for_erase*", tree_erase},
-      {"_ZNSt8__detail15_List_node_base7_M_hookEPS0_", list_hook},
-      {"_ZNSt8__detail15_List_node_base9_M_unhookEv", list_unhook},
-      {"_ZNSt8__detail15_List_node_base11_M_transferEPS0_S1_", list_transfer},
-      {"_ZNSt8__detail15_List_node_base4swapERS0_S1_", list_swap},
-      {"_ZNSt8__detail15_List_node_base10_M_reverseEv", list_reverse},
-      {"_ZNKSt8__detail20_Prime_rehash_policy11_M_next_bktEm", ask_policy<&RehashPolicy::_M_next_bkt, size_t>},
-      {"_ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm", ask_policy<&RehashPolicy::_M_need_rehash, size_t, size_t, size_t>},
-      {"_ZSt11_Hash_bytesPKvmm", hash_bytes},
+#include "../stand_ins/library.def"
   };
 }
 

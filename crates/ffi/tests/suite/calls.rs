@@ -281,6 +281,7 @@ fn nor_does_one_by_a_constant_a_copy_a_name_or_a_function_pointer() {
             "copies_into_the_space",
             "names_of_roots",
             "a_library_function_through_a_pointer",
+            "a_clock",
         ] {
             run(&cluster, &binary, &[case]);
         }

@@ -33,7 +33,7 @@ static void touch_when_pure() { atomically([word = shared_word()] { touch(word);
 HOLDFAST_PURE static void begin_section() { atomically([] {}); }
 static void section_when_pure() { atomically(begin_section); }
 
-static void print() { atomically([] { snprintf(reinterpret_cast<char *>(older), 9, "%ld", older[2]); }); }
+static void print() { atomically([] { printf("%ld", older[2]); }); }
 
 static void print_through_pointer() {
   int (*volatile put)(const char *) = puts;
@@ -208,9 +208,9 @@ static void static_from_the_library() {
     return first;
   });
 }
-static long parse_number(const char *text) { return strtol(text, nullptr, 10); }
+static long look_for_file(const char *text) { return access(text, F_OK); }
 static long compare_with_zero(const char *text) { return strcoll(text, "0"); }
-static void static_from_a_library_call() { static_from_the_library<parse_number>(); }
+static void static_from_a_library_call() { static_from_the_library<look_for_file>(); }
 static void static_from_a_reading_call() { static_from_the_library<compare_with_zero>(); }
 
 static void static_from_the_environment() {

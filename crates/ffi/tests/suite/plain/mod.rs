@@ -2,6 +2,7 @@
 
 mod generated;
 mod installing;
+mod library;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -78,7 +79,7 @@ fn what_cannot_be_undone_stops_the_program() {
         ("allocate_outside", "used outside a section"),
         ("touch_when_pure", "by code that is not instrumented"),
         ("section_when_pure", "cannot begin in a HOLDFAST_PURE function"),
-        ("print", "called snprintf, which is not instrumented"),
+        ("print", "called printf, which is not instrumented"),
         ("print_through_pointer", "puts, which is not instrumented"),
         ("lock", "called pthread_mutex_lock"),
         ("second_interface", "called hf_begin"),
@@ -111,7 +112,7 @@ fn what_cannot_be_undone_stops_the_program() {
         ("static_from_assembly", "static variable called inline assembly"),
         ("static_without_a_lock", "compiled with -fno-threadsafe-statics"),
         ("static_from_a_copy", "static variable read memory"),
-        ("static_from_a_library_call", "static variable called strtol"),
+        ("static_from_a_library_call", "static variable called access"),
         ("static_from_a_reading_call", "static variable called strcoll"),
         ("static_from_the_environment", "static variable read memory"),
         ("static_error_from_text", "static variable read memory"),

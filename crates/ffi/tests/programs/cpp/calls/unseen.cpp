@@ -103,4 +103,10 @@ static void a_library_function_through_a_pointer() {
   repeat([name] { CHECK(call([name] { return compare_by(strcasecmp, name.text); }) == 0); });
 }
 
-CROWD_MAIN(CASE(constants_of_another_file), CASE(copies_into_the_space), CASE(names_of_roots), CASE(a_library_function_through_a_pointer))
+// The executor may be on another machine.
+static void a_clock() {
+  start_crowd(3);
+  repeat([] { CHECK(!call([] { return std::chrono::steady_clock::now().time_since_epoch().count() > 0 && pure_here().is_executor; })); });
+}
+
+CROWD_MAIN(CASE(a_clock), CASE(constants_of_another_file), CASE(copies_into_the_space), CASE(names_of_roots), CASE(a_library_function_through_a_pointer))

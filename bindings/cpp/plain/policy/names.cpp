@@ -1,0 +1,36 @@
+#include "names.hpp"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "../abi.hpp"
+
+#define STAND_IN(pattern, ...) pattern,
+#define AS_IT_IS(pattern) pattern,
+
+namespace holdfast::policy {
+
+bool matches(const std::string &name, std::initializer_list<const char *> patterns) {
+  return std::any_of(patterns.begin(), patterns.end(), [&](const char *pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
+}
+
+bool is_body_of_section(const std::string &name) {
+  return matches(name, {"_ZZN8holdfast5plain10atomicallyI*", "_ZN8holdfast5plain6detail4CallI*E3runEPv*"});
+}
+
+bool is_known_to_runtime(const std::string &name) {
+  return matches(name, {
+      "holdfast_plain_*",
+      // runtime/library.cpp instantiates std::string, std::wstring and their allocators.
+      "_ZNSt7__cxx1112basic_stringI[cw]*", "_ZNKSt7__cxx1112basic_stringI[cw]*", "_ZNSaI[cw]E*",
+#include "../stand_ins/language.def"
+#include "../stand_ins/library.def"
+#include "../stand_ins/numbers.def"
+#include "../stand_ins/formats.def"
+#include "../stand_ins/clocks.def"
+#include "../stand_ins/arithmetic.def"
+  });
+}
+
+}  // namespace holdfast::policy

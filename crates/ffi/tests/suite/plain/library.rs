@@ -1,0 +1,40 @@
+//! Which calls into libraries work in a section, and how the build reports the others.
+
+use std::fs;
+
+use super::{FORCE_RESTARTS, for_each};
+use crate::tools::{program, run, shell};
+
+const FLAGS: &str = "-Wall -Werror $(pkg-config --cflags --libs holdfast-plain)";
+
+#[test]
+fn library_calls_do_what_they_do_outside_a_section() {
+    let options = ["-O0 -fno-builtin", "-O2 -std=c++20 -D_FORTIFY_SOURCE=2"];
+    for_each(&options, |cluster, options| {
+        let source = program("cpp/plain_library.cpp");
+        let said =
+            shell(cluster, &format!("g++ {options} '{}' {FORCE_RESTARTS} {FLAGS} 2>&1", source.display()));
+        assert_eq!(said, "", "the build found fault with calls that work");
+        run(cluster, &cluster.folder().join("a.out"), &[]);
+    });
+}
+
+#[test]
+fn the_build_warns_of_what_would_stop_a_section_and_still_succeeds() {
+    let source = program("cpp/plain_reported.cpp");
+    let text = fs::read_to_string(&source).unwrap();
+    for_each(&["-O0", "-O2 -fPIC", "-O2 -g -flto"], |cluster, options| {
+        let said = shell(cluster, &format!("g++ {options} '{}' {FLAGS} 2>&1 && ./a.out", source.display()));
+        let mut warnings = said.lines();
+        for (number, line) in (1..).zip(text.lines()) {
+            let Some((before, what)) = line.split_once(" cannot undo ") else { continue };
+            if before.ends_with("once optimised,") && options == "-O0" {
+                continue;
+            }
+            let warning = warnings.next().unwrap_or_default();
+            let place = format!("plain_reported.cpp:{number}: warning: holdfast: ");
+            assert!(warning.contains(&place) && warning.contains(what), "line {number}:\n{said}");
+        }
+        assert_eq!(warnings.next(), None, "{said}");
+    });
+}
