@@ -4,6 +4,9 @@
 //! comes before every try that began after the fence. So such a try sees its write, or the write never happens. The tries
 //! are those of [`reads`](crate::reads). Only the first is held to its lease, since refusing the others would hide runs.
 //! For the same reason the model leaves out `Lease::since`, by which a new leader of the root shortens leases.
+//!
+//! That order would still let a program wake up long after its fence, and only then write and commit. So a second property
+//! demands that the commit was called before the fence.
 
 use stateright::{Model, Property};
 
@@ -13,6 +16,9 @@ use crate::reads::tries::{self, Program, Tries};
 /// The property that is P4, as programs can see it.
 pub const FENCED_WRITE_COMES_FIRST: &str =
     "a fenced epoch's commit comes before all that begins after the fence";
+
+/// The property that is P4, as the fenced program can see it.
+pub const LATE_COMMIT_FAILS: &str = "a commit that is called after the fence fails";
 
 /// The try whose epoch is fenced.
 pub const FENCED: TryNo = 0;
@@ -25,6 +31,8 @@ pub struct Scope {
     pub tries: &'static [Program],
     /// Only the runs in which the fenced try's prepares arrive after the second try has ended.
     pub prepares_come_last: bool,
+    /// Leaves out [`LATE_COMMIT_FAILS`].
+    pub judges_only_the_order: bool,
     /// How many elections and other steps of the cluster may happen.
     pub budget: Budget,
     /// Leave one out to see the counterexample that it prevents.
@@ -39,15 +47,24 @@ struct Heard {
     lease: Time,
 }
 
+/// When the fenced try's commit was called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Called {
+    NotYet,
+    BeforeTheFence,
+    AfterTheFence,
+}
+
 /// One state of the model.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     cluster: Cluster<Heard>,
     tries: Tries,
     is_fenced: bool,
+    called: Called,
     /// The end of the last lease that the root gave before the fence.
     leased_until: Time,
-    /// The end of the lease that came with the fenced try's stamp.
+    /// The end of the lease that came with the fenced try's last stamp.
     lease: Time,
     /// A home has accepted the fenced try's prepare by its node's lease, when the try's own had run out.
     was_slow: bool,
@@ -60,6 +77,8 @@ pub enum Step {
     Cluster(cluster::Step),
     /// One of the tries goes on.
     Try(tries::Step),
+    /// The fenced try's program has read all, and calls its commit.
+    CallCommit,
     /// The epoch ends, for whatever reason.
     Fence,
     /// The view with the fence reaches a leader.
@@ -75,13 +94,27 @@ impl World {
         Time::of_stamp(self.cluster.issued + LEASE_STAMPS)
     }
 
+    /// The lease that comes with a stamp for the fenced try, unless the root refuses that.
+    fn grant_lease(&self, rules: Rules) -> Option<Time> {
+        let is_refused = self.is_fenced && rules.has(Rule::FencedEpochGetsNoStamp);
+        (!is_refused).then(|| self.next_lease())
+    }
+
+    /// The stamp comes at once, which lets the most through.
+    fn call_commit(&mut self, rules: Rules) -> Option<()> {
+        self.called = if self.is_fenced { Called::AfterTheFence } else { Called::BeforeTheFence };
+        if rules.has(Rule::CommitWaitsForANewStamp) {
+            self.tries.restamp(FENCED, self.cluster.issue());
+            self.lease = self.grant_lease(rules)?;
+        }
+        Some(())
+    }
+
     fn take_try(&mut self, step: tries::Step, rules: Rules) -> Option<()> {
         self.tries.take(step, &mut self.cluster, rules)?;
         match step {
-            tries::Step::Begin(FENCED) if self.is_fenced && rules.has(Rule::FencedEpochGetsNoStamp) => {
-                return None;
-            }
-            tries::Step::Begin(FENCED) => self.lease = self.next_lease(),
+            tries::Step::Begin(FENCED) => self.lease = self.grant_lease(rules)?,
+            tries::Step::Prepare(FENCED, ..) if self.called == Called::NotYet => return None,
             tries::Step::Prepare(FENCED, at, _) => {
                 let leader = self.cluster.leader(at);
                 let proposal = leader.clock.next()?;
@@ -125,6 +158,7 @@ impl Model for Scope {
             cluster,
             tries,
             is_fenced: false,
+            called: Called::NotYet,
             leased_until: Time::ZERO,
             lease: Time::ZERO,
             was_slow: false,
@@ -135,6 +169,9 @@ impl Model for Scope {
         world.cluster.steps(self.rules, |step| steps.push(Step::Cluster(step)));
         world.tries.steps(&world.cluster, |step| steps.push(Step::Try(step)));
         steps.extend((!world.is_fenced).then_some(Step::Fence));
+        if world.called == Called::NotYet && world.tries.has_read_all(FENCED) {
+            steps.push(Step::CallCommit);
+        }
         // Views and leases matter only to a leader that may yet log the fenced try's yes.
         for at in world.tries.unprepared(FENCED).map(|page| world.cluster.current(page)) {
             let heard = world.cluster.leader(at).extra;
@@ -166,6 +203,7 @@ impl Model for Scope {
                 return None;
             }
             Step::Try(step) => world.take_try(step, self.rules)?,
+            Step::CallCommit => world.call_commit(self.rules)?,
             Step::Fence => world.fence(self.rules),
             Step::LearnFence(at) => world.hear_root(at),
             Step::Renew(at, lease) => world.cluster.leader_mut(at).extra.lease = lease,
@@ -184,6 +222,11 @@ impl Model for Scope {
     fn properties(&self) -> Vec<Property<Scope>> {
         vec![
             Property::always(FENCED_WRITE_COMES_FIRST, |_, world: &World| world.tries.have_one_order()),
+            Property::always(LATE_COMMIT_FAILS, |scope: &Scope, world: &World| {
+                scope.judges_only_the_order
+                    || world.called != Called::AfterTheFence
+                    || !world.tries.has_committed(FENCED)
+            }),
             Property::sometimes("all tries commit", |_, world: &World| {
                 world.is_fenced && world.tries.have_all_committed()
             }),

@@ -52,6 +52,8 @@ pub enum Rule {
     // lease.rs, root/issuer.rs and home/leader/commits.rs
     /// Without a stamp, a fenced program can begin nothing new.
     FencedEpochGetsNoStamp,
+    /// A stamp from before the commit was called would not show that the epoch has lasted until then.
+    CommitWaitsForANewStamp,
     /// A leader that knows of the fence accepts no more of the epoch's prepares.
     HomeRefusesAFencedEpoch,
     /// A home's view may be of any age, so not having heard of a fence proves nothing.

@@ -213,6 +213,17 @@ impl Tries {
         })
     }
 
+    /// Whether the try is open, and has nothing left to do but commit.
+    pub fn has_read_all(&self, by: TryNo) -> bool {
+        let it = &self.tries[usize::from(by)];
+        it.stamp.is_some() && it.next_read().is_none()
+    }
+
+    /// The try's prepares will carry this stamp, and not the one that it began with.
+    pub fn restamp(&mut self, by: TryNo, stamp: Time) {
+        self.tries[usize::from(by)].stamp = Some(stamp);
+    }
+
     pub fn has_ended(&self, by: TryNo) -> bool {
         self.tries[usize::from(by)].outcome.is_some()
     }

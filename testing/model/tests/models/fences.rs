@@ -1,7 +1,7 @@
 //! Fences and leases.
 
 use holdfast_model::cluster::{Budget, Rule, Rules};
-use holdfast_model::fences::{FENCED, FENCED_WRITE_COMES_FIRST, Scope, Step};
+use holdfast_model::fences::{FENCED, FENCED_WRITE_COMES_FIRST, LATE_COMMIT_FAILS, Scope, Step};
 use holdfast_model::reads::tries::Program::{self, ReadOnly};
 use holdfast_model::reads::tries::Step::{Begin, Commit, Decide, Prepare, Read};
 
@@ -14,7 +14,11 @@ const TWO_HOMES: &[Program] = &[writing(&[], &[0, 1]), ReadOnly(&[0, 1])];
 const THROUGH_ANOTHER: &[Program] = &[writing(&[], &[0]), writing(&[], &[1]), writing(&[1, 0], &[])];
 
 const fn scope(tries: &'static [Program], budget: Budget) -> Scope {
-    Scope { tries, prepares_come_last: false, budget, rules: Rules::ALL }
+    Scope { tries, prepares_come_last: false, judges_only_the_order: false, budget, rules: Rules::ALL }
+}
+
+const fn order_under(rules: Rules, tries: &'static [Program]) -> Scope {
+    Scope { rules, judges_only_the_order: true, ..scope(tries, quiet(0)) }
 }
 
 #[test]
@@ -41,7 +45,7 @@ fn larger_scopes_hold() {
 
 #[test]
 fn the_former_rules_have_late_fenced_write() {
-    let found = fails(Scope { rules: FORMER_RULES, prepares_come_last: true, ..scope(READ_AFTER, quiet(0)) });
+    let found = fails(Scope { prepares_come_last: true, ..order_under(FORMER_RULES, READ_AFTER) });
     assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
     // A reader that begins after the fence finds the word unchanged. Then the fenced try's prepare arrives.
     assert_story!(
@@ -59,7 +63,7 @@ fn the_former_rules_have_late_fenced_write() {
 
 #[test]
 fn the_former_rules_have_unheard_fence() {
-    let found = fails(Scope { rules: FORMER_RULES, ..scope(WRITE_AFTER, quiet(0)) });
+    let found = fails(order_under(FORMER_RULES, WRITE_AFTER));
     assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
     // The fenced write is applied over one that began after the fence.
     assert_story!(
@@ -84,7 +88,24 @@ fn every_rule_is_needed() {
         Rule::FenceLeapsPastTheLeases,
         Rule::LeaseIsTakenOnlyWithItsView,
     ] {
-        let found = fails(Scope { rules: Rules::ALL.without(rule), ..scope(READ_AFTER, quiet(0)) });
+        let found = fails(order_under(Rules::ALL.without(rule), READ_AFTER));
         assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
+    }
+}
+
+/// The order holds all the same. That matters, since a try that only writes has one stamp for its beginning and its commit.
+#[test]
+fn with_only_its_first_stamp_a_try_commits_after_its_fence() {
+    let rules = Rules::ALL.without(Rule::CommitWaitsForANewStamp);
+    let found = fails(Scope { rules, ..scope(READ_AFTER, quiet(0)) });
+    assert_eq!(found.property, LATE_COMMIT_FAILS);
+    assert_story!(found, Step::Try(Begin(FENCED)), Step::Fence, Step::CallCommit, Step::Try(Commit(FENCED)));
+    for (tries, budget) in [
+        (READ_AFTER, budget(1, 1)),
+        (WRITE_AFTER, budget(1, 1)),
+        (TWO_HOMES, budget(0, 0)),
+        (THROUGH_ANOTHER, quiet(0)),
+    ] {
+        holds(Scope { budget, ..order_under(rules, tries) }, 2);
     }
 }
