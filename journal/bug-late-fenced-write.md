@@ -15,7 +15,7 @@ Leavers and copies go on the list, and are fenced 2.25 s later. A home checks a 
 
 Nodes and programs also read `CLOCK_MONOTONIC`, which stands still while a machine is suspended. They now read `CLOCK_BOOTTIME`, which does not.
 
-**Still open, and no fix can exist.** A hypervisor can stop all of a guest's clocks, or slow them by more than a tenth. The home then takes an old prepare for young, and applies the write, unless a try that began after the fence has looked there.
+**Still open, for a commit that was called before the fence.** ([A later one is refused](stamp-at-commit.md).) No fix can exist. A hypervisor can stop all of a guest's clocks, or slow them by more than a tenth. The home then takes an old prepare for young, and applies the write, unless a try that began after the fence has looked there.
 To a home that is cut off from the root, this run is the same as one in which no time has passed and the program lives, and there P5 makes it accept. To have it ask the root first only moves the gap: it may be stopped just after the answer.
 So would a challenge to the program for every prepare, which was not built: whichever message lets the home accept, it may be stopped just before it handles that one.
 The root could hold the fence back until every home has heard, but then one home that is cut off would block all fences, against P3.

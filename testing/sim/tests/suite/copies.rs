@@ -62,20 +62,40 @@ fn read_words(world: &mut World, copy: u64) -> [u64; 2] {
     read(world, reader, words_of(copy)).unwrap()
 }
 
+/// The copy gets the stamp for its commit before its first beat gives it away. Its prepares, to so many homes, are held back and
+/// returned. What `is_lost` stays so afterwards.
+pub fn resume_until_it_prepares(
+    world: &mut World,
+    snapshot: Snapshot,
+    homes: usize,
+    is_lost: impl Fn(&Envelope) -> bool + Copy + 'static,
+) -> (Peer, Vec<Envelope>) {
+    let others = world.peers();
+    let is_any_prepare = |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_), _));
+    world.intercept(move |it| {
+        let is_beat = matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
+        is_lost(it) || !others.contains(&it.from) && (is_beat || is_any_prepare(it))
+    });
+    let copy = world.resume_copy(snapshot, MILLI);
+    let count = |world: &World| world.intercepted().iter().filter(|it| is_any_prepare(it)).count();
+    assert!(world.run_until(SECOND, |world| count(world) == homes));
+    let prepares = world.stop_intercepting().into_iter().filter(is_any_prepare).collect();
+    world.intercept(is_lost);
+    (copy, prepares)
+}
+
 /// Both copies send their prepares under one id, and die. Returns those, each copy's to home 0 and then to home 1.
 fn two_copies_prepares() -> (World, u64, [[Envelope; 2]; 2]) {
     let (mut world, original, snapshot, _) = about_to_commit();
-    world.intercept(|envelope| {
+    world.pause(original);
+    let (copy, mut prepares) = resume_until_it_prepares(&mut world, snapshot, 2, |envelope| {
         matches!(envelope.from, Peer::Compute(_)) && (is_prepare(envelope, 0) || is_prepare(envelope, 1))
     });
-    world.pause(original);
-    // It is not heard before it dies, or the epoch would be fenced.
-    let copy = world.resume_copy(snapshot, 30 * MILLI);
     world.kill(copy, Death::PowerLoss);
     world.resume(original);
-    assert!(world.run_until(SECOND, |world| world.intercepted().len() == 4));
+    assert!(world.run_until(SECOND, |world| world.intercepted().len() == 2));
     world.kill(original, Death::PowerLoss);
-    let prepares = world.stop_intercepting();
+    prepares.extend(world.stop_intercepting());
     let find =
         |from, home| prepares.iter().find(|it| it.from == from && is_prepare(it, home)).unwrap().clone();
     (world, number(copy), [original, copy].map(|from| [0, 1].map(|home| find(from, home))))
@@ -131,7 +151,7 @@ fn a_copy_that_lost_does_not_let_the_witness_forget_the_others_commit() {
     let (mut world, _, snapshot, results) = about_to_commit();
     world.intercept(acknowledges);
     world.run_for(30 * MILLI);
-    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    let (copy, _) = resume_until_it_prepares(&mut world, snapshot, 2, acknowledges);
     world.run_for(30 * SECOND);
     assert!(matches!(results.borrow()[&number(copy)], Err(Failure::Conflict(_) | Failure::Fenced)));
     assert!(world.intercepted().iter().all(|envelope| envelope.from != copy));
@@ -142,12 +162,13 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
     // Before the witness has logged the original's acknowledgement, and after.
     for (later, is_told) in [(30 * MILLI, true), (2 * SECOND, false)] {
         let (mut world, _, snapshot, results) = about_to_commit();
-        world.intercept(move |envelope| {
+        let is_lost = move |envelope: &Envelope| {
             is_told && matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_), _))
-        });
+        };
+        world.intercept(is_lost);
         world.run_for(later);
         assert_eq!(results.borrow()[&0], Ok(()));
-        let copy = number(world.resume_copy(snapshot, 50 * MILLI));
+        let copy = number(resume_until_it_prepares(&mut world, snapshot, 2, is_lost).0);
         assert!(world.run_until(20 * SECOND, |_| results.borrow().contains_key(&copy)));
         let result = results.borrow()[&copy];
         match is_told {
@@ -164,7 +185,7 @@ fn a_copy_in_doubt_gets_its_answer_however_long_it_was_away() {
     let (mut world, original, snapshot, results) = about_to_commit_in(stage_with_quick_days().0);
     let id = TryId { epoch: world.epoch_of(original).unwrap(), witness: 0, serial: 0 };
     world.run_for(2 * SECOND);
-    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    let (copy, _) = resume_until_it_prepares(&mut world, snapshot, 2, |_| false);
     assert!(world.run_until(QUICK_DAY, |_| results.borrow().contains_key(&number(copy))));
     assert_eq!([0, number(copy)].map(|copy| results.borrow()[&copy]), [Ok(()), Err(Failure::Unknown)]);
     let links = world.isolate(&[copy]);
@@ -188,7 +209,7 @@ fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
     let (mut world, original, snapshot, results) = about_to_commit_in(stage_with_quick_days().0);
     let id = TryId { epoch: world.epoch_of(original).unwrap(), witness: 0, serial: 0 };
     world.run_for(2 * SECOND);
-    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    let (copy, _) = resume_until_it_prepares(&mut world, snapshot, 2, |_| false);
     world.run_for(QUICK_DAY * 3 / 4);
     assert_eq!([0, number(copy)].map(|copy| results.borrow()[&copy]), [Ok(()), Err(Failure::Unknown)]);
 
@@ -412,7 +433,11 @@ fn names_of_two_copies_tries(world: &mut World, taken: Taken, later: Micros) -> 
     let snapshot = world.take_snapshot(original);
     world.run_for(later);
     world.kill(original, Death::PowerLoss);
-    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    // After the fence it gets no stamp, and sends no prepare.
+    let copy = match later < SECOND {
+        true => resume_until_it_prepares(world, snapshot, 1, |_| false).0,
+        false => world.resume_copy(snapshot, 50 * MILLI),
+    };
     assert!(world.run_until(20 * SECOND, |_| names.borrow().contains_key(&number(copy))));
     assert_eq!([read_words(world, 0), read_words(world, number(copy))], [[1, 0], [0, 0]]);
     let names = [0, number(copy)].map(|copy| names.borrow()[&copy]);

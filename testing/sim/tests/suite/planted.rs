@@ -50,6 +50,7 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::StampReused => trap_06_unrelated_pages_keep_real_time_order,
         Bug::NoCeiling | Bug::StampWithoutMajority => trap_07_a_deposed_leader_cannot_mislead_a_reader,
         Bug::IgnoredFence => trap_08_the_receiver_checks_the_epoch,
+        Bug::CommitUsesEarlierStamp => crate::sleepers::a_commit_that_is_called_after_its_fence_is_refused,
         Bug::OldDiskVotes => trap_09_an_old_disk_does_not_vote,
         Bug::MajorityRecovers => trap_09_after_a_restart_of_all_every_replica_must_be_present,
         Bug::RootAsksOnlyMembers => crate::absentees::former_members_with_old_disks_wait_for_the_other_nodes,

@@ -159,18 +159,25 @@ pub fn a_write_comes_after_the_commit_that_read_what_it_overwrites() {
     let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     let c = world.attach();
     assert_eq!(read(&mut world, c, [Z]), Ok([0]));
-    world.intercept(|envelope| matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_))));
+    let is_pulse = |message: &Message| matches!(message, Message::FromRoot(RootReply::Pulse(_)));
+    world.intercept(move |it| is_pulse(&it.message) || is_prepare(it, 0) || is_prepare(it, 1));
     let (mut first, _) = open_and_get(&mut world, a, Mode::Writing, Y);
     put(&mut first, X, 1);
     let (mut second, _) = open_and_get(&mut world, b, Mode::Writing, Y + Z);
     put(&mut second, Y, 1);
+    let commits = [(a, first), (b, second)]
+        .map(|(peer, mut attempt)| (peer, world.spawn(peer, async move |_| attempt.commit().await)));
     world.run_for(5 * MILLI);
 
-    // The reader's stamp is newer than both of theirs, and makes home 0 propose a later time for the first.
+    // The reader's stamp is newer than all of theirs, and makes home 0 propose a later time for the first.
     let (mut reader, _) = open_and_get(&mut world, c, Mode::ReadOnly, Z);
-    assert_eq!(commit(&mut world, a, first), Ok(()));
-    world.run_for(5 * MILLI);
-    assert_eq!(commit(&mut world, b, second), Ok(()));
+    let held = world.stop_intercepting();
+    world.intercept(move |it| is_pulse(&it.message));
+    for (peer, commit) in commits {
+        held.iter().filter(|it| it.from == peer).for_each(|prepare| world.deliver(prepare));
+        assert_eq!(world.finish(commit), Ok(()));
+        world.run_for(5 * MILLI);
+    }
     let seen = world.perform(c, async move |_| (get(&mut reader, X).await, get(&mut reader, Y).await));
     assert_eq!(seen, (Ok(0), Ok(0)), "the second must not be seen without the first");
 }

@@ -147,8 +147,8 @@ fn busy_gateways_keep_to_their_packets_and_cross_the_grid_in_one_period() {
     let (median, packets) = on_a_cube(Some(MILLI), 2_500);
     println!("{median} us, with {packets} packets a second instead of {unpaced}");
     assert!(packets < 1_300 && unpaced > 3_000, "{packets} and {unpaced}");
-    // Six crossings: for the stamp, the reads and the commit. At random phases their hops would take twice as long.
-    assert!(median < 7 * period, "{median}");
+    // Eight crossings: for two stamps, the reads and the commit. At random phases their hops would take twice as long.
+    assert!(median < 9 * period, "{median}");
 }
 
 #[test]

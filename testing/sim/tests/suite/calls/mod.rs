@@ -59,7 +59,7 @@ const RAISE: ProcedureId = ProcedureId(20);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
-struct NoPointers;
+pub struct NoPointers;
 
 impl Geometry for NoPointers {
     fn offset_of(&self, _: u64) -> Option<u64> {
