@@ -61,8 +61,14 @@ impl Cluster {
         };
         change(&mut layout);
         let folder = tempfile::Builder::new().prefix("holdfast-").tempdir().unwrap();
-        let (file, path) = (ClusterFile::create(layout).unwrap(), local::cluster_file_in(folder.path()));
-        file.save(&path).unwrap();
+        ClusterFile::create(layout).unwrap().save(local::cluster_file_in(folder.path())).unwrap();
+        Cluster::open(folder)
+    }
+
+    /// Takes over a folder that has a cluster file, and perhaps its nodes' directories. Starts nothing.
+    pub fn open(folder: TempDir) -> Cluster {
+        let path = local::cluster_file_in(folder.path());
+        let file = ClusterFile::load(&path).unwrap();
         let mut nodes = LocalNodes::new(binary(), folder.path());
         // A suite's tests share one process, so each start would stall the programs of all the others.
         nodes.avoids_fork = true;

@@ -1,0 +1,31 @@
+//! Writes a sample's data: `fill` once, and then `transfer` until it is killed, printing each confirmed transfer.
+
+use holdfast::{Addr, Result, Space};
+use holdfast_stored::{TELLERS, fill, transfer};
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
+        [step, file] if step == "fill" => Ok(fill(&Space::attach(file)?)?),
+        [step, file] if step == "transfer" => Ok(transfer_for_ever(&Space::attach(file)?)?),
+        _ => Err("usage: write-sample fill|transfer CLUSTER_FILE".into()),
+    }
+}
+
+/// Half of the tellers use sections, and half use calls.
+fn transfer_for_ever(space: &Space) -> Result<()> {
+    let procedure = space.define("transfer", transfer)?;
+    let bank: Addr = space.run_read_only(|section| section.root_get("bank"))?;
+    let work = |teller: u64| -> Result<()> {
+        loop {
+            let made = match teller % 2 {
+                0 => space.run(|section| transfer(section, &teller))?,
+                _ => procedure.call(bank, &teller)?,
+            };
+            println!("{teller} {made}");
+        }
+    };
+    std::thread::scope(|scope| {
+        let tellers: Vec<_> = (0..TELLERS as u64).map(|teller| scope.spawn(move || work(teller))).collect();
+        tellers.into_iter().try_for_each(|teller| teller.join().expect("a teller panicked"))
+    })
+}
