@@ -33,6 +33,8 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## Disk, network and speed
 - [log](log.md): one log for a node, and its checkpoint files
+- [build](build.md): thin LTO, and the test tools out of the server
+- [solver-input](solver-input.md): values that are understood whole, or refused
 - [repair](repair.md): mending damaged disks by page and by entry, scrubbing, and comparing replicas
 - [speed](speed.md): where the main job's time goes, and what did and did not help
 - [winning-back-box](winning-back-box.md): where the main job lost 13%, what won some of it back, and why 1.4 times is far

@@ -1,0 +1,25 @@
+# A quicker build
+
+`cargo build --release` took 355 s on 32 cores, and 246 s of that was one link: the `holdfast` binary, under fat LTO with one codegen unit.
+`make demo` made the same build, with the simulator, the models, the audit and the mutants.
+
+## What changed
+- `bench` and `chaos` are a second binary of the same package, `holdfast-tools`. The command `exec`s it, so the process id and the signals are as before.
+  A package of its own would have been purer, but everything that builds `-p holdfast-cli` would then have had to name both. The shell's completion no longer knows their flags.
+- The workspace's default members are what users run.
+- The release profile has thin LTO and 16 units.
+- `make demo` has a profile with no LTO and no debug information, and leaves the tools out.
+
+## Thin against fat LTO
+BOX, 10 s a run, in turn, on a quiet machine of 32 cores, at `96075481`. Every run verified. Both builds already had the tools apart.
+
+| | build, s | build, CPU s | thousands of sections a second | median | CPU us a section, median |
+|---|---|---|---|---|---|
+| fat, one unit | 240 | 934 | 41.9, 37.7, 39.8, 40.7, 41.2, 39.0, 39.2 | 39.8 | 381 |
+| thin, 16 units | 65 | 1,433 | 37.0, 39.0, 44.6, 42.0, 39.8, 42.9, 41.9 | 41.9 | 374 |
+
+So moving the tools and the default members took the build from 355 s (on another machine) to 240, and thin LTO from 240 to 65. The rates differ by less than their spread.
+We had expected to lose the tenth that fat LTO [once gained](winning-back-box.md#fat-lto-with-one-codegen-unit-kept), and to need a second profile for releases.
+Our guess is that the job now waits more than it computes. Compare again once the common path is cheap: `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
+
+Thin LTO takes half as much CPU again, so on four cores a release builds no sooner than before. That is why the demo has its own profile.
