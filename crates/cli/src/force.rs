@@ -33,7 +33,10 @@ Example:
   holdfast force --cluster salvage.toml --without 1,2                    only say what the backup would lack
   holdfast force --cluster salvage.toml --without 1,2 --accept-loss
   holdfast backup --cluster salvage.toml --out salvaged.backup
-  holdfast restore --cluster new.toml --from salvaged.backup --accept-loss";
+  holdfast restore --cluster new.toml --from salvaged.backup --accept-loss
+
+If the disks are intact, but most machines have new addresses, begin with this line, and skip the other two of `force`:
+  holdfast force --cluster cluster.toml --out salvage.toml --moved 1=10.0.0.8:7000,2=10.0.0.9:7000";
 
 /// Last resort: salvage into a backup what is left of a cluster that has lost a majority of some group's disks
 #[derive(clap::Args)]
@@ -44,6 +47,9 @@ pub struct Args {
     /// Begin a salvage: write its cluster file, which must not exist yet, and do nothing else
     #[arg(long, value_name = "FILE", conflicts_with_all = ["homes", "root", "without", "accept_loss"])]
     out: Option<PathBuf>,
+    /// With --out: the nodes whose machines have new addresses. The salvage runs there
+    #[arg(long, requires = "out", value_delimiter = ',', value_name = "N=HOST:PORT,...", value_parser = parse_move)]
+    moved: Vec<(NodeId, String)>,
     /// Only these homes [default: the root and every home that has no leader]
     #[arg(long, value_delimiter = ',', value_name = "N,...")]
     homes: Vec<HomeId>,
@@ -61,6 +67,13 @@ pub struct Args {
     accept_loss: bool,
 }
 
+fn parse_move(text: &str) -> Result<(NodeId, String), &'static str> {
+    let parsed = text
+        .split_once('=')
+        .and_then(|(node, address)| Some((node.trim().parse().ok()?, address.trim().into())));
+    parsed.ok_or("write a node's number and its new address, as in 1=10.0.0.8:7000")
+}
+
 /// What is left of a group that has no leader.
 struct Remains {
     group: GroupId,
@@ -73,7 +86,7 @@ struct Remains {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     if let Some(out) = &args.out {
-        return begin_salvage(&cluster, out);
+        return begin_salvage(&cluster.for_salvage_at(args.moved)?, out);
     }
     ensure!(
         cluster.salvage,
@@ -92,10 +105,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn begin_salvage(cluster: &ClusterFile, out: &Path) -> anyhow::Result<()> {
+fn begin_salvage(salvage: &ClusterFile, out: &Path) -> anyhow::Result<()> {
     let name = out.display();
     File::create_new(out).with_context(|| format!("cannot create {name}. Give --out a new name"))?;
-    cluster.for_salvage().save(out).inspect_err(|_| _ = fs::remove_file(out))?;
+    salvage.save(out).inspect_err(|_| _ = fs::remove_file(out))?;
     crate::print(&format!(
         "Wrote {name}, which holds a secret of its own. Stop every node, copy the file to each machine that is left, and start \
          node N there with\n  holdfast node --cluster {name} --id N --dir DIR --copy-to FOLDER\n\

@@ -92,7 +92,8 @@ pub enum Error {
     /// The node's address is not this machine's, and nobody has said that it leads here.
     #[error(
         "node {0} is at {1}, which is not this machine, so nobody could reach it here. Check --id, or move the node with \
-         `holdfast replace`. If that address does lead here, as behind NAT, name its host in HOLDFAST_MACHINE"
+         `holdfast replace`. If most machines have new addresses, see `holdfast force --help`. \
+         If that address does lead here, as behind NAT, name its host in HOLDFAST_MACHINE"
     )]
     ForeignAddress(NodeId, String),
     /// The directory is new, and the node's data is where the line with `--id` or the one without it keeps it.

@@ -15,6 +15,7 @@ mod load;
 mod logs;
 mod memory;
 mod mistakes;
+mod moved;
 mod names;
 mod resize;
 mod status;

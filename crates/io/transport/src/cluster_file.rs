@@ -85,6 +85,9 @@ pub struct ClusterFile {
     /// The nodes that `holdfast remove` has seen go. It tells `holdfast node` without `--id` what not to start.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<NodeId>,
+    /// Only in a salvage's file: the nodes that are no longer at the addresses which their directories remember.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) moved: Vec<(NodeId, String)>,
 }
 
 /// Why a cluster file cannot be used. Each variant names the file, and each message says what to do.
@@ -106,7 +109,8 @@ pub enum ClusterFileError {
     #[error(
         "the layout in the cluster file {0} was edited. The nodes, their addresses and domains, the numbers of homes, replicas \
          and cells, and the size of the space are fixed. Put the file back; to change those, use \
-         `holdfast add` or `replace`, or restore a backup into a new cluster"
+         `holdfast add` or `replace`, or restore a backup into a new cluster. If machines have new addresses already, see \
+         `holdfast force --help`"
     )]
     Edited(PathBuf),
     /// It has this version, which is not this release's.
@@ -138,6 +142,7 @@ impl ClusterFile {
             layout,
             added: Vec::new(),
             removed: Vec::new(),
+            moved: Vec::new(),
         })
     }
 
@@ -161,6 +166,26 @@ impl ClusterFile {
         ClusterFile { secret: Secret(rand::random()), salvage: true, ..self.clone() }
     }
 
+    /// The same, for a salvage in which these nodes have new addresses. The cluster itself cannot be given any, since moved disks
+    /// look just like copies, and the originals could go on beside them.
+    pub fn for_salvage_at(&self, moved: Vec<(NodeId, String)>) -> Result<ClusterFile, InvalidLayout> {
+        let mut nodes = BTreeSet::from_iter(0..self.nodes().len() as NodeId);
+        let mut addresses = BTreeSet::new();
+        for (node, address) in &moved {
+            if !nodes.remove(node) {
+                return Err(InvalidLayout(format!(
+                    "node {node} is named twice, or is not in the cluster file"
+                )));
+            }
+            if !addresses.insert(split_address(address)?) {
+                return Err(InvalidLayout(format!(
+                    "two nodes are moved to {address}: give each its own port"
+                )));
+            }
+        }
+        Ok(ClusterFile { moved, ..self.for_salvage() })
+    }
+
     /// Tells one salvage from another, and gives nothing of its secret away. None if the file is the cluster's own.
     pub fn salvage_name(&self) -> Option<String> {
         self.salvage.then(|| format!("salvage-{:08x}", xxh3_64(&self.secret.0) as u32))
@@ -174,7 +199,13 @@ impl ClusterFile {
 
     /// Indexed by node number.
     pub fn nodes(&self) -> Vec<NodeInfo> {
-        [&self.layout.nodes[..], &self.added].concat()
+        let mut nodes = [&self.layout.nodes[..], &self.added].concat();
+        for (node, address) in &self.moved {
+            if let Some(info) = nodes.get_mut(*node as usize) {
+                info.address.clone_from(address);
+            }
+        }
+        nodes
     }
 
     /// Reads the file, and checks its version and its layout.
@@ -204,7 +235,8 @@ impl ClusterFile {
         }
         let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
         check_layout(&file.layout).map_err(|why| broken(why.0))?;
-        if !file.id.fits(&file.layout) || file.added_seal != file.seal_of_added() {
+        let is_readdressed = !file.salvage && !file.moved.is_empty();
+        if !file.id.fits(&file.layout) || file.added_seal != file.seal_of_added() || is_readdressed {
             return Err(ClusterFileError::Edited(path.into()));
         }
         for node in &file.added {

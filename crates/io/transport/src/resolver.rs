@@ -1,6 +1,6 @@
 //! Turns nodes' addresses into socket addresses. Names are looked up on other threads, and remembered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -58,14 +58,22 @@ struct Answer {
 pub struct Resolver {
     /// Indexed by [`NodeId`].
     entries: Vec<Entry>,
+    /// Where a salvage finds these nodes, whatever the view says.
+    moved: BTreeMap<NodeId, String>,
     lookups: usize,
     answers: (Sender<Answer>, Receiver<Answer>),
     waker: Waker,
 }
 
 impl Resolver {
-    pub fn new(waker: Waker) -> Resolver {
-        Resolver { entries: Vec::new(), lookups: 0, answers: channel(), waker }
+    pub fn new(waker: Waker, moved: &[(NodeId, String)]) -> Resolver {
+        Resolver {
+            entries: Vec::new(),
+            moved: moved.iter().cloned().collect(),
+            lookups: 0,
+            answers: channel(),
+            waker,
+        }
     }
 
     pub fn knows(&self, node: NodeId) -> bool {
@@ -74,9 +82,10 @@ impl Resolver {
 
     pub fn set_nodes(&mut self, nodes: &[NodeInfo]) {
         for (id, node) in nodes.iter().enumerate() {
-            let fresh = || Entry::new(&node.address);
+            let address = self.moved.get(&(id as NodeId)).unwrap_or(&node.address);
+            let fresh = || Entry::new(address);
             match self.entries.get_mut(id) {
-                Some(entry) if entry.address == node.address => {}
+                Some(entry) if entry.address == *address => {}
                 Some(entry) => *entry = fresh(),
                 None => self.entries.push(fresh()),
             }
