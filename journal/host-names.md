@@ -21,6 +21,6 @@ So the commands keep the list, and only the advice is withheld. All of it is: a 
 
 A name has one look-up under way at most. Before, a slow one was started again every 2 s, and a few names could use all 32 threads.
 
-**Not done.** `holdfast node` without `--id`, and a program in a cluster with cells, look up the machines' names one after another to find their own. With a dead name server that takes 5 s for each; `HOLDFAST_MACHINE` skips it.
+`holdfast node` without `--id`, and a program in a cluster with cells, look up every machine's name to find their own. They now do so 32 at a time, instead of waiting 5 s for each.
 
 The tests are in `crates/cli/tests/commands/names.rs`.

@@ -150,3 +150,24 @@ fn a_dial_goes_past_addresses_that_refuse_have_no_route_or_are_silent() {
     succeeds(cluster.folder(), "status --cluster cluster.toml --wait 60");
     assert_eq!(count(&attach(cluster.folder()), 7), 7);
 }
+
+/// The name server answers nobody, so a second name is asked for only if the first is not waited for.
+#[test]
+fn a_machine_that_seeks_its_own_name_looks_all_up_at_once() {
+    let Some(files) = isolated() else { return };
+    let cluster = named_cluster(3);
+    let server = UdpSocket::bind("127.0.0.1:53").unwrap();
+    fs::write(files.join("resolv.conf"), "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n").unwrap();
+    fs::write(files.join("nsswitch.conf"), "hosts: dns\n").unwrap();
+    let _node =
+        Background(command(cluster.folder(), "node --cluster cluster.toml --dir all").spawn().unwrap());
+    let mut names = std::collections::BTreeSet::new();
+    server.set_nonblocking(true).unwrap();
+    eventually("all three are asked for", || {
+        let mut query = [0; 512];
+        if server.recv(&mut query).is_ok() {
+            names.insert(query[13..16].to_vec());
+        }
+        names.len() == 3
+    });
+}

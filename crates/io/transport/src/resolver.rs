@@ -182,14 +182,31 @@ impl Resolver {
 
 /// A node on this machine, if one machine's address is ours. `HOLDFAST_MACHINE` names the host where that cannot be told.
 pub fn local_node(nodes: &[NodeInfo]) -> Option<NodeId> {
-    let named = std::env::var("HOLDFAST_MACHINE").ok();
-    let is_ours = |node: &NodeInfo| match &named {
-        Some(name) => node.machine() == name,
-        None => is_local(&node.address),
-    };
     let mut seen = BTreeSet::new();
-    let mut ours = (0..).zip(nodes).filter(|(_, node)| seen.insert(node.machine()) && is_ours(node));
-    ours.next().filter(|_| ours.next().is_none()).map(|(id, _)| id)
+    let firsts = Vec::from_iter((0..).zip(nodes).filter(|(_, node)| seen.insert(node.machine())));
+    if std::env::var_os("HOLDFAST_MACHINE").is_some() {
+        return firsts.iter().find(|(_, node)| is_named_here(node)).map(|&(id, _)| id);
+    }
+    let mut ours = firsts.chunks(MAX_LOOKUPS).flat_map(local_among);
+    ours.next().filter(|_| ours.next().is_none())
+}
+
+/// Looks the names up side by side, since each may take seconds.
+fn local_among(nodes: &[(NodeId, &NodeInfo)]) -> Receiver<NodeId> {
+    let (found, ours) = channel();
+    for &(id, node) in nodes {
+        let (found, address) = (found.clone(), node.address.clone());
+        let check = move || {
+            if is_local(&address) {
+                let _ = found.send(id);
+            }
+        };
+        let is_literal = node.address.parse::<SocketAddr>().is_ok();
+        if is_literal || spawn_without_signals("holdfast-lookup", check.clone()).is_err() {
+            check();
+        }
+    }
+    ours
 }
 
 /// Whether this machine has the address.
