@@ -20,7 +20,7 @@ pub struct Word {
 impl World {
     pub fn may_give_up(&self, scope: &Scope, id: Id) -> bool {
         let node = self[id].node;
-        scope.faults != Faults::AnyNumberEmpty
+        !matches!(scope.faults, Faults::AnyNumberEmpty | Faults::Honest)
             && self.committed != ORIGIN
             && !self.word.gone.has(node)
             && !self.is_outside(id)
@@ -41,8 +41,18 @@ impl World {
 
     /// The word trusts the other disks, so from then on the empty one counts among those that the group bears.
     pub fn may_write_off(&self, scope: &Scope, id: Id) -> bool {
-        let is_doubted = scope.faults == Faults::EmptyBesideOld && self[id].blank && !self[id].is_written_off;
+        if scope.faults == Faults::Honest {
+            let is_true = self.ids().all(|other| other == id || self[other].node != self[id].node);
+            return is_true && self[id].blank && !self[id].is_written_off;
+        }
+        let has_forgotten = self[id].blank || self.has_forgotten_standing(id);
+        let is_doubted = scope.doubts_voters() && has_forgotten && !self[id].is_written_off;
         is_doubted && self[id].condition != Condition::Sound && self.bears(Set::of(&[self[id].node]))
+    }
+
+    /// Whether another has voted for its node in a term that it has not reached.
+    pub fn has_forgotten_standing(&self, id: Id) -> bool {
+        self.processes.iter().any(|it| it.vote == Some(self[id].node) && it.term > self[id].term)
     }
 
     pub fn write_off(&mut self, id: Id) {

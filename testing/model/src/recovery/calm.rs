@@ -106,9 +106,10 @@ impl World {
     /// others, and they must be able to commit even if it steps down before it knows that.
     pub fn recovers(&self, scope: &Scope) -> bool {
         let mut present = self.present(scope);
-        // Beside a disk that was emptied, the group may wait for the operator.
+        // Beside a disk that has plainly forgotten, the group may wait for the operator.
         let is_doubted = |id| {
             self[id].condition == Condition::Emptied
+                || self.has_forgotten_standing(id) && !self[id].is_written_off
                 || self[id].blank && !self[id].is_written_off && self.left.spoilings < scope.budget.spoilings
         };
         if scope.faults == Faults::EmptyBesideOld && present.iter().any(is_doubted) {

@@ -1,7 +1,7 @@
 //! Ordinary elections, and recovery elections.
 
-use super::log::{Entry, Incarnation, Kind, MAX_NODES, Members, ORIGIN, Position, Set, Start, Term};
-use super::world::{Drawn, Id, World};
+use super::log::{Directory, Entry, Incarnation, Kind, MAX_NODES, Members, Node, ORIGIN, Set, Start, Term};
+use super::world::{Id, World};
 use super::{Design, Faults, Group, Rule, Scope};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -17,16 +17,17 @@ pub struct Recovery {
     pub asked: Set,
     /// The voters whose disks are not known to be empty.
     whole: Set,
-    /// The voters with empty disks that are not written off, and those that have kept running.
-    doubted: Set,
-    kept_running: Set,
-    /// Those that had been in a later term than the candidate's log ends in.
-    in_later_terms: Set,
-    /// For each voter with a whole disk, its process and the end of its log. Kept only where an empty disk may be doubted.
-    answers: [Option<(Drawn, Position)>; MAX_NODES],
+    /// The voters with empty disks, and those whose former disks the operator has written off.
+    empty: Set,
+    written_off: Set,
+    /// Where disks are trusted: the voters that count towards a majority, and those with other directories than the log names.
+    trusted: Set,
+    unnamed: Set,
+    /// Each voter's term and vote before this election, if that term is later than the candidate's log.
+    ballots: [Ballot; MAX_NODES],
     has_served: bool,
     knows_newcomers: bool,
-    to_admit: [Option<(Incarnation, Start)>; MAX_NODES],
+    to_admit: [Option<(Incarnation, Start, Directory)>; MAX_NODES],
     /// A voter's view shows at least every start up to its own.
     newest_view: Start,
     /// The first start that replaced a voter.
@@ -35,6 +36,28 @@ pub struct Recovery {
     /// replaced since. Without twins nothing is put down as unsound, so that a slow election can gather many faults.
     pub machines: Set,
     pub unsound: Set,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Ballot {
+    term: Term,
+    vote: Option<Node>,
+}
+
+impl Recovery {
+    /// The voters that have plainly forgotten something, and are not written off.
+    fn forgetful(&self, scope: &Scope, votes: Set) -> Set {
+        let has_forgotten_standing = |&node: &Node| {
+            let own = self.ballots[usize::from(node)];
+            scope.obeys(Rule::ForgottenCandidacyIsNoticed)
+                && self.ballots.iter().any(|it| it.vote == Some(node) && it.term > own.term)
+        };
+        let empty = if scope.obeys(Rule::EmptyVoterIsNoEvidence) { self.empty } else { Set::default() };
+        empty
+            .union(self.unnamed)
+            .union(votes.iter().filter(has_forgotten_standing).collect())
+            .minus(self.written_off)
+    }
 }
 
 /// Whose votes a recovery election needs. Nodes that are given up are in neither set.
@@ -68,21 +91,23 @@ impl World {
     }
 
     pub fn stand_for_recovery(&mut self, scope: &Scope, id: Id, term: Term) {
-        let in_later_terms = self.if_in_a_later_term(scope, id, id);
+        let mut recovery = Recovery::default();
+        self.note_ballot(scope, id, id, &mut recovery);
         self.follow(scope, id, term);
         // To be named, a twin must be awake now, and a group that has one voter bears no such fault.
         let is_lone =
             self.members(id).voters.len() == 1 && self.tree[self.committed].members.voters.len() == 1;
-        let asked = self.ids().filter(|&it| !is_lone || self.may_wake(scope, it, Set::default())).collect();
-        let recovery = Recovery { asked, in_later_terms, ..Recovery::default() };
+        recovery.asked =
+            self.ids().filter(|&it| !is_lone || self.may_wake(scope, it, Set::default())).collect();
         self[id].campaign = Some(Campaign { recovery: Some(recovery), ..Campaign::default() });
         self.vote(scope, id, id);
     }
 
-    /// The voter's node, or none. It is kept only where an empty disk may be doubted.
-    fn if_in_a_later_term(&self, scope: &Scope, id: Id, candidate: Id) -> Set {
-        let is_later = scope.faults == Faults::EmptyBesideOld && self[id].term > self[candidate].last.term;
-        is_later.then_some(self[id].node).into_iter().collect()
+    fn note_ballot(&self, scope: &Scope, id: Id, candidate: Id, recovery: &mut Recovery) {
+        let voter = &self[id];
+        if scope.keeps_votes() && voter.term > self[candidate].last.term {
+            recovery.ballots[usize::from(voter.node)] = Ballot { term: voter.term, vote: voter.vote };
+        }
     }
 
     /// A vote that would not count is left out: it would only keep the voter from voting again.
@@ -170,15 +195,15 @@ impl World {
         let mut campaign = self[candidate].campaign.expect("it stands");
         campaign.votes = campaign.votes.with(self[id].node);
         if let Some(recovery) = campaign.recovery.as_mut().filter(|_| id != candidate) {
-            recovery.in_later_terms =
-                recovery.in_later_terms.union(self.if_in_a_later_term(scope, id, candidate));
+            self.note_ballot(scope, id, candidate, recovery);
         }
         if campaign.recovery.is_none() || !self.votes_as_outsider(scope, id) {
             self.follow(scope, id, self[candidate].term);
             self[id].has_voted = true;
+            self[id].vote = scope.keeps_votes().then_some(self[candidate].node);
         }
         if let Some(recovery) = &mut campaign.recovery {
-            self.vote_for_recovery(scope, id, recovery);
+            self.vote_for_recovery(scope, id, candidate, recovery);
         }
         self[candidate].campaign = Some(campaign);
         if self.has_won(scope, candidate, campaign) {
@@ -186,7 +211,7 @@ impl World {
         }
     }
 
-    fn vote_for_recovery(&mut self, scope: &Scope, id: Id, recovery: &mut Recovery) {
+    fn vote_for_recovery(&mut self, scope: &Scope, id: Id, candidate: Id, recovery: &mut Recovery) {
         let voter = self[id];
         let is_outsider = self.votes_as_outsider(scope, id);
         self.wake(scope, id);
@@ -197,14 +222,18 @@ impl World {
         }
         if !voter.blank && !is_outsider {
             recovery.whole = recovery.whole.with(voter.node);
-            recovery.answers[usize::from(voter.node)] = voter.drawn.map(|drawn| (drawn, voter.last));
-        } else if scope.faults == Faults::EmptyBesideOld && !voter.is_written_off {
-            recovery.doubted = recovery.doubted.with(voter.node);
+        } else if scope.doubts_voters() {
+            recovery.empty = recovery.empty.with(voter.node);
         }
-        if voter.has_kept_running && !is_outsider {
-            recovery.kept_running = recovery.kept_running.with(voter.node);
+        if self.is_trusted(scope, id, candidate) {
+            recovery.trusted = recovery.trusted.with(voter.node);
         }
-        self[id].has_kept_running &= !scope.obeys(Rule::VoteEndsTheEvidence);
+        if self.is_another_directory(scope, id, candidate) {
+            recovery.unnamed = recovery.unnamed.with(voter.node);
+        }
+        if voter.is_written_off {
+            recovery.written_off = recovery.written_off.with(voter.node);
+        }
         // A candidate with an empty log stands only if nobody says that the group has served.
         if self.tree.entries().len() == 1 && !is_outsider && scope.obeys(Rule::FounderIsWhole) {
             self[id].blank = false;
@@ -213,14 +242,15 @@ impl World {
         recovery.has_served |= evidence != ORIGIN
             || match scope.group {
                 Group::Home => self.committed != ORIGIN,
-                Group::Root if scope.faults == Faults::EmptyBesideOld => self.committed != ORIGIN,
+                Group::Root if scope.doubts_voters() => self.committed != ORIGIN,
                 Group::Root => voter.heard.is_some(),
             };
         if !voter.dropped && (!is_outsider || scope.obeys(Rule::OutsiderIsAdmittedToo)) {
             if scope.obeys(Rule::VoterBecomesANewIncarnation) {
                 self.draw_incarnation(id);
             }
-            recovery.to_admit[usize::from(voter.node)] = Some((self[id].incarnation, voter.started));
+            recovery.to_admit[usize::from(voter.node)] =
+                Some((self[id].incarnation, voter.started, voter.directory));
         }
         recovery.newest_view = recovery.newest_view.max(voter.started);
         recovery.first_replacement = recovery.first_replacement.into_iter().chain(voter.replaced_by).min();
@@ -229,6 +259,9 @@ impl World {
     fn has_won(&self, scope: &Scope, candidate: Id, campaign: Campaign) -> bool {
         let applied = self.members(candidate);
         let Some(recovery) = campaign.recovery else { return applied.has_quorum_in(campaign.votes) };
+        if self.has_trusted_majority(scope, candidate, recovery.trusted) {
+            return true;
+        }
         let gone = self.absentees(scope, candidate, recovery.machines);
         let Electorate { all_of, most_of } = self.electorate(scope, candidate, recovery, gone);
         let has_the_members = if scope.obeys(Rule::EveryVoterVotes) {
@@ -241,30 +274,11 @@ impl World {
         let pending = self.tree[self[candidate].last].members;
         let are_whole =
             |members: Members, rule| !members.has_quorum_without(recovery.whole) || !scope.obeys(rule);
-        let is_in_doubt = |Entry { members, admitted, .. }: &Entry| {
-            let has_stayed_out = |&node: &u8| {
-                let suspects = if scope.obeys(Rule::LaterTermMayHaveAdmitted) {
-                    campaign.votes
-                } else {
-                    Set::of(&[node])
-                };
-                let is_unadmitted = admitted[usize::from(node)].is_none_or(|admission| {
-                    recovery.answers[usize::from(node)].is_some_and(|(drawn, last)| {
-                        let is_its_own = drawn.has(admission.incarnation)
-                            || !scope.obeys(Rule::UntakenAdmissionNamesTheVoter);
-                        is_its_own && last < admission.at
-                    })
-                });
-                is_unadmitted && campaign.votes.has(node) && !recovery.in_later_terms.meets(suspects)
-            };
-            let sure = recovery.kept_running.union(members.voters.iter().filter(has_stayed_out).collect());
-            // Otherwise the logs that lack those admissions may be old themselves.
-            let is_any_running = members.voters.meets(recovery.kept_running);
-            members.voters.meets(recovery.doubted) && (members.has_quorum_without(sure) || !is_any_running)
-        };
+        let forgetful = recovery.forgetful(scope, campaign.votes);
+        let is_in_doubt = |entry: &Entry| entry.members.voters.meets(forgetful);
         let has_the_disks = are_whole(applied, Rule::EnoughDisksAreWhole)
             && (pending.voters == applied.voters || are_whole(pending, Rule::EnoughPendingDisksAreWhole))
-            && !(scope.obeys(Rule::EmptyVoterIsNoEvidence) && self.changes(candidate).any(is_in_doubt));
+            && !self.changes(candidate).any(is_in_doubt);
         let has_replaced_voter = scope.group == Group::Home
             && scope.obeys(Rule::ViewRefusesReplacedVoters)
             && recovery.first_replacement.is_some_and(|start| start <= recovery.newest_view);
@@ -275,9 +289,7 @@ impl World {
 
     fn win(&mut self, scope: &Scope, id: Id, campaign: Campaign) {
         self[id].campaign = None;
-        if campaign.recovery.is_some()
-            && matches!(scope.faults, Faults::AnyNumberEmpty | Faults::EmptyBesideOld)
-        {
+        if campaign.recovery.is_some() && (scope.faults == Faults::AnyNumberEmpty || scope.doubts_voters()) {
             self.forget_traceless_terms(scope);
         }
         let winner = self[id];
@@ -288,11 +300,17 @@ impl World {
         }
         let kind = if campaign.recovery.is_some() { Kind::AdmitsVoters } else { Kind::Empty };
         let members = self.members(id).all().union(self.tree[winner.last].members.all());
+        let majority = campaign.recovery.map(|it| it.trusted).filter(|&trusted| {
+            self.has_trusted_majority(scope, id, trusted) && scope.obeys(Rule::WinnerAdmitsOnlyTrustedDisks)
+        });
         let entry = self.tree.append(winner.last, winner.term, kind, winner.applied);
         if let Some(recovery) = campaign.recovery {
             for node in members.iter() {
-                match recovery.to_admit[usize::from(node)] {
-                    Some((incarnation, started)) => entry.admit(node, incarnation, started),
+                match recovery.to_admit[usize::from(node)].filter(|_| majority.is_none_or(|it| it.has(node)))
+                {
+                    Some((incarnation, started, directory)) => {
+                        entry.admit(node, incarnation, started, directory)
+                    }
                     None => entry.admitted[usize::from(node)] = None,
                 }
             }

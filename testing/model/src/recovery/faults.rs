@@ -3,7 +3,7 @@
 use super::accounts::Floor;
 use super::election::Recovery;
 use super::log::{Entry, Kind, ORIGIN, Position, Set};
-use super::world::{Drawn, Id, Process, World};
+use super::world::{Id, Process, World};
 use super::{Design, Faults, Group, Rule, Scope};
 
 /// What a process starts with.
@@ -22,6 +22,11 @@ pub enum Disk {
     },
     /// Nothing at all.
     Empty,
+    /// The same directory, which knows that it has lost part of its log. Only with [`Faults::Honest`].
+    Damaged {
+        /// Where the part that can be read ends.
+        last: Position,
+    },
 }
 
 /// The truth about a disk, which no node can see.
@@ -79,7 +84,7 @@ impl World {
 
     /// A group that shrank with spoiled disks would break the assumption after the event.
     pub fn bears_faults_with(&self, scope: &Scope, voters: Set) -> bool {
-        matches!(scope.faults, Faults::AnyNumberEmpty | Faults::OneCopyLeft)
+        matches!(scope.faults, Faults::AnyNumberEmpty | Faults::OneCopyLeft | Faults::Honest)
             || self.spoiled().len() <= tolerance(voters)
     }
 
@@ -116,7 +121,9 @@ impl World {
     /// Whether the process may be admitted, or take part in a recovery election in which `unsound` already have.
     pub fn may_wake(&self, scope: &Scope, id: Id, unsound: Set) -> bool {
         let more = if self[id].condition.counts() { unsound.with(self[id].node) } else { unsound };
-        scope.faults == Faults::TwinsAreFree || self.spoiled().covers(more) || self.bears(more)
+        matches!(scope.faults, Faults::TwinsAreFree | Faults::Honest)
+            || self.spoiled().covers(more)
+            || self.bears(more)
     }
 
     /// The process is admitted, or takes part in a recovery election.
@@ -139,7 +146,8 @@ impl World {
                 .flatten()
                 .map(move |applied| Disk::Old { last, applied })
         });
-        [Disk::Intact, Disk::Unflushed, Disk::Empty].into_iter().chain(old)
+        let damaged = [ORIGIN, self.tree[self[id].last].previous()].map(|last| Disk::Damaged { last });
+        [Disk::Intact, Disk::Unflushed, Disk::Empty].into_iter().chain(old).chain(damaged)
     }
 
     fn may_spoil(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
@@ -154,6 +162,15 @@ impl World {
         };
         let mut others = self.ids().filter(|&other| other != id);
         match (scope.faults, disk) {
+            (Faults::Honest, Disk::Old { last, .. }) => {
+                !self.tree[last].trusts_disks
+                    && scope.budget.spoilings == 1
+                    && !self.has_twins(scope)
+                    && scope.budget.twins == 0
+                    && self.bears(Set::of(&[self[id].node]))
+            }
+            (Faults::Honest, _) => matches!(disk, Disk::Empty | Disk::Damaged { .. }),
+            (_, Disk::Damaged { .. }) => false,
             (Faults::AnyNumberEmpty, Disk::Empty) => scope.group == Group::Home || others.any(remembers),
             (Faults::EmptyBesideOld, Disk::Empty) => true,
             // A lone voter's disk bears no going back, and an emptied heir looks to it like a learner that has only just begun.
@@ -204,7 +221,7 @@ impl World {
             Disk::Intact | Disk::Unflushed if is_stale => false,
             Disk::Intact => true,
             Disk::Unflushed => scope.late_messages && self.reign(id).is_some_and(|it| it.flushed < it.last),
-            Disk::Old { .. } | Disk::Empty => self.may_spoil(scope, id, disk),
+            Disk::Old { .. } | Disk::Empty | Disk::Damaged { .. } => self.may_spoil(scope, id, disk),
         }
     }
 
@@ -222,7 +239,7 @@ impl World {
     pub fn may_twin(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
         // A second process is a fault of its own, whatever its disk.
         let is_borne = scope.faults != Faults::EmptyBesideOld || self.bears(Set::of(&[self[id].node]));
-        disk != Disk::Unflushed && is_borne && self.may_spoil(scope, id, disk)
+        !matches!(disk, Disk::Unflushed | Disk::Damaged { .. }) && is_borne && self.may_spoil(scope, id, disk)
     }
 
     pub fn twin(&mut self, scope: &Scope, id: Id, disk: Disk) {
@@ -238,6 +255,7 @@ impl World {
         let spoiled = Process {
             node: before.node,
             incarnation: before.incarnation,
+            directory: before.directory,
             dropped: before.dropped,
             condition: Condition::Spoiled,
             ..Process::default()
@@ -250,7 +268,14 @@ impl World {
             {
                 Process { blank: true, condition: Condition::Emptied, ..spoiled }
             }
+            // No incarnation of this node has had that number yet, so no directory has.
+            Disk::Empty if scope.faults == Faults::Honest => {
+                Process { blank: true, directory: self.incarnations[usize::from(before.node)] + 1, ..spoiled }
+            }
             Disk::Empty => Process { blank: true, ..spoiled },
+            Disk::Damaged { last } => {
+                Process { term: last.term, last, applied: self.tree[last].applied, blank: true, ..spoiled }
+            }
             Disk::Old { last, applied } => {
                 let admits = |at: Position| self.tree[at].admitted[usize::from(before.node)].is_some();
                 let was_admitted =
@@ -260,7 +285,6 @@ impl World {
             }
         };
         self[id].floor = Floor::at_start(scope);
-        self[id].has_kept_running = false;
         self[id].is_written_off = false;
         if scope.registry {
             let start =
@@ -274,7 +298,6 @@ impl World {
         if scope.design == Design::Admissions && scope.obeys(Rule::EachStartIsANewIncarnation) {
             self.draw_incarnation(id);
         }
-        self[id].drawn = Drawn::at_start(scope, self[id].incarnation);
         if scope.group == Group::Home {
             self[id].heard = None;
             if scope.design == Design::Admissions && scope.obeys(Rule::StartWaitsForTheView) {
@@ -344,10 +367,10 @@ impl World {
         let news = self.news(scope);
         if scope.group == Group::Home && self.tree[news].members.removed.has(self[id].node) {
             self.end_reign(scope, id);
-            let Process { node, drawn, started, replaced_by, condition, .. } = self[id];
+            let Process { node, directory, started, replaced_by, condition, .. } = self[id];
             self[id] = Process {
                 node,
-                drawn,
+                directory,
                 started,
                 replaced_by,
                 condition,

@@ -8,6 +8,8 @@ pub type Node = u8;
 pub type Term = u8;
 /// Counts a node's incarnations. They are only ever compared for equality, as random names would be.
 pub type Incarnation = u8;
+/// Counts a node's directories, as a random id would tell them apart. Always 0 unless the disks are honest.
+pub type Directory = u8;
 /// A place in the order in which the root registered processes. Always 0 in a scope without the registry.
 pub type Start = u8;
 
@@ -155,6 +157,7 @@ pub enum Kind {
     /// The first entry of the winner of a recovery election.
     AdmitsVoters,
     Reconfigures,
+    SwitchesTrust,
 }
 
 /// An entry, with what the log that ends in it adds up to.
@@ -170,12 +173,16 @@ pub struct Entry {
     pub applied: Position,
     pub members: Members,
     pub admitted: [Option<Admission>; MAX_NODES],
+    /// The directory of each member's last admission, which outlasts that admission.
+    pub directories: [Option<Directory>; MAX_NODES],
+    pub trusts_disks: bool,
     /// For a write: who has told the client that it holds it.
     pub holders: Set,
 }
 
 impl Entry {
-    pub fn admit(&mut self, node: Node, incarnation: Incarnation, started: Start) {
+    pub fn admit(&mut self, node: Node, incarnation: Incarnation, started: Start, directory: Directory) {
+        self.directories[usize::from(node)] = Some(directory);
         self.admitted[usize::from(node)] = Some(Admission { incarnation, started, at: self.at });
     }
 

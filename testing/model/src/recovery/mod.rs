@@ -24,6 +24,7 @@ mod faults;
 mod log;
 mod replication;
 mod sample;
+mod trust;
 mod world;
 
 pub use self::calm::Scene;
@@ -103,19 +104,10 @@ pub enum Rule {
     /// Without it, a group counts as having served once any log has an entry.
     ServingMeansCommitting,
 
-    /// An empty voter holds the election up, unless every quorum has a replica that has kept running or the operator writes it off.
+    /// An empty voter holds the election up, until the operator writes its former disk off.
     EmptyVoterIsNoEvidence,
-    /// A replica that has voted in a recovery election has kept running only for that one, until it is admitted again. It may
-    /// have voted beside the successor of a twin. The code lets it count in later ones among the same processes.
-    VoteEndsTheEvidence,
-    /// A voter that no log admits needs no such replica beside it. But not if any voter has been in a later term than the best log
-    /// shows, since an election may have admitted it then. Without the rule, only its own term is looked at.
-    LaterTermMayHaveAdmitted,
-    /// An admission counts as none if the voter's log is whole and ends before it. But only if it names the very process that votes:
-    /// an earlier one may have committed under it, and this disk be old.
-    UntakenAdmissionNamesTheVoter,
-    /// A replica whose clock shows that it has slept has not kept running. It may have been replaced meanwhile.
-    SleepEndsTheEvidence,
+    /// So does a voter for which another has voted, in a term that neither it nor any log has reached.
+    ForgottenCandidacyIsNoticed,
     /// A vote in the founding makes a disk whole. Otherwise a founder that missed the first entry would need the operator.
     FounderIsWhole,
     /// The operator's word to the root holds only for the processes that ran when it was given.
@@ -124,6 +116,19 @@ pub enum Rule {
     WordEndsWithAnAdmission,
     /// A voter and its heir share a seat for a while. Without it, one entry puts the heir in the voter's place.
     SwapIsJoint,
+
+    /// With trusted disks: a vote counts towards a majority only from the directory that the log names. Without it, any whole disk counts.
+    LogNamesTheDirectory,
+    /// With trusted disks: a damaged disk counts for nothing until it has caught up, though it is the same directory.
+    TrustedDiskIsWhole,
+    /// With trusted disks: a disk counts only if its own log has the setting, so a copy from another time does not.
+    TrustedDiskHasTheSetting,
+    /// With trusted disks: the winner admits only those that counted. A new directory is admitted by an entry that the others commit.
+    WinnerAdmitsOnlyTrustedDisks,
+    /// With trusted disks: each change that is logged and not yet applied needs its own majority.
+    EveryChangeHasATrustedMajority,
+    /// With trusted disks: another directory than the log names holds a unanimous election up, as an empty one does.
+    OtherDirectoryIsDoubted,
 
     /// A home's leader changes its members again only when the view shows the last change.
     StepWaitsForTheView,
@@ -186,6 +191,10 @@ pub enum Faults {
     EmptyBesideOld,
     /// Any number of the first voters may have old disks, while another voter has all that is committed.
     OneCopyLeft,
+    /// The operator's promise: any number of disks are damaged or replaced by empty ones, and any machine that was replaced may
+    /// return, unless it was written off. But none is cloned, and none is put back to a time when its log had the setting. One from
+    /// another time may be put back if that is the only fault.
+    Honest,
 }
 
 /// How often each kind of step may be taken after the opening. Other steps are not limited.
@@ -199,12 +208,12 @@ pub struct Budget {
     pub writes: u8,
     /// Entries that admit an incarnation.
     pub admissions: u8,
-    /// Entries that end an admission, and put none in its place.
-    pub endings: u8,
     /// Entries that change the members.
     pub changes: u8,
     /// Times that the operator gives up a node, which runs on, or an empty disk. Either counts as a spoiled disk.
     pub words: u8,
+    /// Entries that turn the trust in disks on or off.
+    pub settings: u8,
     /// With the disk intact.
     pub restarts: u8,
     /// Restarts with an old or empty disk.
@@ -248,5 +257,15 @@ pub struct Scope {
 impl Scope {
     fn obeys(&self, rule: Rule) -> bool {
         self.without != Some(rule)
+    }
+
+    /// Elsewhere safety must not rest on whom the voters have voted for.
+    fn keeps_votes(&self) -> bool {
+        self.doubts_voters() || self.group == Group::Root && self.faults == Faults::TwinsAreFree
+    }
+
+    /// Otherwise the operator writes off at once whatever disk holds an election up.
+    fn doubts_voters(&self) -> bool {
+        matches!(self.faults, Faults::EmptyBesideOld | Faults::Honest)
     }
 }

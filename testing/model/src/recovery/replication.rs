@@ -2,7 +2,7 @@
 
 use super::log::{Entry, Kind, MAX_NODES, Members, Node, Position, Set, Term};
 use super::world::{Id, Process, World};
-use super::{Design, Faults, Group, Rule, Scope};
+use super::{Design, Group, Rule, Scope};
 
 /// One leader's time in office. It outlasts the leader if its messages may be late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -137,7 +137,7 @@ impl World {
         self[id].blank &= scope.obeys(Rule::BlankLastsUntilAdmission);
         let Some(at) = self.admitted_by(id) else { return };
         self[id].blank = false;
-        self[id].has_kept_running = scope.faults == Faults::EmptyBesideOld;
+        self[id].is_written_off = false;
         let node = usize::from(self[id].node);
         // A former leader's late message does not bring a twin up to date once the group has recovered without it.
         let is_overtaken = |entry: &Entry| entry.kind == Kind::AdmitsVoters && entry.at > at;
@@ -228,25 +228,12 @@ impl World {
     }
 
     pub fn admit(&mut self, scope: &Scope, leader: Id, id: Id) {
-        let Process { node, incarnation, started, .. } = self[id];
+        let Process { node, incarnation, started, directory, .. } = self[id];
         self.wake(scope, id);
-        self.propose(leader, Kind::Admits).admit(node, incarnation, started);
+        self.propose(leader, Kind::Admits).admit(node, incarnation, started, directory);
         if scope.obeys(Rule::AdmissionTakesEffectWhenLogged) {
             self.reign_mut(leader).expect("it leads").matched[usize::from(node)] = 0;
         }
-    }
-
-    pub fn may_end_admission(&self, leader: Id, node: Node) -> bool {
-        self.serving(leader).is_some_and(|reign| {
-            !self.has_pending_change(reign)
-                && node != reign.node
-                && self.tree[reign.last].admitted[usize::from(node)].is_some()
-        })
-    }
-
-    pub fn end_admission(&mut self, leader: Id, node: Node) {
-        self.propose(leader, Kind::Admits).admitted[usize::from(node)] = None;
-        self.reign_mut(leader).expect("it leads").matched[usize::from(node)] = 0;
     }
 
     /// The move that is under way, if any, and the voters that it wants.
@@ -341,6 +328,7 @@ impl World {
         entry.members = Members { at: entry.at, ..members };
         let outsiders = || Set::first(scope.nodes).minus(members.all()).iter().map(usize::from);
         outsiders().for_each(|node| entry.admitted[node] = None);
+        outsiders().for_each(|node| entry.directories[node] = None);
         let reign = self.reign_mut(leader).expect("it leads");
         outsiders().for_each(|node| reign.matched[node] = 0);
     }

@@ -57,14 +57,13 @@ impl Spell {
             Step::Commit { .. } | Step::Confirm { .. } | Step::Publish | Step::Join => 1.0,
             Step::Write { .. } => writes * 0.1,
             Step::Admit { id, .. } => reach(id) * admissions.sqrt(),
-            Step::EndAdmission { node, .. } => words * if self.cut_off.has(node) { 1.0 } else { 0.02 },
             Step::GiveUp { id } => words * if self.cut_off.has(id) { 0.1 } else { 0.003 },
-            Step::WriteOff { .. } => words * 0.1,
+            Step::WriteOff { .. } | Step::SwitchTrust { .. } => words * 0.1,
             Step::Reconfigure { .. } => changes.sqrt(),
             Step::Hear { id } => reach(id) * news,
             Step::Restart { .. } => restarts * 0.003,
             Step::Twin { .. } => twins * 0.003,
-            Step::Probe { .. } | Step::Sleep { .. } => 0.1,
+            Step::Probe { .. } => 0.1,
         }
     }
 }

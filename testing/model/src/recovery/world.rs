@@ -6,11 +6,11 @@ use super::absentees::Word;
 use super::accounts::Floor;
 use super::election::Campaign;
 use super::faults::{Condition, Disk};
-use super::log::{Incarnation, Kind, MAX_NODES, Members, Node, ORIGIN, Position, Set, Start, Term, Tree};
-use super::replication::Reign;
-use super::{
-    Budget, Design, Faults, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, Rule, STAMPS_ARE_FRESH, Scope,
+use super::log::{
+    Directory, Incarnation, Kind, MAX_NODES, Members, Node, ORIGIN, Position, Set, Start, Term, Tree,
 };
+use super::replication::Reign;
+use super::{Budget, Design, Faults, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, STAMPS_ARE_FRESH, Scope};
 
 /// A machine. Node `n` begins on machine `n`, and each twin gets the next number.
 pub type Id = u8;
@@ -70,13 +70,6 @@ pub enum Step {
         /// The member's machine.
         id: Id,
     },
-    /// A leader logs that nobody is admitted for a member. That excuses no vote.
-    EndAdmission {
-        /// The leader's machine.
-        leader: Id,
-        /// The member, which may be alive and well.
-        node: Node,
-    },
     /// The operator says that a node is gone for good, rightly or not.
     GiveUp {
         /// The node's machine.
@@ -89,6 +82,11 @@ pub enum Step {
     },
     /// A leader logs the next change on the way to the wanted voters.
     Reconfigure {
+        /// The leader's machine.
+        leader: Id,
+    },
+    /// A leader logs that disks are trusted, or that they no longer are.
+    SwitchTrust {
         /// The leader's machine.
         leader: Id,
     },
@@ -115,11 +113,6 @@ pub enum Step {
         /// What the new process finds.
         disk: Disk,
     },
-    /// A process hangs, and will see by its clock that it has. That only makes it refuse more, so it is played only in openings.
-    Sleep {
-        /// Its machine.
-        id: Id,
-    },
     /// Only in [`Design::Accounts`].
     Probe {
         /// The machine that asks.
@@ -129,42 +122,23 @@ pub enum Step {
     },
 }
 
-/// The incarnations that one process has had, a bit for each. In the code, an incarnation names its process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Drawn(u64);
-
-impl Drawn {
-    /// Those of a process that has just started. They are kept only where an empty disk may be doubted.
-    pub fn at_start(scope: &Scope, incarnation: Incarnation) -> Option<Drawn> {
-        (scope.faults == Faults::EmptyBesideOld).then(|| Drawn(0).with(incarnation))
-    }
-
-    fn with(self, incarnation: Incarnation) -> Drawn {
-        Drawn(self.0 | 1u64.checked_shl(incarnation.into()).expect("no scope has so many incarnations"))
-    }
-
-    pub fn has(self, incarnation: Incarnation) -> bool {
-        self.with(incarnation) == self
-    }
-}
-
 /// A node's process, and its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Process {
     pub node: Node,
     pub incarnation: Incarnation,
-    pub drawn: Option<Drawn>,
+    pub directory: Directory,
     pub started: Start,
     /// The first later start of its node, on another machine.
     pub replaced_by: Option<Start>,
     pub term: Term,
     pub has_voted: bool,
+    /// For whom. Kept only where a voter may be doubted.
+    pub vote: Option<Node>,
     pub last: Position,
     /// The last change that it knows to be committed.
     pub applied: Position,
     pub blank: bool,
-    /// It has been admitted since it started. Kept only where an empty disk may be doubted.
-    pub has_kept_running: bool,
     pub is_written_off: bool,
     /// It was removed from a home, and has no replica.
     pub dropped: bool,
@@ -220,7 +194,6 @@ impl World {
         assert!(usize::from(scope.nodes) <= MAX_NODES);
         let process = |node| Process {
             node,
-            drawn: Drawn::at_start(scope, 0),
             blank: true,
             floor: Floor::at_start(scope),
             condition: if scope.voters.has(node) { Condition::Spoiled } else { Condition::Sound },
@@ -286,7 +259,6 @@ impl World {
         let node = usize::from(self[id].node);
         self.incarnations[node] += 1;
         self[id].incarnation = self.incarnations[node];
-        self[id].drawn = self[id].drawn.map(|drawn| drawn.with(self.incarnations[node]));
     }
 
     /// Becomes a follower in `term`.
@@ -295,6 +267,7 @@ impl World {
         let process = &mut self[id];
         process.campaign = None;
         process.has_voted &= process.term == term;
+        process.vote.take_if(|_| process.term != term);
         process.term = term;
     }
 
@@ -310,15 +283,14 @@ impl World {
             Step::Confirm { at } => self.may_confirm(at),
             Step::Admit { leader, id } => self.may_admit(scope, leader, id),
             Step::WriteOff { id } => self.may_write_off(scope, id),
-            Step::EndAdmission { leader, node } => self.may_end_admission(leader, node),
             Step::GiveUp { id } => self.may_give_up(scope, id),
             Step::Reconfigure { leader } => self.next_members(scope, leader).is_some(),
+            Step::SwitchTrust { leader } => self.may_switch_trust(leader),
             Step::Publish => self.may_publish(scope),
             Step::Join => !self.have_joined && self.committed != ORIGIN,
             Step::Hear { id } => self.may_hear(scope, id),
             Step::Restart { id, disk } => self.may_restart(scope, id, disk),
             Step::Twin { id, disk } => self.may_twin(scope, id, disk),
-            Step::Sleep { .. } => true,
             Step::Probe { id, answering } => self.weigh(scope, id, answering).is_some(),
         }
     }
@@ -334,15 +306,14 @@ impl World {
             Step::Confirm { at } => self.confirm(at),
             Step::Admit { leader, id } => self.admit(scope, leader, id),
             Step::WriteOff { id } => self.write_off(id),
-            Step::EndAdmission { leader, node } => self.end_admission(leader, node),
             Step::GiveUp { id } => self.give_up(scope, id),
             Step::Reconfigure { leader } => self.reconfigure(scope, leader),
+            Step::SwitchTrust { leader } => self.switch_trust(leader),
             Step::Publish => self.view = self.tree[self.committed].members.at,
             Step::Join => self.have_joined = true,
             Step::Hear { id } => self.hear(scope, id),
             Step::Restart { id, disk } => self.restart(scope, id, disk),
             Step::Twin { id, disk } => self.twin(scope, id, disk),
-            Step::Sleep { id } => self[id].has_kept_running &= !scope.obeys(Rule::SleepEndsTheEvidence),
             Step::Probe { id, answering } => self.probe(scope, id, answering),
         }
     }
@@ -385,7 +356,7 @@ impl World {
                 offer(Step::Commit { leader: id });
                 offer(Step::Write { leader: id });
                 offer(Step::Reconfigure { leader: id });
-                (0..scope.nodes).for_each(|node| offer(Step::EndAdmission { leader: id, node }));
+                offer(Step::SwitchTrust { leader: id });
                 self.ids().for_each(|other| offer(Step::Admit { leader: id, id: other }));
             }
             for disk in self.disks(id) {
@@ -409,11 +380,11 @@ impl Budget {
             Step::StandForRecovery { .. } => &mut self.recoveries,
             Step::Write { .. } => &mut self.writes,
             Step::Admit { .. } => &mut self.admissions,
-            Step::EndAdmission { .. } => &mut self.endings,
             Step::Reconfigure { .. } => &mut self.changes,
             Step::GiveUp { .. } | Step::WriteOff { .. } => &mut self.words,
             Step::Restart { disk: Disk::Intact | Disk::Unflushed, .. } => &mut self.restarts,
             Step::Restart { .. } => &mut self.spoilings,
+            Step::SwitchTrust { .. } => &mut self.settings,
             Step::Twin { .. } => &mut self.twins,
             _ => return Some(self),
         };
@@ -477,7 +448,11 @@ impl Model for Scope {
                 },
             ));
         }
-        if recoveries > 0 && self.budget.words > 0 {
+        let may_leave_out = match self.faults {
+            Faults::Honest => self.voters.len() > 2,
+            _ => self.budget.words > 0,
+        };
+        if recoveries > 0 && may_leave_out {
             properties.push(Property::sometimes(
                 "a recovery election leaves a member out, and the others commit",
                 |_, world: &World| {

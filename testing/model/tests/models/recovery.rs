@@ -12,27 +12,27 @@ use stateright::Model;
 
 use crate::{assert_story, fails, holds};
 
-const NONE: Budget = Budget {
+pub const NONE: Budget = Budget {
     elections: 0,
     recoveries: 0,
     writes: 0,
     admissions: 0,
-    endings: 0,
     changes: 0,
     words: 0,
+    settings: 0,
     restarts: 0,
     spoilings: 0,
     twins: 0,
 };
 
-const fn calm(among: &'static [u8], changes: u8) -> Scene {
+pub const fn calm(among: &'static [u8], changes: u8) -> Scene {
     Scene::Calm { among, changes }
 }
 
 /// Node 0 founds the group, and leads it.
-const FOUNDED: Scene = calm(&[0, 1, 2, 3, 4, 5, 6], 0);
+pub const FOUNDED: Scene = calm(&[0, 1, 2, 3, 4, 5, 6], 0);
 
-const fn home(voters: u8, budget: Budget) -> Scope {
+pub const fn home(voters: u8, budget: Budget) -> Scope {
     Scope {
         design: Design::Admissions,
         group: Group::Home,
@@ -50,12 +50,12 @@ const fn home(voters: u8, budget: Budget) -> Scope {
     }
 }
 
-const fn root(voters: u8, budget: Budget) -> Scope {
+pub const fn root(voters: u8, budget: Budget) -> Scope {
     Scope { group: Group::Root, ..home(voters, budget) }
 }
 
 /// The scope holds, but not without any one of the rules.
-fn needs(scope: Scope, rules: &[Rule]) {
+pub fn needs(scope: Scope, rules: &[Rule]) {
     holds(scope, 2);
     for &rule in rules {
         fails(Scope { without: Some(rule), ..scope });
@@ -63,7 +63,7 @@ fn needs(scope: Scope, rules: &[Rule]) {
 }
 
 /// Random walks, which prove nothing, find no counterexample.
-fn survives(scope: Scope, steps: usize, threads: usize) {
+pub fn survives(scope: Scope, steps: usize, threads: usize) {
     let began = Instant::now();
     let verdict = sample(scope, steps, threads);
     println!("{} random steps in {:.0?}: {scope:?}", verdict.states, began.elapsed());
@@ -311,33 +311,32 @@ fn the_root_bears_a_woken_twin_as_its_one_old_disk() {
     holds(Scope { group: Group::Root, faults: Faults::Assumed, registry: false, ..REPLACED }, 2);
 }
 
-/// The root has no view to ask, and no log in reach has the successor.
+/// The root has no view to ask, and no log in reach has the successor. A second election wipes out the vote that would show it.
 #[test]
 fn the_root_bears_a_woken_twin_beside_an_old_disk() {
-    known_issue("twin-beside-old-disks", NOTHING_LOST, || holds(Scope { group: Group::Root, ..REPLACED }, 1));
+    let scope = Scope { group: Group::Root, budget: Budget { recoveries: 2, ..REPLACED.budget }, ..REPLACED };
+    known_issue("twin-beside-old-disks", NOTHING_LOST, || holds(scope, 1));
 }
 
 /// The twin has kept running, and so has node 2, which voted beside its successor.
 #[test]
 fn the_root_bears_a_woken_twin_beside_an_empty_disk() {
-    let scope = Scope { group: Group::Root, faults: Faults::EmptyBesideOld, ..REPLACED };
-    needs(scope, &[Rule::VoteEndsTheEvidence]);
+    let opening = const {
+        let [founded, twin, stands, first, second, append, commit] = *REPLACED.opening else { panic!() };
+        &[founded, twin, Scene::Step(Step::WriteOff { id: 3 }), stands, first, second, append, commit]
+    };
+    let scope = Scope { opening, group: Group::Root, faults: Faults::EmptyBesideOld, ..REPLACED };
+    holds(scope, 2);
 }
 
 /// Machine 2 replaces node 0 of a pair, so the twin is all that could vouch beside an empty disk.
 #[test]
-fn a_twin_that_knows_that_it_has_slept_vouches_for_nothing() {
-    let opening = const {
-        &[
-            FOUNDED,
-            Scene::Step(Step::Sleep { id: 0 }),
-            Scene::Step(Step::Twin { id: 0, disk: Disk::Intact }),
-            calm(&[2, 1], 0),
-        ]
-    };
+fn a_twin_vouches_for_nothing() {
+    let opening =
+        const { &[FOUNDED, Scene::Step(Step::Twin { id: 0, disk: Disk::Intact }), calm(&[2, 1], 0)] };
     let budget = Budget { recoveries: 1, writes: 1, spoilings: 1, ..NONE };
     let scope = Scope { opening, faults: Faults::EmptyBesideOld, registry: true, ..root(2, budget) };
-    needs(scope, &[Rule::SleepEndsTheEvidence]);
+    needs(scope, &[Rule::EmptyVoterIsNoEvidence]);
 }
 
 #[test]
@@ -413,25 +412,12 @@ fn a_founder_that_missed_the_first_entry_needs_no_operator() {
     assert_eq!(fails(Scope { without: Some(Rule::FounderIsWhole), ..scope }).property, RECOVERS);
 }
 
-/// Node 0 leads, and both it and node 1 know that node 2 is not admitted.
-const UNADMITTED: &[Scene] =
-    &[FOUNDED, Scene::Step(Step::EndAdmission { leader: 0, node: 2 }), calm(&[0, 1], 0)];
-
+/// Machine 3 replaces node 0, and wins a recovery election. Node 1 votes in that, and gets no entry of the winner's.
 #[test]
-fn an_ended_admission_lets_no_empty_voter_help_an_old_disk() {
-    let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 2, ..NONE };
-    let scope = Scope { opening: UNADMITTED, faults: Faults::EmptyBesideOld, ..root(3, budget) };
-    needs(scope, &[Rule::EmptyVoterIsNoEvidence]);
-}
-
-/// Machine 3 replaces node 0. A recovery election admits it and node 2, in an entry that node 1 never gets.
-#[test]
-fn nor_a_woken_twin() {
+fn a_member_that_only_voted_for_the_successor_exposes_a_twin() {
     let opening = const {
         &[
-            UNADMITTED[0],
-            UNADMITTED[1],
-            UNADMITTED[2],
+            FOUNDED,
             Scene::Step(Step::Twin { id: 0, disk: Disk::Intact }),
             Scene::Step(Step::StandForRecovery { id: 3, term: 2 }),
             Scene::Step(Step::Vote { id: 1, candidate: 3 }),
@@ -440,7 +426,11 @@ fn nor_a_woken_twin() {
         ]
     };
     let scope = Scope { opening, group: Group::Root, faults: Faults::EmptyBesideOld, ..REPLACED };
-    needs(scope, &[Rule::LaterTermMayHaveAdmitted]);
+    holds(scope, 2);
+    // A twin that stands by itself reaches that term, and is then no longer exposed.
+    let budget = Budget { elections: 0, ..scope.budget };
+    needs(Scope { faults: Faults::TwinsAreFree, budget, ..scope }, &[Rule::ForgottenCandidacyIsNoticed]);
+    needs(Scope { group: Group::Root, ..REPLACED }, &[Rule::ForgottenCandidacyIsNoticed]);
 }
 
 /// Node 2 has restarted. Nodes 0 and 1 have committed its new admission, which has not reached it.
@@ -451,23 +441,20 @@ const UNTAKEN: &[Scene] = &[
     calm(&[0, 1], 0),
 ];
 
-/// Node 1 is emptied, and node 0 wins without the operator's word. An opening panics at a step that is not allowed.
+/// Node 1 is emptied, and node 0 has kept running. An opening panics at a step that is not allowed.
 #[test]
-fn an_untaken_admission_casts_no_doubt_on_an_empty_disk() {
-    let opening = const {
-        &[
-            UNTAKEN[0],
-            UNTAKEN[1],
-            UNTAKEN[2],
-            UNTAKEN[3],
-            Scene::Step(Step::Restart { id: 1, disk: Disk::Empty }),
-            Scene::Step(Step::StandForRecovery { id: 0, term: 2 }),
-            Scene::Step(Step::Vote { id: 1, candidate: 0 }),
-            Scene::Step(Step::Vote { id: 2, candidate: 0 }),
-            Scene::Step(Step::Append { id: 2, term: 2, upto: Position { term: 2, index: 3 } }),
-        ]
-    };
-    holds(Scope { opening, faults: Faults::EmptyBesideOld, ..root(3, NONE) }, 1);
+fn an_empty_disk_beside_a_restart_needs_the_word() {
+    const EMPTIED: Scene = Scene::Step(Step::Restart { id: 1, disk: Disk::Empty });
+    const WORD: Scene = Scene::Step(Step::WriteOff { id: 1 });
+    const STANDS: Scene = Scene::Step(Step::StandForRecovery { id: 0, term: 2 });
+    let scope = |opening| Scope { opening, faults: Faults::EmptyBesideOld, ..root(3, NONE) };
+    holds(
+        scope(const { &[UNTAKEN[0], UNTAKEN[1], UNTAKEN[2], UNTAKEN[3], EMPTIED, WORD, STANDS, FOUNDED] }),
+        1,
+    );
+    let unattended =
+        scope(const { &[UNTAKEN[0], UNTAKEN[1], UNTAKEN[2], UNTAKEN[3], EMPTIED, STANDS, FOUNDED] });
+    assert!(std::panic::catch_unwind(|| unattended.init_states()).is_err());
 }
 
 /// Node 2 takes its admission after all, acknowledges a write, and comes back with a disk from before. Node 0 is emptied.
@@ -476,48 +463,16 @@ fn an_old_disk_does_not_pass_for_an_untaken_admission() {
     let budget = Budget { recoveries: 1, writes: 1, spoilings: 2, ..NONE };
     for group in [home(3, budget), root(3, Budget { elections: 1, ..budget })] {
         let scope = Scope { opening: UNTAKEN, faults: Faults::EmptyBesideOld, ..group };
-        holds(scope, 2);
-        let found = fails(Scope { without: Some(Rule::UntakenAdmissionNamesTheVoter), ..scope });
-        assert_eq!(found.property, NOTHING_LOST);
-        assert_story!(found, Step::Write { .. }, Step::Restart { id: 2, disk: Disk::Old { .. } });
-        assert_story!(found, Step::Write { .. }, Step::Restart { disk: Disk::Empty, .. });
+        needs(scope, &[Rule::EmptyVoterIsNoEvidence]);
     }
 }
 
-/// Node 2's former admission has been ended, and the new one is only in the leader's log.
+/// Node 2's new admission is only in the leader's log.
 #[test]
 fn nor_for_one_that_is_pending() {
-    let opening = const { &[UNADMITTED[0], UNADMITTED[1], UNADMITTED[2], UNTAKEN[1], UNTAKEN[2]] };
     let budget = Budget { recoveries: 1, writes: 1, spoilings: 2, ..NONE };
-    let scope = Scope { opening, faults: Faults::EmptyBesideOld, ..home(3, budget) };
-    needs(scope, &[Rule::UntakenAdmissionNamesTheVoter]);
-}
-
-#[test]
-fn a_group_bears_its_usual_faults_beside_an_ended_admission() {
-    let budget = Budget { admissions: 1, recoveries: 1, writes: 1, spoilings: 1, ..NONE };
-    let twin = Budget { admissions: 1, elections: 1, recoveries: 1, twins: 1, ..NONE };
-    for budget in [budget, Budget { recoveries: 2, writes: 0, ..budget }, twin] {
-        holds(Scope { opening: UNADMITTED, ..root(3, budget) }, 2);
-    }
-    let emptied = Scope { faults: Faults::AnyNumberEmpty, ..home(3, Budget { spoilings: 2, ..budget }) };
-    needs(Scope { opening: UNADMITTED, late_messages: true, ..emptied }, &[Rule::EnoughDisksAreWhole]);
-}
-
-#[test]
-fn a_lone_voter_asks_a_learner_whose_admission_has_ended() {
-    let opening = const { &[FOUNDED, calm(&[0, 1], 1)] };
-    let budget = Budget { endings: 1, changes: 1, restarts: 0, ..GROWTH };
-    needs(
-        Scope { nodes: 2, moves: const { &[Set::first(2)] }, opening, ..home(1, budget) },
-        &[Rule::LearnersVote],
-    );
-}
-
-#[test]
-fn an_ended_admission_never_keeps_the_group_from_recovering() {
-    let budget = Budget { endings: 2, recoveries: 1, restarts: 1, ..NONE };
-    holds(Scope { liveness: true, ..root(3, budget) }, 2);
+    let scope = Scope { opening: &UNTAKEN[..3], faults: Faults::EmptyBesideOld, ..home(3, budget) };
+    needs(scope, &[Rule::EmptyVoterIsNoEvidence]);
 }
 
 #[test]
@@ -580,15 +535,15 @@ fn groups_of_four_and_five_hold() {
 }
 
 /// Long histories, with everything in them.
-fn storms() -> Vec<Scope> {
+pub fn storms() -> Vec<Scope> {
     let budget = Budget {
         elections: 4,
         recoveries: 5,
         writes: 4,
         admissions: 12,
-        endings: 0,
         changes: 24,
         words: 0,
+        settings: 0,
         restarts: 3,
         spoilings: 5,
         twins: 2,
@@ -639,8 +594,7 @@ fn random_walks_find_nothing() {
 /// The same, while the operator gives nodes up, and with any number of empty disks beside the old ones.
 fn storms_with_words() -> Vec<Scope> {
     let can_spare_one = |scope: &Scope| scope.nodes > 2 && scope.faults == Faults::Assumed;
-    let with_words =
-        |scope: Scope| Scope { budget: Budget { words: 2, endings: 3, ..scope.budget }, ..scope };
+    let with_words = |scope: Scope| Scope { budget: Budget { words: 2, ..scope.budget }, ..scope };
     let with_empty_disks = |scope: Scope| Scope {
         faults: Faults::EmptyBesideOld,
         budget: Budget { twins: 0, ..scope.budget },
