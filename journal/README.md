@@ -18,6 +18,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
 - [incarnations](incarnations.md): twins, histories and `force`: admit each start through the log
+- [forgetful-voters](forgetful-voters.md): no running process vouches for another's lost disk, which also ends [rejected-majority](bug-rejected-majority.md)
 - [narrow-programs](narrow-programs.md): who decides how long others wait for a program with a bad link, and links that stand still
 - [peer-estimator](peer-estimator.md): machines that limp, and a failover that is quick where all is punctual
 - [grey-failures](grey-failures.md): when a leader that is alive should go
@@ -130,7 +131,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
-[rejected-majority](bug-rejected-majority.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [repair-before-comparison](bug-repair-before-comparison.md),
+[removal-costs-right-side](bug-removal-costs-right-side.md), [repair-before-comparison](bug-repair-before-comparison.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
 [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
 [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),

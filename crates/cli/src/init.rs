@@ -133,7 +133,7 @@ pub fn what_goes_unnoticed(replicas: u32) -> Option<&'static str> {
              nothing can notice. Never start a node from a snapshot or a backup of its disk",
         ),
         2 => Some(
-            "with two replicas, a replaced machine that wakes up beside an empty or old disk loses commits, and nothing can \
+            "with two replicas, a replaced machine that wakes up beside an old disk loses commits, and nothing can \
              notice. Make sure that a machine is off for good before another takes its address",
         ),
         _ => None,

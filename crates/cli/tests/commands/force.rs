@@ -177,7 +177,6 @@ fn a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do() {
     let mut cluster = Cluster::start(7, 1);
     let replicas = cluster.status().homes[0].replicas.clone();
     let _old = lose_disks(&mut cluster, replicas[0], &replicas[1..]);
-    // Members of the root that kept running would vouch for the empty ones, if the survivor had been dead for long enough.
     cluster.kill_all();
     cluster.start_all();
     cluster.wait_for("the root to wait for its members", |it| it.awaited == replicas[1..]);

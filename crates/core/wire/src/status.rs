@@ -21,7 +21,7 @@ pub struct Needs {
     pub spare: usize,
     /// The members that answer, and whose disks are not whole.
     pub blank: Vec<NodeId>,
-    /// Those of them that may have held a commit which all the others lack.
+    /// The voters that have plainly forgotten something, which may be a commit that all the others lack.
     pub doubted: Vec<NodeId>,
     /// Of the root: no log in reach has its last change of members. Only a later disk helps then, and no word of the operator's.
     pub is_behind: bool,

@@ -801,10 +801,9 @@ fn two_good_disks_go_on_beside_an_empty_one_on_the_operators_word() {
     await_whole(&mut world);
 }
 
-/// Node 2 is away, and then node 0 comes back empty. Node 1 has kept running, but it vouches for the other two only if it knows that
-/// node 2's process was dead. One that was only silent may have gone on with node 0.
+/// Node 2 is away, and then node 0 comes back empty. Node 1 has kept running, but may have been replaced while it was cut off.
 #[test]
-fn a_replica_that_kept_running_vouches_beside_an_empty_disk_if_the_third_process_was_plainly_dead() {
+fn a_replica_that_kept_running_goes_on_beside_an_empty_disk_and_a_restart_on_the_operators_word() {
     for death in [Death::Killed, Death::PowerLoss] {
         let (mut world, a) = stage_three();
         world.kill(Peer::Node(2), death);
@@ -815,9 +814,7 @@ fn a_replica_that_kept_running_vouches_beside_an_empty_disk_if_the_third_process
         world.start(0);
         assert_blocked(&mut world);
         world.start(2);
-        if death == Death::PowerLoss {
-            assert_waits_for_the_word(&mut world, &[0]);
-        }
+        assert_waits_for_the_word(&mut world, &[0]);
         assert_serves(&mut world, 2);
     }
 }
@@ -1154,6 +1151,7 @@ fn a_partner_that_has_lost_its_replica_is_probed() {
     put_disk(&mut world, 3, MemoryDisk::new(1));
     world.run_for(2 * SECOND);
     world.start(3);
+    give_the_word(&mut world, &[3]);
     await_whole(&mut world);
     assert_serves(&mut world, 1);
 }
@@ -1265,39 +1263,36 @@ fn node_0_sleeps_and_is_alone_for(
     world
 }
 
-/// What no replica can tell from a run in which it must go on.
-const HOPELESS: [(Loss, Sleep); 3] =
-    [(Loss::Old, Sleep::Noticed), (Loss::Old, Sleep::Unnoticed), (Loss::Emptied, Sleep::Unnoticed)];
+const SLEEPS: [Sleep; 2] = [Sleep::Noticed, Sleep::Unnoticed];
 
-/// The other run of the two pairs below. With [`Loss::Old`] no disk is bad at all. With [`Loss::Emptied`] one is, beside a replica
-/// that has not paused for a moment.
+/// The other run of the two pairs below, in which no disk is bad at all.
 #[test]
 fn a_node_that_only_slept_goes_on_with_those_that_restarted_meanwhile() {
-    for (nodes, (loss, sleep)) in [2, 3].into_iter().flat_map(|nodes| HOPELESS.map(|it| (nodes, it))) {
-        assert_eq!(read_anew(&mut node_0_sleeps(nodes, loss, sleep, false)), Ok([1]));
+    for (nodes, sleep) in [2, 3].into_iter().flat_map(|nodes| SLEEPS.map(|it| (nodes, it))) {
+        assert_eq!(read_anew(&mut node_0_sleeps(nodes, Loss::Old, sleep, false)), Ok([1]));
     }
 }
 
 #[test]
-fn a_woken_twin_and_an_empty_disk_in_a_pair_give_no_stale_answer() {
-    for (loss, sleep) in HOPELESS {
-        let read = read_anew(&mut node_0_sleeps(2, loss, sleep, true));
+fn a_woken_twin_and_an_old_machine_in_a_pair_give_no_stale_answer() {
+    for sleep in SLEEPS {
+        let read = read_anew(&mut node_0_sleeps(2, Loss::Old, sleep, true));
         known_issue("twin-in-a-pair", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
     }
 }
 
 #[test]
-fn a_woken_twin_a_lost_disk_and_a_given_up_one_that_returns_give_no_stale_answer() {
-    for (loss, sleep) in HOPELESS {
-        let read = read_anew(&mut node_0_sleeps(3, loss, sleep, true));
+fn a_woken_twin_an_old_machine_and_a_given_up_one_that_returns_give_no_stale_answer() {
+    for sleep in SLEEPS {
+        let read = read_anew(&mut node_0_sleeps(3, Loss::Old, sleep, true));
         known_issue("twin-beside-old-disks", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
     }
 }
 
 #[test]
-fn a_twin_that_knows_that_it_has_slept_does_not_vouch_beside_an_empty_disk() {
-    for nodes in [2, 3] {
-        let mut world = node_0_sleeps(nodes, Loss::Emptied, Sleep::Noticed, true);
+fn a_twin_does_not_vouch_beside_an_empty_disk() {
+    for (nodes, sleep) in [2, 3].into_iter().flat_map(|nodes| SLEEPS.map(|it| (nodes, it))) {
+        let mut world = node_0_sleeps(nodes, Loss::Emptied, sleep, true);
         assert_ne!(read_anew(&mut world), Ok([1]), "{STALE}");
         assert_blocked(&mut world);
         // The successor has the write, and has hung meanwhile in its turn.
@@ -1310,18 +1305,27 @@ fn a_twin_that_knows_that_it_has_slept_does_not_vouch_beside_an_empty_disk() {
 /// It cannot tell this from the case above.
 #[test]
 fn a_node_that_has_slept_goes_on_beside_an_empty_disk_on_the_operators_word() {
-    for nodes in [2, 3] {
-        let mut world = node_0_sleeps(nodes, Loss::Emptied, Sleep::Noticed, false);
+    for (nodes, sleep) in [2, 3].into_iter().flat_map(|nodes| SLEEPS.map(|it| (nodes, it))) {
+        let mut world = node_0_sleeps(nodes, Loss::Emptied, sleep, false);
         assert_waits_for_the_word(&mut world, &[1]);
         assert_serves(&mut world, 1);
     }
+}
+
+/// X is 1 if node 0 was not replaced. An empty directory takes the operator's word.
+#[track_caller]
+fn assert_goes_on(mut world: World, loss: Loss) {
+    if loss == Loss::DirectoryEmptied {
+        give_the_word(&mut world, &[1]);
+    }
+    assert_eq!(read_anew(&mut world), Ok([1]));
 }
 
 #[test]
 fn a_marker_that_has_outlasted_its_directory_exposes_a_twin() {
     for nodes in [2, 3] {
         for loss in [Loss::DirectoryEmptied, Loss::DirectoryOld] {
-            assert_eq!(read_anew(&mut node_0_sleeps(nodes, loss, Sleep::Unnoticed, false)), Ok([1]));
+            assert_goes_on(node_0_sleeps(nodes, loss, Sleep::Unnoticed, false), loss);
             let mut world = node_0_sleeps(nodes, loss, Sleep::Unnoticed, true);
             assert_ne!(read_anew(&mut world), Ok([1]), "{STALE}");
             world.swap_twins(0);
@@ -1340,8 +1344,7 @@ fn a_twin_that_still_takes_itself_for_the_leader_is_exposed_by_a_marker() {
                 let mut world = node_0_sleeps_and_is_alone_for(0, nodes, loss, sleep, true);
                 assert_ne!(read_anew(&mut world), Ok([1]), "{STALE}");
             }
-            let mut world = node_0_sleeps_and_is_alone_for(0, nodes, loss, Sleep::Unnoticed, false);
-            assert_eq!(read_anew(&mut world), Ok([1]));
+            assert_goes_on(node_0_sleeps_and_is_alone_for(0, nodes, loss, Sleep::Unnoticed, false), loss);
         }
     }
 }
@@ -1376,7 +1379,7 @@ fn directories_that_are_all_put_back_on_purpose_go_on() {
 }
 
 #[test]
-fn a_node_that_has_slept_vouches_again_once_its_group_has_had_a_leader() {
+fn a_pair_refills_an_empty_disk_on_the_operators_word() {
     let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
     write(&mut world, a, X, 1);
     world.pause(Peer::Node(0));
@@ -1385,12 +1388,13 @@ fn a_node_that_has_slept_vouches_again_once_its_group_has_had_a_leader() {
     world.run_for(A_FEW_SECONDS);
     put_disk(&mut world, 1, MemoryDisk::new(1));
     world.start(1);
+    assert_waits_for_the_word(&mut world, &[1]);
     assert_serves(&mut world, 1);
 }
 
 /// Node 0 hangs. Node 2 votes in the next election, and dies before it has an entry of the winner's. If node 0 `is_replaced`, that election
-/// admits the successor, and X becomes 2. Later node 0 wakes beside node 2 and an old disk of node 1's. Returns X.
-fn node_0_hangs_and_node_2_only_votes(is_replaced: bool, hears_the_view: bool) -> Result<[u64; 1], Failure> {
+/// admits the successor, and X becomes 2. Later node 0 wakes beside node 2 and an old disk of node 1's.
+fn node_0_hangs_and_node_2_only_votes(is_replaced: bool, hears_the_view: bool) -> World {
     let (mut world, a) = stage_three();
     world.run_for(SECOND);
     let old = world.drive(1).disk.copy();
@@ -1419,24 +1423,25 @@ fn node_0_hangs_and_node_2_only_votes(is_replaced: bool, hears_the_view: bool) -
     world.stop_intercepting();
     put_disk(&mut world, 1, old);
     wake_the_twin(&mut world, None, SECOND, 1..3);
-    read_anew(&mut world)
+    world
 }
 
-/// One disk is bad, and a group of three must bear that.
+/// Node 2 has voted for node 1, whose disk has forgotten that it stood. They cannot tell this from the case below.
 #[test]
 fn a_node_that_only_slept_goes_on_with_an_old_disk_and_one_that_was_behind() {
-    assert_eq!(node_0_hangs_and_node_2_only_votes(false, false), Ok([1]));
+    let mut world = node_0_hangs_and_node_2_only_votes(false, false);
+    give_the_word(&mut world, &[1]);
+    assert_eq!(read_anew(&mut world), Ok([1]));
 }
 
 #[test]
 fn a_woken_twin_an_old_disk_and_one_that_was_behind_give_no_stale_answer() {
-    let read = node_0_hangs_and_node_2_only_votes(true, false);
-    known_issue("twin-beside-old-disks", STALE, || assert_ne!(read, Ok([1]), "{STALE}"));
+    assert_ne!(read_anew(&mut node_0_hangs_and_node_2_only_votes(true, false)), Ok([1]), "{STALE}");
 }
 
 #[test]
 fn a_member_that_has_heard_of_the_successor_only_from_the_view_exposes_a_twin() {
-    assert_ne!(node_0_hangs_and_node_2_only_votes(true, true), Ok([1]), "{STALE}");
+    assert_ne!(read_anew(&mut node_0_hangs_and_node_2_only_votes(true, true)), Ok([1]), "{STALE}");
 }
 
 /// The same beside an empty disk, if node 2 has kept running. Its vote has let the others go on without it.
@@ -1463,10 +1468,11 @@ fn a_replica_that_has_voted_among_other_processes_does_not_vouch_beside_an_empty
     let is_led_anew =
         |world: &World| world.replicas()[&GroupId::Root].iter().any(|(_, it)| it.last.term > term);
     assert!(!world.run_until(10 * SECOND, is_led_anew), "{}", world.describe());
-    assert_eq!(world.awaited(), [1]);
+    // The twin is doubted too, if node 2 has voted for its successor.
+    assert!(matches!(world.awaited()[..], [1] | [0, 1]), "{:?}", world.awaited());
 }
 
-/// The twin's log shows that node 2's process is dead. Node 2 has come back since, by an election of which only node 1's term tells.
+/// The twin has seen node 2's process die. Node 2 has come back since, by an election of which only node 1's term tells.
 #[test]
 fn a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_log_shows() {
     let (mut world, a) = stage_three();
@@ -1496,7 +1502,7 @@ fn a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_lo
     let is_led_anew =
         |world: &World| world.replicas()[&GroupId::Root].iter().any(|(_, it)| it.last.term > term);
     assert!(!world.run_until(10 * SECOND, is_led_anew), "{}", world.describe());
-    assert_eq!(world.awaited(), [2]);
+    assert!(matches!(world.awaited()[..], [2] | [0, 2]), "{:?}", world.awaited());
 }
 
 /// Nobody reaches node 0's successor from now on. The twin's clock may have stood still since `stopped_at`.
@@ -1524,12 +1530,11 @@ fn stage_a_rejected_node() -> (World, Vec<(Peer, Peer)>) {
         world.run_for(A_FEW_SECONDS / 50);
     }
     write(&mut world, a, X, 2);
-    assert_eq!(world.replicas()[&GroupId::Root][0].1.members.admission_of(2), None);
     (world, links)
 }
 
 #[test]
-fn a_live_process_that_was_taken_for_dead_is_admitted_again() {
+fn a_member_that_a_firewall_rejected_catches_up() {
     let (mut world, links) = stage_a_rejected_node();
     world.mend(&links);
     await_whole(&mut world);
@@ -1537,25 +1542,19 @@ fn a_live_process_that_was_taken_for_dead_is_admitted_again() {
     assert_serves(&mut world, 2);
 }
 
-/// Node 0 dies before node 2 has been admitted again. Two of three were up at every moment, and neither has restarted.
+/// Node 0 dies before node 2 has caught up. Two of three were up at every moment, and neither has restarted.
 #[test]
 fn a_member_that_a_firewall_rejected_makes_up_the_quorum() {
     let (mut world, links) = stage_a_rejected_node();
     world.kill(Peer::Node(0), Death::PowerLoss);
     world.mend(&links);
-    let goes_on = world.run_until(10 * SECOND, is_led);
-    if !goes_on {
-        give_the_word(&mut world, &[0]);
-    }
     assert_serves(&mut world, 2);
-    known_issue("rejected-majority", "needed the operator", || assert!(goes_on, "they needed the operator"));
 }
 
-/// Why they must wait. To nodes 1 and 2 this is the run above, but node 0 is only cut off. Then node 1 comes back empty, and node 2 with
-/// a disk from when it was rejected. To node 0 that is a crashed process and a replaced machine, beside which
-/// [it goes on](a_replica_that_kept_running_vouches_beside_an_empty_disk_if_the_third_process_was_plainly_dead).
+/// To nodes 1 and 2 this is the run above, but node 0 is only cut off. Then node 1 comes back empty, and node 2 with a disk from
+/// when it was rejected. Node 0 has kept running, and to it node 2 has only crashed.
 #[test]
-fn a_member_that_was_taken_for_dead_commits_nothing_behind_the_back_of_one_that_will_vouch() {
+fn what_a_rejected_member_commits_is_not_lost_to_one_that_kept_running() {
     let (mut world, links) = stage_a_rejected_node();
     world.run_for(SECOND);
     let old = world.drive(2).disk.copy();
@@ -1567,6 +1566,8 @@ fn a_member_that_was_taken_for_dead_commits_nothing_behind_the_back_of_one_that_
     let written = world.perform(writer, async |program| {
         run(&program, Mode::Writing, async |it| it.write(X, &3u64.to_le_bytes())).await
     });
+    assert_eq!(written, Ok(()));
+    let real = world.drive(1).disk.copy();
 
     world.computes().into_iter().for_each(|peer| world.kill(peer, Death::Killed));
     put_disk(&mut world, 1, MemoryDisk::new(1));
@@ -1577,5 +1578,8 @@ fn a_member_that_was_taken_for_dead_commits_nothing_behind_the_back_of_one_that_
     world.mend(&around_node_0);
     start_all(&mut world, 1..3);
     world.run_for(A_FEW_SECONDS);
-    assert_eq!(read_anew(&mut world), Ok([if written.is_ok() { 3 } else { 2 }]));
+    assert_blocked(&mut world);
+    put_disk(&mut world, 1, real);
+    world.start(1);
+    assert_serves(&mut world, 3);
 }

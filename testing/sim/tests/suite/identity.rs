@@ -111,6 +111,8 @@ pub fn a_twin_does_not_stand_in_for_its_successor_in_a_recovery_election() {
     world.intercept(|envelope| is_from_root_to(envelope, 0));
     world.swap_twins(0);
     world.start(1);
+    // Otherwise the empty disk holds the election up, twin or not.
+    world.tell_word(&world.word_on(&[1]));
     world.run_for(3 * SECOND);
     assert_ne!(fresh_read(&mut world, X), Ok(1));
 

@@ -128,6 +128,7 @@ fn a_term_that_is_forgotten_with_its_voters_disks_loses_no_write() {
     let late = world.stop_intercepting();
     // The simulator itself allows a term only one leader.
     world.forget_the_past();
+    world.tell_word(&world.word_on(&[newcomer]));
 
     assert!(
         world.run_until(20 * SECOND, |world| world.leader(HOME) == Some(0) && term_at(world, 0) >= forgotten),

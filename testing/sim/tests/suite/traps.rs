@@ -323,6 +323,7 @@ pub fn trap_09_a_dead_leaders_last_append_makes_no_quorum_with_its_lost_disk() {
         envelope.from == Peer::Node(2) && (is_raft(envelope, "ask-pre-vote") || is_raft(envelope, "pre-vote"))
     });
     late.for_each(|append| world.deliver(&append));
+    world.tell_word(&world.word_on(&[0]));
     let value = u64::from(world.finish(job).is_ok());
     assert_eq!(read(&mut world, b, [X, Y]), Ok([value, value]));
 }

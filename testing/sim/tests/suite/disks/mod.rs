@@ -324,6 +324,7 @@ fn an_empty_peer_does_not_keep_a_damaged_replica_from_a_whole_peers_state() {
     };
     scene.world.intercept(move |it| is_part(it) || (is_of_home(it) && it.from == Peer::Node(1)));
     start_all(&mut scene.world, [1, 2]);
+    scene.write_off(1);
     scene.world.run_for(5 * SECOND);
     scene.world.intercept(is_part);
     scene.world.run_for(2 * SECOND);
@@ -1047,8 +1048,10 @@ impl Scene {
                 };
                 run(&program, Mode::Writing, body).await
             }));
+            // So that the frame has them in this order.
+            scene.world.run_for(3 * MILLI);
         }
-        scene.world.run_for(39 * MILLI);
+        scene.world.run_for(30 * MILLI);
         let mut copies = [None, None];
         while !jobs.iter().all(|job| job.is_done()) {
             scene.world.run_for(50);
@@ -1292,6 +1295,7 @@ fn a_dispute_in_a_pair_ends_when_the_operator_empties_the_wrong_node() {
     scene.world.kill(Peer::Node(1), Death::Killed);
     scene.world.drive(1).disk = MemoryDisk::new(0);
     scene.world.start(1);
+    scene.write_off(1);
     scene.world.run_for(10 * SECOND);
     scene.assert_all_served();
 }
