@@ -1,5 +1,6 @@
 //! A whole run: start the cluster and its load, go through the faults one at a time, read everything, and judge.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -49,9 +50,14 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
         &records.join("faults").with_extension(history_file::EXTENSION),
         args.lab.load.shape(),
     )?;
-    println!(
+    _ = writeln!(
+        std::io::stdout(),
         "{} nodes, {} cells, {} homes, {} compute nodes, seed {}",
-        args.lab.nodes, args.lab.cells, args.lab.homes, args.lab.computes, args.lab.seed
+        args.lab.nodes,
+        args.lab.cells,
+        args.lab.homes,
+        args.lab.computes,
+        args.lab.seed
     );
     start(args, &mut lab).context("the cluster did not start")?;
 
@@ -74,7 +80,7 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
         }
     }
 
-    println!("Checking the record\n");
+    _ = writeln!(std::io::stdout(), "Checking the record\n");
     let mut report = verdict::judge(&[records], 0)?;
     for (anomaly, explanation) in findings {
         report.flag(anomaly, || explanation);
@@ -113,7 +119,7 @@ fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anom
             let at = started.elapsed().as_secs_f64();
             let mut trial = Trial::new(lab, scenario, SmallRng::from_rng(&mut rng))?;
             let outcome = trial.run();
-            println!("{at:>7.1} s  {:<22}{}", scenario.to_string(), trial.summary());
+            _ = writeln!(std::io::stdout(), "{at:>7.1} s  {:<22}{}", scenario.to_string(), trial.summary());
             findings.append(&mut trial.findings);
             faults.append(trial.into_events())?;
             outcome.with_context(|| format!("in {scenario}"))?;

@@ -3,6 +3,7 @@
 //! Whatever the run starts or sets up exists only in there, so runs cannot meet, and the kernel removes it all when
 //! the run ends, even by `kill -9`. Only the run's directory is left to clean up.
 
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -52,7 +53,7 @@ pub fn enter(dir: Option<&Path>) -> Result<()> {
         fs::remove_dir_all(&litter).with_context(|| format!("cannot remove {}", litter.display()))?;
     }
     if keep {
-        println!("The records and logs are in {}", path.display());
+        _ = writeln!(std::io::stdout(), "The records and logs are in {}", path.display());
     }
     ensure!(passed, "the run did not pass");
     Ok(())

@@ -27,7 +27,7 @@ pub fn main(args: &Args) -> Result<()> {
 }
 
 pub fn announce(report: &Report) -> Result<()> {
-    println!("{report}");
+    _ = writeln!(stdout(), "{report}");
     ensure!(report.passed(), "the check found {:?}", report.anomalies.keys());
     Ok(())
 }
