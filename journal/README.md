@@ -37,6 +37,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [build](build.md): thin LTO, and the test tools out of the server
 - [solver-input](solver-input.md): values that are understood whole, or refused
 - [repair](repair.md): mending damaged disks by page and by entry, scrubbing, and comparing replicas
+- [halting](halting.md): replicas that differ halt their group, a leaver waits for three to agree, and a repair fills only holes
 - [speed](speed.md): where the main job's time goes, and what did and did not help
 - [winning-back-box](winning-back-box.md): where the main job lost 13%, what won some of it back, and why 1.4 times is far
 - [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
@@ -114,7 +115,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
-[16-MiB-refused](bug-16-MiB-refused.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
 [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md),
 [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),
 [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
@@ -124,20 +125,18 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
 [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
 [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
-[lossy-program](bug-lossy-program.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
+[lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
 [narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
-[removal-costs-right-side](bug-removal-costs-right-side.md), [repair-before-comparison](bug-repair-before-comparison.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
-[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
-[stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
+[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
 [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
 [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
-[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
@@ -146,7 +145,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
 [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md), [backup-restore-narrow-link](bug-backup-restore-narrow-link.md),
 [backup-window-stays-shut](bug-backup-window-stays-shut.md), [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [bad-block-ahead](bug-bad-block-ahead.md),
-[bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md),
+[bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md),
 [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md),
 [call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md), [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md),
 [cancel-loses-to-restart](bug-cancel-loses-to-restart.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [catch-up-floods-link](bug-catch-up-floods-link.md),
@@ -180,7 +179,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [library-replaced-before-define](bug-library-replaced-before-define.md), [little-memory-after-full](bug-little-memory-after-full.md), [local-pointer](bug-local-pointer.md),
 [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
 [lost-after-put-back](bug-lost-after-put-back.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md),
-[lost-home-allocs](bug-lost-home-allocs.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
+[lost-home-allocs](bug-lost-home-allocs.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
 [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md),
 [mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md),
 [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
@@ -194,8 +193,8 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),
 [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
 [reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md),
-[recovery-waits-for-all](bug-recovery-waits-for-all.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md),
-[removed-node-old-disk](bug-removed-node-old-disk.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),
+[recovery-waits-for-all](bug-recovery-waits-for-all.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md),
+[removed-node-old-disk](bug-removed-node-old-disk.md), [repair-before-comparison](bug-repair-before-comparison.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),
 [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
 [restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
 [results-pile-up](bug-results-pile-up.md), [rotten-memory](bug-rotten-memory.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
@@ -204,7 +203,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [second-round-keeps-locks](bug-second-round-keeps-locks.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
 [short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [shut-window](bug-shut-window.md),
 [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slow-procedure](bug-slow-procedure.md),
-[spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
+[spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
 [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md), [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md),
 [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md), [stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md),
 [stamps-run-out](bug-stamps-run-out.md), [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md),
@@ -221,4 +220,4 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [vanished-last-segment](bug-vanished-last-segment.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md),
 [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md),
 [wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md),
-[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md).
+[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).

@@ -1,4 +1,6 @@
-# behind-replica-blocks-way-out: the advice for a dispute led to a lost home (open in part)
+# behind-replica-blocks-way-out: the advice for a dispute led to a lost home
+
+**Closed** by the rules in [halting](halting.md). Its test is now in the simulator's `disks::halts`. The rest of this entry is from before.
 
 **How it showed.** A home of three was in dispute, and its third replica was behind the others' logs. That one refused its copy, and `status` said only that it was catching up. The operator emptied the wrong node, as `status` advised.
 The home then lacked a majority, and once the third was emptied too it was `LOST`. The right bytes stayed on their disk, for a salvage.

@@ -1,4 +1,6 @@
-# lost-log-costs-right-side: a checkpoint that no log names is deleted, though it is the right side of a dispute (open)
+# lost-log-costs-right-side: a checkpoint that no log names is deleted, though it is the right side of a dispute
+
+**Closed** by the rules in [halting](halting.md). Its test is now in the simulator's `disks::halts`. The rest of this entry is from before.
 
 **How it shows.** A home of two is in dispute. The right node restarts with its whole log and its end records destroyed. Its checkpoint is intact, and has the only right bytes.
 It takes the wrong leader's copy, and deletes that file. The home stays in dispute, and serves no wrong read.

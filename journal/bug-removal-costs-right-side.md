@@ -1,4 +1,6 @@
-# removal-costs-right-side: the only right replica is deleted as it leaves (open in part)
+# removal-costs-right-side: the only right replica is deleted as it leaves
+
+**Closed** by the rules in [halting](halting.md). Its test is now in the simulator's `disks::leavers`. The rest of this entry is from before.
 
 **How it showed.** A home's replicas differ under good checksums. The wrong one leads and has been copied to a newcomer, and the only right one is being moved away.
 Its removal was logged before its digest arrived. Its node then dropped the replica, and no salvage could give the right bytes. The home blocked until a restore.

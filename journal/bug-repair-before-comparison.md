@@ -1,4 +1,6 @@
-# repair-before-comparison: a repair spreads a difference that nobody knows of yet (open in part)
+# repair-before-comparison: a repair spreads a difference that nobody knows of yet
+
+**Closed** by the rules in [halting](halting.md). Its test is now in the simulator's `disks::holes`. The rest of this entry is from before.
 
 **How it showed.** Two replicas had one entry wrong, and the third had it right. Before any digest had shown that, all lost power, and the right one came back with a bad bit in the entry before.
 It was mended with a peer's version of both. All three then agreed, and served bytes that nobody wrote.

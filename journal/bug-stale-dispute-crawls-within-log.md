@@ -1,4 +1,6 @@
-# stale-dispute-crawls-within-log: a long hole in a log is mended one entry at a time (open)
+# stale-dispute-crawls-within-log: a long hole in a log is mended one entry at a time
+
+**Closed** by the rules in [halting](halting.md). Its test is now in the simulator's `disks::holes`. The rest of this entry is from before.
 
 **How it shows.** The wrong node of a dispute goes down, and the others end the dispute. All lose power, and one comes back with a stretch of its log gone. The home serves nobody while that node fetches those entries.
 On a crowded machine that took 30 to 130 ms for each commit: 40 s for one log file of 3 MiB. With no earlier dispute it takes under a second. No answer is wrong.

@@ -1,4 +1,6 @@
-# wrong-views-stay: the nodes keep views from a wrong replica of the root (open)
+# wrong-views-stay: the nodes keep views from a wrong replica of the root
+
+**Closed** by the rules in [halting](halting.md). Its test is now in the simulator's `disks::halts`. The rest of this entry is from before.
 
 **How it shows.** A replica of the root differs under good checksums, and leads. Its node dies just as it is outvoted, or is emptied or removed before that. A restarted member is then not admitted by a leader whose view came from that replica.
 A restart of the nodes, one at a time, cures it.

@@ -16,6 +16,6 @@ mod tests;
 mod text;
 
 pub use operator::{Operator, OrderError};
-pub use status::{Behind, Compute, Group, GroupState, Holdup, Home, Node, NodeState, Status};
+pub use status::{Behind, Compute, Digest, Group, GroupState, Holdup, Home, Node, NodeState, Status};
 pub use survey::{Answer, Survey};
 pub use surveyor::{SurveyError, Surveyor};

@@ -3,7 +3,7 @@
 //! Only what a node said just now counts in the cluster's favour: a replica is caught up when it says so
 //! itself and its leader agrees. The view supplies names and members for what did not answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::disk::Scrub;
 use holdfast_wire::layout::NodeInfo;
@@ -88,8 +88,6 @@ pub struct Node {
     pub fullness: Option<Fullness>,
     /// What the search for damage on its disk has found since it started.
     pub scrub: Option<Scrub>,
-    /// How often one of its replicas has differed from a majority, and was copied afresh. Suspect its memory.
-    pub replicas_outvoted: u64,
 }
 
 /// Whether a node answered. One that did may still have a [problem](Node::problem).
@@ -124,12 +122,12 @@ impl std::ops::Deref for Home {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GroupState {
+    /// Its replicas' contents differ, so it serves nobody. Only a salvage or a restore goes on from here.
+    Halted,
     /// Too many of its copies are gone for it to go on by itself.
     Lost,
     /// No replica says that it leads, so it serves nothing just now.
     Leaderless,
-    /// Its replicas' contents differ, and no majority agrees.
-    Disputed,
     /// It has a leader, and some replica is not caught up.
     Degraded,
     /// It has a leader, and every replica is caught up.
@@ -165,6 +163,34 @@ pub struct Group {
     pub conflicts: u64,
     /// How often its leader has finished comparing the replicas' contents.
     pub comparisons: u64,
+    /// If it has halted: what its replicas made of the pages in which they differ.
+    pub digests: Vec<Digest>,
+}
+
+/// What some of a halted group's replicas agree on.
+#[derive(Clone, Debug, Serialize)]
+pub struct Digest {
+    /// The index of the log entry as of which they were compared. Only digests of one entry say anything about each other.
+    pub entry: u64,
+    /// The hash of their contents, in hex.
+    pub digest: String,
+    /// The nodes whose replicas had that hash.
+    pub nodes: BTreeSet<NodeId>,
+}
+
+impl Digest {
+    fn all<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> Vec<Digest> {
+        let mut sides = BTreeMap::<_, BTreeSet<NodeId>>::new();
+        for divergence in replicas.filter_map(|replica| replica.divergence.as_ref()) {
+            for (&node, digest) in &divergence.digests {
+                sides.entry((divergence.sample.at.index, digest.sum)).or_default().insert(node);
+            }
+        }
+        sides
+            .into_iter()
+            .map(|((entry, sum), nodes)| Digest { entry, digest: format!("{sum:016x}"), nodes })
+            .collect()
+    }
 }
 
 /// A replica that does not count towards its group's safety just now.
@@ -207,7 +233,7 @@ impl Holdup {
         let replicas = survey.statuses().flat_map(|status| &status.replicas);
         let mut all = Vec::from_iter(replicas.flat_map(|replica| &replica.holdups));
         all.sort_by_key(|it| (it.ago_ms / 1000, std::cmp::Reverse(it.waiting)));
-        let mut threads = std::collections::BTreeSet::new();
+        let mut threads = BTreeSet::new();
         all.retain(|it| threads.insert((it.epoch, it.thread)));
         let name = |epoch| match survey.view.computes.get(&epoch) {
             Some(compute) => compute.name.clone(),
@@ -305,7 +331,6 @@ impl Node {
             duty,
             fullness: status.map(|status| status.fullness),
             scrub: status.map(|status| status.scrub),
-            replicas_outvoted: status.map_or(0, |status| status.replicas_outvoted),
         }
     }
 }
@@ -332,9 +357,6 @@ fn setback_in_words(&(group, setback, times): &(GroupId, Setback, u32)) -> Strin
             (catching_up, "the pages do not fit on its disk, so make room there or free some")
         }
         Setback::AwaitsCheckpoint => (catching_up, "it has no room until its checkpoints have been written"),
-        Setback::CopyRefusedInDispute => {
-            (catching_up, "it is too far behind to decide the dispute, and takes no copy until it is emptied")
-        }
     };
     let times = if times == 1 { "once".into() } else { format!("{times} times") };
     format!("{step} has failed {times}: {why}")
@@ -387,9 +409,6 @@ fn impairments(status: &NodeStatus) -> Option<String> {
         let bytes = bytesize::ByteSize(status.scrub.set_aside_bytes);
         impairments.push(format!("it keeps {bytes} of damaged files until they are repaired"));
     }
-    if status.replicas_outvoted > 0 {
-        impairments.push("a replica here differed from its peers, and was given up: check its memory".into());
-    }
     (!impairments.is_empty()).then(|| impairments.join("; "))
 }
 
@@ -413,14 +432,8 @@ impl Group {
                 && leading.is_some_and(|leading| leading.in_step.contains(node))
                 && answers.get(node).is_some_and(|it| it.standing.is_confirmed() && it.repair.is_none())
         });
-        // A home's leader stops serving then.
-        let is_disputed = |it: &&ReplicaStatus| {
-            matches!(it.standing, Standing::Leading | Standing::Elected)
-                && Some(it.term) == term
-                && it.comparisons.is_disputed
-        };
         let state = match leader {
-            _ if answers.values().any(is_disputed) => GroupState::Disputed,
+            _ if answers.values().any(|replica| replica.standing == Standing::Halted) => GroupState::Halted,
             Some(_) if behind.is_empty() => GroupState::Healthy,
             Some(_) => GroupState::Degraded,
             None if answers.values().any(|replica| replica.standing == Standing::Lost) => GroupState::Lost,
@@ -440,6 +453,9 @@ impl Group {
                 Some(replica) if is_leaving(node, replica) => "is leaving, and is compared first".into(),
                 Some(replica) => progress(replica, leading),
                 None if survey.status_of(node).is_some() => "has not started the replica".into(),
+                None if !voters.contains(&node) && !view.wanted.contains(&node) => {
+                    "is down, and leaves once enough replicas agree, or after `holdfast give-up`".into()
+                }
                 None => "is down".into(),
             };
             Behind { node, progress, repair: answers.get(&node).and_then(|replica| replica.repair) }
@@ -455,7 +471,8 @@ impl Group {
             prepared: leading.map_or(0, |leading| leading.prepared),
             commits: leading.map_or(0, |leading| leading.commits),
             conflicts: leading.map_or(0, |leading| leading.conflicts),
-            comparisons: leading.map_or(0, |leading| leading.comparisons.passes),
+            comparisons: leading.map_or(0, |leading| leading.comparisons),
+            digests: Digest::all(answers.values().copied()),
             replicas,
             caught_up,
         }
@@ -491,6 +508,7 @@ fn progress(replica: &ReplicaStatus, leading: Option<&ReplicaStatus>) -> String 
 
 fn standing_in_words(replica: &ReplicaStatus, leading: Option<&ReplicaStatus>) -> String {
     match (replica.standing, leading) {
+        (Standing::Halted, _) => "has halted".into(),
         (Standing::Lost, _) => "knows that too many copies are gone".into(),
         (Standing::Probing, _) => "has restarted and waits to hear from its peers".into(),
         (_, Some(leading)) if replica.pages_received > 0 => {

@@ -52,7 +52,8 @@ impl Scene {
                     longest_lines: Vec::new(),
                     holdups: Vec::new(),
                     repair: None,
-                    comparisons: Default::default(),
+                    comparisons: 0,
+                    divergence: None,
                 });
             }
         }
@@ -176,25 +177,37 @@ fn a_thousand_nodes_without_a_root_fit_on_a_screen() {
 }
 
 #[test]
-fn a_disputed_home_comes_with_the_ways_out() {
+fn a_halted_home_comes_with_its_nodes_digests_and_the_ways_out() {
+    use holdfast_wire::comparison::{Digest, Divergence, Sample};
+
     let mut scene = Scene::new(3, 3, 1);
     assert!(!scene.status().to_string().contains("salvage"));
-    scene.of_home_0(0).comparisons.is_disputed = true;
+    let sample = Sample { at: holdfast_wire::ids::Position { term: 1, index: 7 }, from: 0 };
+    for (node, known) in [(0, [(0, 0xa), (1, 0xb)]), (2, [(1, 0xb), (2, 0xa)])] {
+        let digests = known.map(|(node, sum)| (node, Digest { sum, next: 0 })).into();
+        scene.of_home_0(node).standing = Standing::Halted;
+        scene.of_home_0(node).divergence = Some(Divergence { sample, digests });
+    }
     let text = scene.status().to_string();
-    assert!(text.contains("with empty directories") && text.contains("holdfast force"), "{text}");
-    assert!(
-        text.contains("one at a time") && text.contains("first any that is gone or too far behind"),
-        "{text}"
-    );
+    for part in [
+        "home 0 at entry 7: digest 000000000000000a on nodes 0,2",
+        "home 0 at entry 7: digest 000000000000000b on node 1",
+        "delete no directory",
+        "Restore a backup",
+        "holdfast force --cluster FILE --out",
+    ] {
+        assert!(text.contains(part), "{text}");
+    }
+    assert!(!text.contains("give-up"), "{text}");
 }
 
 #[test]
 fn damage_and_differences_are_never_called_healthy() {
     let mut scene = Scene::new(3, 3, 1);
-    scene.of_home_0(0).comparisons.is_disputed = true;
-    assert!(scene.status().verdict().starts_with("DISPUTED") && !scene.status().healthy);
-    scene.of_home_0(0).standing = Standing::Elected;
-    assert!(scene.status().verdict().starts_with("DISPUTED") && !scene.status().healthy);
+    for node in [1, 0] {
+        scene.of_home_0(node).standing = Standing::Halted;
+        assert!(scene.status().verdict().starts_with("HALTED") && !scene.status().healthy);
+    }
 
     let mut scene = Scene::new(3, 3, 1);
     scene.of_home_0(2).repair = Some(RepairStatus { lost_pages: 3, missing_entries: 4 });

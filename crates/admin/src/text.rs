@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use bytesize::ByteSize;
 
-use crate::{GroupState, Holdup, NodeState, Status};
+use crate::{Digest, GroupState, Holdup, NodeState, Status};
 
 /// Each list is cut to this many rows, unless formatted with `{:#}`.
 const MAX_ROWS: usize = 8;
@@ -15,6 +15,7 @@ impl Status {
     /// One line: a word in capitals, a colon, and what it means.
     pub fn verdict(&self) -> String {
         let homes_in = |state| self.homes.iter().filter(|home| home.state == state).count();
+        let halted = homes_in(GroupState::Halted);
         let lost = homes_in(GroupState::Lost);
         let leaderless = homes_in(GroupState::Leaderless);
         let all = self.homes.len();
@@ -31,7 +32,7 @@ impl Status {
         if self.nodes.iter().all(|node| node.state == NodeState::Down) {
             "UNAVAILABLE: no node answers.".into()
         } else if self.salvage {
-            let next = match (self.root.leader, lost + leaderless) {
+            let next = match (self.root.leader, halted + lost + leaderless) {
                 (None, _) => "The root has no leader. Run `holdfast force`.".into(),
                 (_, 0) if self.awaiting_homes => {
                     "The homes have yet to tell the root where the data is.".into()
@@ -40,6 +41,10 @@ impl Status {
                 (_, stuck) => format!("No leader for {stuck} of {all} homes. Run `holdfast force`."),
             };
             format!("SALVAGE: these nodes run on copies, and serve no program. {next}")
+        } else if self.root.state == GroupState::Halted {
+            "HALTED: the replicas of the root differ, so no section can begin.".into()
+        } else if halted > 0 {
+            format!("HALTED: the replicas of {halted} of {all} homes differ, so those homes serve nobody.")
         } else if self.emptied {
             let word = if self.root.state == GroupState::Lost { "LOST" } else { "UNAVAILABLE" };
             format!(
@@ -51,8 +56,6 @@ impl Status {
             "LOST: too many copies of the root are gone. See `holdfast force --help`.".into()
         } else if lost > 0 {
             format!("LOST: too many copies of {lost} of {all} homes are gone. See `holdfast force --help`.")
-        } else if self.groups().any(|(_, group)| group.state == GroupState::Disputed) {
-            "DISPUTED: replicas differ and no majority agrees, so their home does not serve. See docs/operations/running.md.".into()
         } else if self.may_miss_leaders() {
             format!(
                 "UNKNOWN: this machine cannot look up node {}, so it cannot tell whether every group has a leader.",
@@ -89,6 +92,26 @@ impl Status {
         }
     }
 
+    fn write_halts(&self, f: &mut Formatter<'_>, most_rows: usize) -> fmt::Result {
+        if self.groups().all(|(_, group)| group.state != GroupState::Halted) {
+            return Ok(());
+        }
+        let digests = self.groups().flat_map(|(id, group)| group.digests.iter().map(move |it| (id, it)));
+        for (id, Digest { entry, digest, nodes }) in digests.take(most_rows) {
+            let ids = Vec::from_iter(nodes.iter().map(u32::to_string)).join(",");
+            writeln!(f, "  {id} at entry {entry}: digest {digest} on {} {ids}", plural(nodes.len(), "node"))?;
+        }
+        writeln!(
+            f,
+            "  Bad memory or a bug has made replicas differ. Any may be the right one, so delete no directory."
+        )?;
+        writeln!(
+            f,
+            "  Restore a backup, or salvage the cluster without the nodes that you take to be wrong:"
+        )?;
+        writeln!(f, "      holdfast force --cluster {} --out salvage.toml\n", self.file_name)
+    }
+
     fn write_advice(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let file = &self.file_name;
         let most = if f.alternate() { usize::MAX } else { MAX_ROWS };
@@ -100,20 +123,7 @@ impl Status {
             let id = if nodes.len() == 1 { ids(nodes) } else { "N".into() };
             format!("holdfast node --cluster {file} --id {id} --dir DIR")
         };
-        if self.homes.iter().any(|home| home.state == GroupState::Disputed) {
-            writeln!(f, "  A disputed home is not moved or rebuilt, so `remove` and `replace` wait for it.")?;
-            writeln!(f, "  Start each of its nodes that is down, with its own disk: it may decide.")?;
-            writeln!(
-                f,
-                "  Otherwise, if you know which is right, start others with empty directories, one at a time:"
-            )?;
-            writeln!(
-                f,
-                "  first any that is gone or too far behind, then the wrong ones. Let each catch up before the next."
-            )?;
-            writeln!(f, "  Or salvage the right one:")?;
-            writeln!(f, "      holdfast force --help\n")?;
-        }
+        self.write_halts(f, most)?;
         if !self.unresolved.is_empty() {
             let (nodes, ids) = (plural(self.unresolved.len(), "node"), ids(&self.unresolved));
             writeln!(f, "  This machine cannot look up {nodes} {ids}, which may well be running.")?;
@@ -215,7 +225,7 @@ impl Status {
         let rows = groups.into_iter().map(|(id, group)| {
             let lead = match (group.state, group.leader) {
                 (GroupState::Lost, _) => "LOST".into(),
-                (GroupState::Disputed, _) => "DISPUTED".into(),
+                (GroupState::Halted, _) => "HALTED".into(),
                 (_, None) => "no leader".into(),
                 (_, Some(node)) => format!("led by {node}"),
             };

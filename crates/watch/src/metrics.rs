@@ -36,7 +36,7 @@ pub fn of_cluster(history: &History) -> Response {
     let states = [
         GroupState::Healthy,
         GroupState::Degraded,
-        GroupState::Disputed,
+        GroupState::Halted,
         GroupState::Leaderless,
         GroupState::Lost,
     ];

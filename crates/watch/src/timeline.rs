@@ -67,9 +67,14 @@ impl Timeline {
                 status.computes.iter().filter(|it| it.epochs.iter().any(|epoch| !known.contains(epoch)));
             differ.map(|compute| compute.name.clone()).collect()
         };
-        let news: [(Kind, &str, Vec<String>); 7] = [
+        let news: [(Kind, &str, Vec<String>); 8] = [
             (Kind::Fault, "Down", nodes(NodeState::Down)),
             (Kind::Fault, "Lost", groups(|was, it| it.state == GroupState::Lost && was.state != it.state)),
+            (
+                Kind::Fault,
+                "Halted",
+                groups(|was, it| it.state == GroupState::Halted && was.state != it.state),
+            ),
             (Kind::Fault, "No leader", groups(|was, it| was.leader.is_some() && it.leader.is_none())),
             (Kind::Recovery, "Up", nodes(NodeState::Up)),
             (

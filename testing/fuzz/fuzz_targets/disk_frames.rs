@@ -56,7 +56,7 @@ type Frame<'a> = (bool, u8, u8, Parts<'a>);
 fn inspect_frames(records: [Option<&[u8]>; 2], frames: Vec<Frame>) -> Result<Report> {
     let disk = MemoryDisk::new(0);
     let block_bytes = disk.block_bytes() as usize;
-    disk.create(&format!("holdfast-format-19-cluster-{:032x}-node-0", 1)).unwrap();
+    disk.create(&format!("holdfast-format-20-cluster-{:032x}-node-0", 1)).unwrap();
     for (slot, record) in (0..).zip(records) {
         let Some(record) = record else { continue };
         let name = format!("end-{:012}-{slot}", 1);

@@ -8,6 +8,7 @@ mod fleet;
 mod force;
 mod founding;
 mod give_up;
+mod halts;
 mod identity;
 mod init;
 mod links;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
+use crate::comparison::Divergence;
 use crate::disk::{Members, Scrub};
 use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, NodeId, Position, Term};
@@ -58,8 +59,6 @@ pub struct NodeStatus {
     pub is_distrusted: bool,
     /// What the search for damage on its disk has found.
     pub scrub: Scrub,
-    /// How often one of its replicas has differed from a majority, since the node started.
-    pub replicas_outvoted: u64,
     /// The checkpoints and copies that have failed since one last succeeded, and how often.
     pub setbacks: Vec<(GroupId, Setback, u32)>,
     /// The node's copy of the view, if it was asked for.
@@ -92,8 +91,6 @@ pub enum Setback {
     LacksDisk,
     /// It has long taken no entries, since a checkpoint has yet to free the room for them.
     AwaitsCheckpoint,
-    /// It is behind the leader's log, and takes no copy, since its own state may be the right side of a dispute.
-    CopyRefusedInDispute,
 }
 
 /// What part a replica can play just now.
@@ -111,6 +108,8 @@ pub enum Standing {
     Leading,
     /// Every member answered, and too few still have their data. Only the operator can go on.
     Lost,
+    /// The replicas differ, so it takes no part. Only a salvage goes on from here.
+    Halted,
 }
 
 impl Standing {
@@ -160,8 +159,10 @@ pub struct ReplicaStatus {
     /// Set while its copy on the disk is damaged. Until its peers' word makes it start afresh, `last`, `applied` and `pages` are
     /// those of what it has salvaged.
     pub repair: Option<RepairStatus>,
-    /// From a leader: how the comparing of the replicas' contents goes.
-    pub comparisons: Comparisons,
+    /// From a leader: how often it has finished comparing the replicas' contents.
+    pub comparisons: u64,
+    /// Why it has halted, if it has.
+    pub divergence: Option<Divergence>,
 }
 
 /// A thread's section has had a claim for a long time, while others waited behind it.
@@ -190,13 +191,4 @@ pub struct RepairStatus {
     pub lost_pages: u64,
     /// From the first that it has not found to the last that it had.
     pub missing_entries: u64,
-}
-
-/// What a leader has learnt by comparing the replicas' contents.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Comparisons {
-    /// How often it has come to the last page.
-    pub passes: u64,
-    /// Replicas differ, and no majority agrees.
-    pub is_disputed: bool,
 }

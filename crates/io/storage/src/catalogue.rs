@@ -40,9 +40,6 @@ pub(crate) struct Base {
     pub outline: Outline,
     /// The frame with the group's last record.
     pub last_spot: Spot,
-    /// The last [`Record::Dispute`], which no peer could mend. It is encoded [apart](Catalogue::disputes).
-    #[serde(skip)]
-    pub dispute: Option<(Place, Record)>,
     /// The group's entries since, which bounds how much it can have outgrown its checkpoint.
     #[serde(skip)]
     pub logged_bytes: u64,
@@ -88,22 +85,20 @@ pub(crate) struct Catalogue {
     /// The groups with a [`Record::Forfeit`] since their base, and whether one called the state wrong.
     pub forfeits: BTreeMap<GroupId, bool>,
     pub doubt: Option<Doubt>,
+    /// Each group's last record of whether it has [halted](Record::divergence), which no peer could mend. On the disk these follow the
+    /// catalogue, up to the end of its frame.
+    #[serde(skip)]
+    pub halts: BTreeMap<GroupId, (Place, Record)>,
 }
 
 impl Catalogue {
-    /// These follow the catalogue on the disk, up to the end of its frame. Format 18 has none.
-    pub fn disputes(&self) -> impl Iterator<Item = &(Place, Record)> {
-        self.all().filter_map(|base| base.dispute.as_ref())
-    }
-
-    /// Reads a catalogue and its [disputes](Catalogue::disputes).
+    /// Reads a catalogue and its [halts](Catalogue::halts).
     pub fn decode(bytes: &[u8]) -> Option<Catalogue> {
         let (mut catalogue, mut rest): (Catalogue, _) = postcard::take_from_bytes(bytes).ok()?;
         while !rest.is_empty() {
-            let dispute: (Place, Record);
-            (dispute, rest) = postcard::take_from_bytes(rest).ok()?;
-            let Record::Dispute { group, .. } = dispute.1 else { return None };
-            catalogue.bases.get_mut(&group).or(catalogue.aside.get_mut(&group))?.dispute = Some(dispute);
+            let halt: (Place, Record);
+            (halt, rest) = postcard::take_from_bytes(rest).ok()?;
+            catalogue.halts.insert(halt.1.group(), halt);
         }
         Some(catalogue)
     }
@@ -119,7 +114,6 @@ impl Catalogue {
                     state: None,
                     outline: Outline::after(at),
                     last_spot: place.spot,
-                    dispute: None,
                     logged_bytes: 0,
                     is_rotten: false,
                     last_hole: 0,
@@ -140,12 +134,8 @@ impl Catalogue {
                 base.outline.commit = commit;
                 base.last_spot = place.spot;
             }
-            Record::Dispute { group, .. } => {
-                let base = self.bases.get_mut(&group)?;
-                base.dispute = Some((place, record.clone()));
-                base.last_spot = place.spot;
-            }
-            Record::Loose { group, .. } | Record::Origin { group, .. } => {
+            Record::Halt { .. } | Record::FormerDispute { .. } => self.note_halt(place, record),
+            Record::Loose { group, .. } | Record::FormerOrigin { group, .. } => {
                 self.bases.get_mut(&group)?.last_spot = place.spot;
             }
             Record::Forfeit { group, is_wrong } => {
@@ -154,6 +144,15 @@ impl Catalogue {
             }
         }
         None
+    }
+
+    /// Takes a record of a halt into account, unless a later one is known. It does not depend on the records before it.
+    pub fn note_halt(&mut self, place: Place, record: &Record) {
+        let group = record.group();
+        let is_void = !outlasts_a_base(record) && self.get(group).is_none_or(|base| place < base.place);
+        if !is_void && self.halts.get(&group).is_none_or(|&(known, _)| known < place) {
+            self.halts.insert(group, (place, record.clone()));
+        }
     }
 
     /// The record's entry if it was written as a loose one, or lies in a frame that this catalogue could not take into account.
@@ -171,6 +170,7 @@ impl Catalogue {
     /// Forgets the group. Returns its checkpoint.
     fn void(&mut self, group: GroupId) -> Option<FileId> {
         self.forfeits.remove(&group);
+        self.halts.retain(|&of, (_, record)| of != group || outlasts_a_base(record));
         if let Some(doubt) = &mut self.doubt {
             doubt.renewed.insert(group);
         }
@@ -206,4 +206,9 @@ impl Catalogue {
     pub fn oldest(&self) -> Option<(GroupId, &Base)> {
         self.bases.iter().map(|(group, base)| (*group, base)).min_by_key(|(_, base)| base.place)
     }
+}
+
+/// Format 19 restated a dispute behind each base, for as long as it lasted.
+fn outlasts_a_base(halt: &Record) -> bool {
+    matches!(halt, Record::Halt { .. })
 }

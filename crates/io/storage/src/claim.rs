@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::Disk;
 use crate::error::{Doing, Error, Result};
-use crate::identity::{FORMAT, FORMER_FORMAT, Identity};
+use crate::identity::{FORMAT, FORMER_FORMATS, Identity};
 use crate::names::{Directory, Listing};
 use crate::scan;
 
@@ -21,14 +21,14 @@ impl Identity {
 
     /// Whether a real directory is marked as this node's. It only looks.
     pub fn has_claimed(self, dir: &Path) -> bool {
-        [FORMAT, FORMER_FORMAT].iter().any(|&format| dir.join(self.file_name(format)).exists())
+        FORMER_FORMATS.iter().chain(&[FORMAT]).any(|&format| dir.join(self.file_name(format)).exists())
     }
 
     /// `None` if this is not an identity file's name.
     fn parse(name: &str) -> Option<Result<Identity>> {
         let (format, rest) = name.strip_prefix("holdfast-format-")?.split_once('-')?;
         let format = format.parse().ok()?;
-        if format != FORMAT && format != FORMER_FORMAT {
+        if format != FORMAT && !FORMER_FORMATS.contains(&format) {
             return Some(Err(Error::OtherFormat(format)));
         }
         let (cluster, node) = rest.strip_prefix("cluster-")?.split_once("-node-")?;
@@ -55,8 +55,9 @@ impl Identity {
                 _ => marked = true,
             }
         }
-        let [name, former] = [FORMAT, FORMER_FORMAT].map(|format| self.file_name(format));
-        if listing.others.contains(&former) {
+        let name = self.file_name(FORMAT);
+        let formers = FORMER_FORMATS.map(|format| self.file_name(format));
+        if let Some(former) = formers.into_iter().find(|former| listing.others.contains(former)) {
             directory.disk.rename(&former, &name).doing("rename", former)?;
         } else if !marked {
             let empty = listing.segments.is_empty() && listing.checkpoints.is_empty();

@@ -4,9 +4,9 @@ use holdfast_wire::NodeId;
 use serde::{Serialize, Serializer};
 
 /// The version of everything in `docs/reference/disk-format.md`.
-pub(crate) const FORMAT: u32 = 19;
-/// It lacks only some kinds of record and command, a checksum, and some last fields. So its directories are read as they are, once they are marked with [`FORMAT`].
-pub(crate) const FORMER_FORMAT: u32 = 18;
+pub(crate) const FORMAT: u32 = 20;
+/// They differ only in some kinds of record and command, a checksum, and some last fields. So their directories are read as they are, once they are marked with [`FORMAT`].
+pub(crate) const FORMER_FORMATS: [u32; 2] = [18, 19];
 
 /// Whose a directory is. A node refuses any directory but its own, so that it never votes with another's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -182,8 +182,9 @@ impl Replay for Tally {
             Record::Drop { .. }
             | Record::Forfeit { .. }
             | Record::Loose { .. }
-            | Record::Origin { .. }
-            | Record::Dispute { .. } => {}
+            | Record::FormerOrigin { .. }
+            | Record::FormerDispute { .. }
+            | Record::Halt { .. } => {}
         }
     }
 

@@ -71,12 +71,11 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
             {
                 into.loose_entry(record.group(), entry.clone());
             }
-            // It does not depend on the records before it. The catalogue has missed it if it lies behind an unknown end.
-            if let Found::Record(place, record @ Record::Dispute { group, .. }) = &found
-                && let Some(base) = catalogue.bases.get_mut(group)
-                && *place > base.dispute.as_ref().map_or(base.place, |(known, _)| *known)
+            // The catalogue has missed it if it lies behind an unknown end.
+            if let Found::Record(place, record @ (Record::Halt { .. } | Record::FormerDispute { .. })) =
+                &found
             {
-                base.dispute = Some((*place, record.clone()));
+                catalogue.note_halt(*place, record);
             }
             match found {
                 Found::Frame(_) | Found::Catalogue(_) => {}
@@ -105,10 +104,7 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
                                 return Ok(());
                             }
                         }
-                        if matches!(
-                            record,
-                            Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
-                        ) {
+                        if matches!(record, Record::Entry { .. } | Record::State { .. }) {
                             into.record(record);
                         }
                     }
@@ -138,10 +134,10 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
         }
     }
     damaged.append(&mut unfinished);
-    // A replica that was outvoted has no side any more.
-    let disputes = catalogue.disputes().map(|(_, record)| record);
-    for record in disputes.filter(|it| catalogue.forfeits.get(&it.group()) != Some(&true)) {
-        into.record(record.clone());
+    for (&group, (_, record)) in &catalogue.halts {
+        if let Some(divergence) = record.divergence() {
+            into.halted(group, divergence);
+        }
     }
 
     for group in damaged {
@@ -192,12 +188,15 @@ fn find_ending(directory: &Directory, listing: &Listing, end: SegmentNumber) -> 
     let mut earlier = Vec::new();
     if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
         let old = find_ending(directory, listing, before)?;
-        let Catalogue { bases, forfeits, doubt, .. } = old.last.catalogue;
+        let Catalogue { bases, forfeits, doubt, halts, .. } = old.last.catalogue;
         let is_inherited = |group: &GroupId| !renewed.contains(group);
         catalogue.bases.retain(|group, _| !is_inherited(group));
         catalogue.bases.extend(bases.into_iter().filter(|(group, _)| is_inherited(group)));
         for (group, is_wrong) in forfeits.into_iter().filter(|(it, _)| is_inherited(it)) {
             *catalogue.forfeits.entry(group).or_default() |= is_wrong;
+        }
+        for (place, record) in halts.values() {
+            catalogue.note_halt(*place, record);
         }
         outdated.extend(old.outdated.into_iter().filter(is_inherited));
         earlier = old.earlier;

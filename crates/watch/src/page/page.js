@@ -121,7 +121,7 @@ function drawHomes({ status, home_rates }) {
       const tone = group.caught_up.includes(node) ? "up" : status.nodes[node]?.state == "up" ? "behind" : "down";
       return html("i", { class: `${tone} ${node == group.leader ? "leads" : ""}`, title: `node ${node}` });
     };
-    const lead = group.leader != null ? `led by node ${group.leader}` : group.state == "lost" ? "lost" : "no leader";
+    const lead = group.leader != null ? `led by node ${group.leader}` : ["lost", "halted"].includes(group.state) ? group.state : "no leader";
     const hint = [lead, ...group.behind.map(({ node, progress }) => `node ${node} ${progress}`)].join("; ");
     const body = [...group.replicas.map(dot), html("small", {}, group.leader != null ? note : lead)];
     return { name, state: group.state, hint, body };

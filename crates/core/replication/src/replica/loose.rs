@@ -52,6 +52,15 @@ impl Loose {
         entries
     }
 
+    /// Puts its own in the place of a peer's entries, wherever it has them.
+    pub fn prefer_own(&self, entries: &mut [Entry]) {
+        for entry in entries {
+            if let Some(own) = self.entries.get(&entry.at) {
+                entry.clone_from(own);
+            }
+        }
+    }
+
     /// For a damaged replica, which knows what term it needs.
     pub fn runs_from_index(&self, index: u64, most_bytes: usize) -> Vec<Entry> {
         let firsts = self.entries.keys().filter(|at| at.index == index);

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use holdfast_wire::disk::{Dispute, Entry, Members, Remains, Suspects};
+use holdfast_wire::comparison::Divergence;
+use holdfast_wire::disk::{Entry, Members, Remains};
 use holdfast_wire::identity::History;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::space::PageNo;
@@ -29,14 +30,8 @@ pub struct Stored<M> {
     pub(super) damage: Option<Damage<M>>,
     /// What was intact behind an unknown end of the log.
     pub loose: LooseEntries,
-    /// The state came from a peer, and has not been compared with all voters' since.
-    pub is_borrowed: bool,
-    /// What the replicas were in dispute about.
-    pub dispute: Option<Dispute>,
-    /// The peers that may have some pages wrong.
-    pub suspects: Suspects,
-    /// Its disk was damaged, and no leader has said since that there is no dispute.
-    pub was_damaged: bool,
+    /// Why it has halted, if it has.
+    pub divergence: Option<Divergence>,
 }
 
 impl<M: StateMachine> Stored<M> {
@@ -45,18 +40,13 @@ impl<M: StateMachine> Stored<M> {
         let voters = M::first_voters(group, cx);
         let members = Members { voters, history: cx.identity.note.history.clone(), ..Members::default() };
         let damage = cx.health.disk_in_doubt.then_some(Damage::Unknown);
-        Stored {
-            needs_base: true,
-            was_damaged: damage.is_some(),
-            damage,
-            ..Stored::from_base(group, Position::default(), members, cx)
-        }
+        Stored { needs_base: true, damage, ..Stored::from_base(group, Position::default(), members, cx) }
     }
 
     /// It starts empty, but in its own term, so that it joins no earlier history.
     pub(super) fn damaged(group: GroupId, term: Term, damage: Damage<M>, cx: &Host<M::Shared>) -> Stored<M> {
         let state = HardState { term, ..Default::default() };
-        Stored { state, damage: Some(damage), was_damaged: true, ..Stored::blank(group, cx) }
+        Stored { state, damage: Some(damage), ..Stored::blank(group, cx) }
     }
 
     /// A replica that storage has set aside. `salvaged` is what was read of it, and the pages of that which are wrong.
@@ -91,7 +81,7 @@ impl<M: StateMachine> Stored<M> {
         tail.into_iter().for_each(|entry| stored.log.put(entry));
         stored.state.term = term.max(stored.log.last().term);
         stored.state.vote = vote;
-        Stored { needs_base: true, damage: Some(damage), is_borrowed: true, ..stored }
+        Stored { needs_base: true, damage: Some(damage), ..stored }
     }
 
     /// An empty machine as of `at`, into which the base's checkpoint is then [loaded](Stored::load_chunk).
@@ -111,10 +101,7 @@ impl<M: StateMachine> Stored<M> {
             needs_base: false,
             damage: None,
             loose: LooseEntries::new(),
-            is_borrowed: false,
-            dispute: None,
-            suspects: Suspects::new(),
-            was_damaged: false,
+            divergence: None,
         }
     }
 

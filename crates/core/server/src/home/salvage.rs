@@ -3,7 +3,8 @@
 //! No command lets one page's bytes decide anything about another page, or about the books. So a state with some wrong pages
 //! can go on applying the log, and all the rest of it stays right.
 
-use holdfast_wire::message::{Decision, Digest, encode};
+use holdfast_wire::comparison::Digest;
+use holdfast_wire::message::{Decision, encode};
 use holdfast_wire::ops::Op;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -40,17 +41,12 @@ impl State {
 
     /// A hash of the next few pages from `from` on, and of the small books. Replicas that have applied the same entries agree on
     /// it. It leaves out the bytes that prepared tries write, since a leader may have enacted those already.
-    ///
-    /// In a dispute it leaves out nothing. A try stays prepared for as long as that lasts, and could hide the very difference that it is about.
-    pub fn digest(&self, from: Place, disputed_until: Option<Place>) -> Digest {
-        let (written, zeroed) = self.bytes_in_doubt(disputed_until.is_none());
+    pub fn digest(&self, from: Place) -> Digest {
+        let (written, zeroed) = self.bytes_in_doubt();
         let mut sum = self.digest_of_books();
         let mut next = from;
         let mut count = 0;
         while let Some(place) = self.pages.next_held(next) {
-            if let Some(until) = disputed_until.filter(|until| (1..=place).contains(until)) {
-                return Digest { sum, next: until };
-            }
             let number = page_at(place);
             next = place + 1;
             if let Some(range) = zeroed.first_in(number..number + 1) {
@@ -59,18 +55,12 @@ impl State {
                 sum = page_sum;
                 count += 1;
             }
-            if count == DIGEST_PAGES && disputed_until.is_none() {
+            if count == DIGEST_PAGES {
                 return Digest { sum, next };
             }
         }
-        match disputed_until {
-            Some(next @ 1..) => Digest { sum, next },
-            // The outcomes may be many, so they are compared once in each pass.
-            _ => Digest {
-                sum: hash_of(&(sum, self.books.ledgers.digest(), self.books.commits.digest())),
-                next: 0,
-            },
-        }
+        // The outcomes may be many, so they are compared once in each pass.
+        Digest { sum: hash_of(&(sum, self.books.ledgers.digest(), self.books.commits.digest())), next: 0 }
     }
 
     /// None if it has nothing but the bytes in doubt, since only a leader may hold such a page yet.
@@ -88,11 +78,11 @@ impl State {
     }
 
     /// The extents are ascending by page.
-    fn bytes_in_doubt(&self, are_wanted: bool) -> (Vec<Extent>, PageRanges) {
+    fn bytes_in_doubt(&self) -> (Vec<Extent>, PageRanges) {
         let mut written = Vec::new();
         let mut write = |extent: Extent| written.push(extent);
         let mut zeroed = Vec::new();
-        for op in self.prepared.values().filter(|_| are_wanted).flat_map(|prepared| prepared.yes.ops.iter()) {
+        for op in self.prepared.values().flat_map(|prepared| prepared.yes.ops.iter()) {
             match op {
                 Op::Read(_) => {}
                 Op::Write { page, start, bytes, .. } => {
@@ -166,20 +156,7 @@ mod tests {
     fn replicas_that_differ_in_an_outcome_have_different_digests() {
         let mut other = state(false);
         other.books.ledgers.commit(1, 7);
-        assert_ne!(other.digest(0, None), state(false).digest(0, None));
-    }
-
-    /// More pages than a sample has were added in front of the one that differs.
-    #[test]
-    fn a_digest_in_a_dispute_reaches_its_end() {
-        let [one, other] = [1, 2].map(|byte| {
-            let mut state = State::new(0, 1);
-            (0..=DIGEST_PAGES as u64).for_each(|page| state.pages.write(page, 0, &[1], Time(1)));
-            let last = state.pages.known(0).last().unwrap();
-            state.pages.write(page_at(last), 0, &[byte], Time(1));
-            state.digest(0, Some(last + 1))
-        });
-        assert_ne!(one, other);
+        assert_ne!(other.digest(0), state(false).digest(0));
     }
 
     #[test]
@@ -210,7 +187,7 @@ mod tests {
     fn a_decision_that_one_side_has_enacted_early_counts_once_in_every_page() {
         for (here, there) in [(false, true), (true, false), (true, true)] {
             let mut ours = state(here);
-            assert_eq!(ours.digest(0, None), state(there).digest(0, None));
+            assert_eq!(ours.digest(0), state(there).digest(0));
             ours.take_pages(&mut state(there), &[1]);
             ours.apply(<Command>::Decide(KEY, DECISION));
             assert_eq!([0, 1].map(|page| ours.pages.read(Extent::whole(page))[0]), [1, 1]);

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use holdfast_replication::LooseEntries;
 use holdfast_replication::host::PAGE_MEMORY_BYTES;
-use holdfast_wire::disk::{Dispute, Entry, Record, Remains, Replay, Suspects};
+use holdfast_wire::comparison::Divergence;
+use holdfast_wire::disk::{Entry, Record, Remains, Replay};
 use holdfast_wire::identity::Kinship;
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
@@ -38,8 +39,8 @@ pub struct Restore {
     spoilt: BTreeSet<GroupId>,
     lost_pages: BTreeMap<GroupId, BTreeSet<PageNo>>,
     loose: BTreeMap<GroupId, LooseEntries>,
-    /// Each group's [`Record::Dispute`], which counts even if nothing else of the group is of use.
-    disputes: BTreeMap<GroupId, (Option<Dispute>, Suspects, bool)>,
+    /// The groups that have halted, even if the disk shows nothing else of them.
+    halts: BTreeMap<GroupId, Divergence>,
 }
 
 impl Restore {
@@ -65,7 +66,7 @@ impl Restore {
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
             loose: BTreeMap::new(),
-            disputes: BTreeMap::new(),
+            halts: BTreeMap::new(),
         }
     }
 
@@ -95,10 +96,10 @@ impl Restore {
         }
         for (group, stored) in &mut self.groups {
             stored.loose = self.loose.remove(group).unwrap_or_default();
-            let (dispute, suspects, was_damaged) = self.disputes.remove(group).unwrap_or_default();
-            stored.dispute = dispute;
-            stored.suspects = suspects;
-            stored.was_damaged |= was_damaged;
+        }
+        for (group, divergence) in self.halts {
+            let stored = self.groups.entry(group).or_insert_with(|| Stored::blank(group, &self.cx));
+            stored.divergence = Some(divergence);
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
@@ -156,19 +157,15 @@ impl Replay for Restore {
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
                 stored.load_state(term, vote, commit, blank, &mut self.cx)
             }
-            (Record::Dispute { dispute, suspects, was_damaged, .. }, _) => {
-                self.disputes.insert(group, (dispute, suspects, was_damaged));
-                true
-            }
-            (Record::Origin { is_borrowed, .. }, Some(stored)) => {
-                stored.is_borrowed = is_borrowed;
-                true
-            }
             _ => false,
         };
         if !fits {
             self.checkpoint_damaged(group);
         }
+    }
+
+    fn halted(&mut self, group: GroupId, divergence: Divergence) {
+        self.halts.insert(group, divergence);
     }
 
     fn is_spoilt(&self, entry: &Entry) -> bool {

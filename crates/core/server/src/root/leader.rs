@@ -24,9 +24,6 @@ use super::supervisor::Supervisor;
 use super::{Command, State};
 use crate::host::Host;
 
-/// The version itself may be what a replica had wrong, and the versions of a history must stay below those of its next branch.
-const MAX_VERSION_LEAP: u64 = 1 << 16;
-
 #[derive(Debug)]
 pub(super) struct Leader {
     log: Proposals,
@@ -37,8 +34,6 @@ pub(super) struct Leader {
     period: Period,
     balancer: Balancer,
     census: Census,
-    /// What this leader has last had the view restated after.
-    restated_after: Option<u64>,
     /// What the compute nodes have done during this term, for the operator.
     pub activity: Activity,
 }
@@ -54,7 +49,6 @@ impl Leader {
             period: Period::default(),
             balancer: Balancer::default(),
             census: Census::default(),
-            restated_after: None,
             activity: Activity::default(),
         };
         if !state.view.history.is_founded() {
@@ -100,11 +94,6 @@ impl Leader {
             (_, RootRequest::Order(order)) if order.forces() && !cx.shared.is_salvage => None,
             (_, RootRequest::Order(order)) if state.view.accepts(&order) => {
                 self.log.propose(Change::Ordered(order));
-                None
-            }
-            (Peer::Node(_), RootRequest::RestateView { after }) if self.restated_after < Some(after) => {
-                self.restated_after = Some(after);
-                self.log.push(&Command::Restated { after: after.min(state.view.version + MAX_VERSION_LEAP) });
                 None
             }
             (Peer::Compute(_), RootRequest::Beat(beat)) => {

@@ -42,7 +42,7 @@ enum Command {
         history: History,
         salvaged: Box<View>,
     },
-    /// Copies of the view up to this version may be wrong. It goes on in a later one, which everybody gets whole.
+    /// Only logs of disk format 19 have this. The view goes on in a later version, which everybody gets whole.
     Restated {
         after: u64,
     },

@@ -65,12 +65,6 @@ pub enum RootRequest {
     Gathered(Box<Gathered>),
     /// Not answered either.
     Order(Order),
-    /// From a node whose replica of the root was outvoted. Copies of the view may have its mistakes, and changes would never mend those.
-    /// So the root is to hand out the whole view, in a later version. Repeated until that has come.
-    RestateView {
-        /// The last version that the wrong replica can have handed out.
-        after: u64,
-    },
 }
 
 /// What the root, or a relay in its name, sends back for a [`RootRequest`].

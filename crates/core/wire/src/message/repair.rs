@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Decision;
-use crate::disk::{Dispute, Entry, Members, Outline, Suspects};
-use crate::ids::{Position, Term, TryKey};
-use crate::space::{PageNo, Place};
+use crate::comparison::{Digest, Sample};
+use crate::disk::{Entry, Members, Outline};
+use crate::ids::{Position, Term};
+use crate::space::PageNo;
 
 /// What these say is true of the group's history whoever hears it, so they may be late, repeated, or meant for an earlier incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +54,6 @@ pub struct Inventory {
     pub term: Term,
     /// Whether it is that term's leader.
     pub leads: bool,
-    /// Whether it knows of a dispute that stops the group. Its state may then be the wrong side.
-    pub is_in_dispute: bool,
     /// What it has in memory.
     pub state: Option<HeldState>,
     /// What its disk should have.
@@ -94,62 +92,12 @@ pub enum StatePart {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CompareMessage {
     /// From the leader: make a digest once you have applied exactly that entry.
-    Ask {
-        /// The entry, and the pages to make the digest of.
-        sample: Sample,
-        /// The sample before it, if all voters made the same digest.
-        agreed: Option<Sample>,
-        /// The sample before it, if a majority made the same digest, with that.
-        upheld: Option<(Sample, Digest)>,
-        /// For the voter to keep, in case one of them is elected.
-        suspects: Suspects,
-    },
+    Ask(Sample),
     /// To the leader, from a member that has applied the entry.
     Answer {
         /// As in the `Ask`.
         sample: Sample,
         /// What the voter's own pages came to.
         digest: Digest,
-        /// Whether its state is a second opinion.
-        provenance: Provenance,
-        /// In a dispute, those that it has acted on as a leader, and that the log lacks. It differs from the others until they are logged.
-        early_decisions: Vec<(TryKey, Decision)>,
     },
-    /// From the leader: a majority of the voters agree on another digest than yours.
-    Outvoted(Sample),
-    /// With the answer to an append: these pages are in dispute, which a new leader may have missed or forgotten.
-    /// From a leader, it keeps a follower from taking a copy.
-    Disputed(Dispute),
-}
-
-/// Where a voter's state came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Provenance {
-    /// The voter applied the log itself, or all voters have agreed on each page since it was borrowed.
-    Own,
-    /// It came from another replica, and may share its mistakes.
-    Borrowed,
-    /// The same, after damage in the course of a dispute. The voter's own side of that may be lost.
-    MendedInDispute,
-}
-
-/// The pages from this one on, as of an entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sample {
-    /// The digest is made when exactly this entry has been applied, so that all replicas see the same state.
-    pub at: Position,
-    /// The first page that counts. The digest says where the sample ended.
-    pub from: Place,
-    /// In a dispute, its [end](Dispute::until). The digest then has every byte up to there, also those that prepared tries write.
-    pub disputed_until: Option<Place>,
-}
-
-/// A replica's summary of a [`Sample`]. Sound replicas make equal ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest {
-    /// A hash of the sample's contents.
-    #[serde(with = "postcard::fixint::le")]
-    pub sum: u64,
-    /// Where the next sample begins: 0 after the last page.
-    pub next: Place,
 }

@@ -271,7 +271,8 @@ mod tests {
             longest_lines: Vec::new(),
             holdups: Vec::new(),
             repair: None,
-            comparisons: Default::default(),
+            comparisons: 0,
+            divergence: None,
         };
         NodeStatus { node, replicas: vec![replica], ..NodeStatus::default() }
     }

@@ -34,7 +34,7 @@ fn somebody_elses_directory_is_refused() {
 fn a_directory_of_the_former_format_is_refused_with_the_way_to_carry_its_data_over() {
     let disk = used_disk();
     let name = names(&disk, "holdfast").remove(0);
-    disk.rename(&name, &name.replace("format-19", "format-17")).unwrap();
+    disk.rename(&name, &name.replace("format-20", "format-17")).unwrap();
     let message = refusal(&disk, IDENTITY).to_string();
     for part in ["format 17", "holdfast backup", "holdfast init", "holdfast restore"] {
         assert!(message.contains(part), "{message}");
@@ -42,15 +42,17 @@ fn a_directory_of_the_former_format_is_refused_with_the_way_to_carry_its_data_ov
 }
 
 #[test]
-fn a_directory_of_format_18_is_read_and_then_marked_so_that_the_former_program_refuses_it() {
-    let disk = used_disk();
-    let groups = inspect(disk.copy()).unwrap().groups.len();
-    let name = names(&disk, "holdfast").remove(0);
-    disk.rename(&name, &name.replace("format-19", "format-18")).unwrap();
-    assert!(matches!(refusal(&disk, Identity { node: 2, ..IDENTITY }), Error::OtherNode { .. }));
-    assert_eq!(inspect(disk.copy()).unwrap().groups.len(), groups);
-    Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default()).unwrap();
-    assert_eq!(names(&disk, "holdfast"), [name]);
+fn a_directory_of_format_18_or_19_is_read_and_then_marked_so_that_the_former_program_refuses_it() {
+    for former in ["format-18", "format-19"] {
+        let disk = used_disk();
+        let groups = inspect(disk.copy()).unwrap().groups.len();
+        let name = names(&disk, "holdfast").remove(0);
+        disk.rename(&name, &name.replace("format-20", former)).unwrap();
+        assert!(matches!(refusal(&disk, Identity { node: 2, ..IDENTITY }), Error::OtherNode { .. }));
+        assert_eq!(inspect(disk.copy()).unwrap().groups.len(), groups);
+        Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default()).unwrap();
+        assert_eq!(names(&disk, "holdfast"), [name]);
+    }
 }
 
 #[test]

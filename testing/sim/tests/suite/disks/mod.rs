@@ -1,10 +1,14 @@
 //! Damaged disks and read errors: while each page and each entry is intact on some replica, all the data is served again.
 //!
-//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes. Only [`ends`], [`pairs`] and [`suspects`] read it.
+//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes. Only [`ends`], [`pairs`] and [`halts`] read it.
 
+mod differences;
 mod ends;
+mod format_19;
+mod halts;
+mod holes;
+mod leavers;
 mod pairs;
-mod suspects;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
@@ -146,9 +150,7 @@ impl Scene {
     /// The cluster becomes whole by itself, serves everything, and has healed its disks.
     fn assert_all_served(&mut self) {
         await_whole(&mut self.world);
-        for page in 0..PAGES {
-            assert_eq!(self.has_page(page), Ok(true), "page {page}");
-        }
+        self.assert_has_every_page();
         self.world.demand_agreement(5 * SECOND);
         self.world.run_for(SECOND);
         for node in self.world.nodes() {
@@ -792,7 +794,7 @@ fn a_force_that_comes_to_nothing_leaves_no_page_zeroed() {
         start_all(&mut scene.world, 0..3);
         await_whole(&mut scene.world);
         scene.world.demand_agreement(SECOND);
-        assert_eq!(scene.outvoted(), [0; 5]);
+        scene.assert_nothing_has_halted();
         // Once the base is durable, so is the force.
         assert_eq!(scene.has_page(3), Ok(!is_saved));
     }
@@ -823,7 +825,7 @@ fn a_replica_whose_force_is_withdrawn_while_it_saves_takes_its_lost_page_after_a
     let is_forced = |world: &World| generation(replica_of(world, 0).term) > 0;
     assert!(!scene.world.run_until(10 * SECOND, is_forced), "a withdrawn order took effect");
     scene.assert_all_served();
-    assert_eq!(scene.outvoted(), [0; 5]);
+    scene.assert_nothing_has_halted();
 }
 
 #[test]
@@ -875,11 +877,8 @@ impl Scene {
         assert_eq!(self.world.finish(job), Ok(()));
     }
 
-    fn outvoted(&self) -> Vec<u64> {
-        self.world
-            .nodes()
-            .map(|node| self.world.node(node).unwrap().status(false).replicas_outvoted)
-            .collect()
+    fn assert_nothing_has_halted(&self) {
+        assert!(self.world.replicas().values().flatten().all(|(_, it)| it.standing != Standing::Halted));
     }
 }
 
@@ -900,12 +899,12 @@ fn spoil(envelope: &mut Envelope, commit: usize, is_summed_anew: bool) {
 
 /// Both followers get the entry as a leader's bad memory would have left it, and would agree with each other.
 #[test]
-fn an_entry_that_was_spoilt_on_its_way_does_not_outvote_the_replica_that_is_right() {
+fn an_entry_that_was_spoilt_on_its_way_halts_nothing() {
     let mut scene = Scene::new();
     scene.commit_to_all();
     scene.commit_with_a_flipped_bit_at(&[1, 2], false);
     scene.world.run_for(6 * SECOND);
-    assert_eq!(scene.outvoted(), [0, 0, 0]);
+    scene.assert_nothing_has_halted();
     scene.assert_all_served();
     lose_all_power(&mut scene.world);
     scene.restart_all();
@@ -926,52 +925,6 @@ fn an_entry_that_was_spoilt_on_its_way_to_a_disk_goes_into_no_repair() {
         scene.restart_all();
         scene.assert_all_served();
     }
-}
-
-#[test]
-fn a_follower_that_differs_is_copied_afresh() {
-    let mut scene = Scene::new();
-    scene.commit_to_all();
-    scene.commit_wrongly_at(&[2]);
-    scene.world.run_for(6 * SECOND);
-    assert_eq!(scene.outvoted(), [0, 0, 1]);
-    scene.assert_all_served();
-    lose_all_power(&mut scene.world);
-    scene.restart_all();
-    scene.assert_all_served();
-}
-
-#[test]
-fn a_leader_that_differs_gives_way_to_the_majority() {
-    let mut scene = Scene::new();
-    scene.commit_to_all();
-    scene.commit_wrongly_at(&[1]);
-    scene.world.dismiss_oracle();
-    // Node 1 is elected before anybody has noticed, since node 2 hears nothing of the last commit.
-    let cut = scene.world.isolate(&[Peer::Node(2)]);
-    scene.commit(1);
-    scene.world.kill(Peer::Node(0), Death::Killed);
-    scene.world.mend(&cut);
-    assert!(scene.world.run_until(5 * SECOND, |world| world.leader(HOME) == Some(1)));
-    // It stays the leader, since the preferred one does not hear that it should take over.
-    scene.world.intercept(|envelope| is_raft(envelope, "take-over"));
-    scene.world.start(0);
-    scene.world.run_for(10 * SECOND);
-    scene.world.stop_intercepting();
-    assert_eq!(scene.outvoted(), [0, 1, 0]);
-    scene.assert_all_served();
-}
-
-#[test]
-fn without_a_majority_a_difference_is_reported_and_nothing_is_given_up() {
-    let mut scene = Scene::with(Setup::new(3, 1, 2));
-    scene.commit_to_all();
-    scene.world.run_for(3 * SECOND);
-    assert!(scene.replica(0).comparisons.passes > 0 && !scene.replica(0).comparisons.is_disputed);
-    scene.commit_wrongly_at(&[1]);
-    scene.world.run_for(6 * SECOND);
-    assert!(scene.replica(0).comparisons.is_disputed);
-    assert_eq!(scene.outvoted(), [0, 0, 0]);
 }
 
 /// The commit is intact on both disks that acknowledged it. The bad bit is in the catalogue of its frame.
@@ -1199,209 +1152,12 @@ fn a_replica_that_is_set_aside_keeps_the_entries_behind_a_bad_one_in_its_last_fr
     scene.assert_all_served();
 }
 
-impl Scene {
-    /// Node 1 leads with a wrong page 0, and has sent that to node 0, whose disk was empty. Only node 2 is right. No comparison has
-    /// been heard of yet.
-    fn with_a_copy_of_a_wrong_leader() -> Scene {
-        let mut scene = Scene::new();
-        scene.commit_to_all();
-        scene.commit_wrongly_at(&[1]);
-        scene.world.dismiss_oracle();
-        let cut = scene.world.isolate(&[Peer::Node(2)]);
-        scene.commit(1);
-        scene.world.kill(Peer::Node(0), Death::Killed);
-        scene.world.mend(&cut);
-        assert!(scene.world.run_until(5 * SECOND, |world| world.leader(HOME) == Some(1)));
-        scene.world.intercept(|envelope| is_raft(envelope, "take-over"));
-        scene.world.drive(0).disk = MemoryDisk::new(0);
-        scene.world.start(0);
-        scene.world.run_for(100 * MILLI);
-        let follows = |world: &World| replica_of(world, 0).standing == Standing::Following;
-        assert!(scene.world.run_until(5 * SECOND, follows));
-        scene
-    }
-
-    fn assert_disputed(&mut self) {
-        self.world.run_for(10 * SECOND);
-        assert_eq!(self.outvoted(), [0, 0, 0]);
-        let is_elected = |it: &ReplicaStatus| it.standing == Standing::Elected;
-        let mut running = self.world.nodes().filter(|&node| self.world.is_up(Peer::Node(node)));
-        assert!(
-            running.any(|node| is_elected(&self.replica(node)) && self.replica(node).comparisons.is_disputed)
-        );
-    }
-
-    /// Of the commit that some replica has wrong.
-    fn read_the_wrong_commit(&mut self, commit: usize) -> Result<[u64; 1], Failure> {
-        let reader = self.world.attach();
-        self.world.perform(reader, async move |program| {
-            load::join(&program).await;
-            get(&mut program.begin(Mode::ReadOnly), place(commit, 0)).await.map(|word| [word])
-        })
-    }
-
-    /// Node 1 has the last commit wrong, the others have it right, and node 2 is down. Returns the commit's number.
-    fn with_two_replicas_that_differ(setup: Setup) -> (Scene, usize) {
-        let mut scene = Scene::with(setup);
-        scene.commit_to_all();
-        scene.commit_wrongly_at(&[1]);
-        scene.world.run_for(20 * MILLI);
-        scene.world.kill(Peer::Node(2), Death::Killed);
-        scene.world.dismiss_oracle();
-        let commit = scene.commits.len() - 1;
-        (scene, commit)
-    }
-}
-
-#[test]
-fn a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decides() {
-    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
-    scene.world.run_for(6 * SECOND);
-    assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
-    for pauses in [0, 1, 0] {
-        scene.world.pause(Peer::Node(pauses));
-        scene.world.run_for(2 * SECOND);
-        scene.world.resume(Peer::Node(pauses));
-        assert!(!scene.world.run_until(5 * SECOND, |world| world.leader(HOME).is_some()));
-    }
-    scene.world.start(2);
-    scene.world.run_for(15 * SECOND);
-    assert_eq!(scene.outvoted(), [0, 1, 0]);
-    scene.assert_all_served();
-}
-
-#[test]
-fn a_disputed_home_is_salvaged_without_the_wrong_node() {
-    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
-    scene.world.run_for(6 * SECOND);
-    assert_eq!(scene.read_the_wrong_commit(commit), Err(Failure::Unavailable(HOME)));
-    scene.world.peers().into_iter().for_each(|peer| scene.world.kill(peer, Death::Killed));
-    scene.world.begin_salvage();
-    scene.world.start(0);
-    for group in [GroupId::Root, HOME] {
-        scene.world.run_for(3 * SECOND);
-        scene.world.force(group);
-    }
-    scene.world.run_for(10 * SECOND);
-    assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
-}
-
-#[test]
-fn a_dispute_in_a_pair_ends_when_the_operator_empties_the_wrong_node() {
-    let mut scene = Scene::with(Setup::new(3, 1, 2));
-    scene.commit_to_all();
-    scene.commit_wrongly_at(&[1]);
-    scene.assert_disputed();
-    scene.world.kill(Peer::Node(1), Death::Killed);
-    scene.world.drive(1).disk = MemoryDisk::new(0);
-    scene.world.start(1);
-    scene.write_off(1);
-    scene.world.run_for(10 * SECOND);
-    scene.assert_all_served();
-}
-
-/// A recovery election follows, which has no votes of Raft's.
-#[test]
-fn a_dispute_does_not_end_because_one_of_a_pair_restarts() {
-    for restarts in 0..2 {
-        let mut scene = Scene::with(Setup::new(3, 1, 2));
-        scene.commit_to_all();
-        scene.commit_wrongly_at(&[1]);
-        scene.assert_disputed();
-        scene.world.kill(Peer::Node(restarts), Death::Killed);
-        scene.world.start(restarts);
-        let serves = scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some());
-        assert!(!serves, "after node {restarts}'s restart");
-        scene.assert_disputed();
-    }
-}
-
-/// The writes begin after the digests are made, and the last is still prepared when the leader stops.
-#[test]
-fn a_dispute_does_not_end_because_a_prepared_try_writes_to_the_page() {
-    let (mut scene, _) = Scene::with_two_replicas_that_differ(Setup::new(3, 2, 3));
-    let is_answer = |envelope: &Envelope| {
-        let Message::Replica(message) = &envelope.message else { return false };
-        let ReplicaBody::Raft(raft) = &message.body else { return false };
-        message.group == HOME && matches!(raft.compare.as_deref(), Some(CompareMessage::Answer { .. }))
-    };
-    scene.world.run_until_sent(5 * SECOND, is_answer).unwrap();
-    for word in 400..404 {
-        scene.world.spawn(scene.peer, async move |program| {
-            let add = async |attempt: &mut Try<Program>| {
-                [8 * word, Y].iter().try_for_each(|&at| attempt.add(at, 1))
-            };
-            while run(&program, Mode::Writing, add).await.is_ok() {}
-        });
-    }
-    assert!(scene.world.run_until(2 * SECOND, |world| world.leader(HOME).is_none()));
-    assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
-    scene.world.start(2);
-    scene.world.run_for(15 * SECOND);
-    assert_eq!(scene.outvoted(), [0, 1, 0]);
-    assert!(scene.world.leader(HOME).is_some());
-}
-
-#[test]
-fn a_dispute_does_not_end_because_all_restart() {
-    for has_checkpoint in [false, true] {
-        let mut scene = Scene::with(Setup::new(3, 1, 2));
-        scene.commit_to_all();
-        scene.commit_wrongly_at(&[1]);
-        scene.assert_disputed();
-        if has_checkpoint {
-            (0..2).for_each(|node| scene.checkpoint(node));
-        }
-        lose_all_power(&mut scene.world);
-        start_all(&mut scene.world, 0..3);
-        assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
-        scene.assert_disputed();
-    }
-}
-
-/// The try is prepared after the digests are made. Its other home never gets its share, so it will abort.
-#[test]
-fn a_dispute_does_not_end_because_a_prepared_try_writes_the_bytes_that_differ() {
-    let (mut scene, commit) = Scene::with_two_replicas_that_differ(Setup::new(3, 2, 3));
-    let is_answer = |envelope: &Envelope| {
-        let Message::Replica(message) = &envelope.message else { return false };
-        let ReplicaBody::Raft(raft) = &message.body else { return false };
-        message.group == HOME && matches!(raft.compare.as_deref(), Some(CompareMessage::Answer { .. }))
-    };
-    scene.world.run_until_sent(5 * SECOND, is_answer).unwrap();
-    scene.world.intercept(|envelope| is_prepare(envelope, 1) || is_settling(envelope));
-    scene.world.spawn(scene.peer, async move |program| {
-        let mut attempt = program.begin(Mode::Writing);
-        [place(commit, 0), Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
-        attempt.commit().await
-    });
-    assert!(scene.world.run_until(2 * SECOND, |world| world.leader(HOME).is_none()));
-    assert_eq!(scene.replica(0).prepared, 1);
-    assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
-    scene.world.stop_intercepting();
-    scene.world.start(2);
-    scene.world.run_for(15 * SECOND);
-    assert_eq!(scene.outvoted(), [0, 1, 0]);
-    assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
-}
-
-/// The others are the wrong replica and its copy.
-#[test]
-fn a_dispute_does_not_end_because_the_replica_that_is_right_goes_away() {
-    let mut scene = Scene::with_a_copy_of_a_wrong_leader();
-    scene.assert_disputed();
-    scene.world.pause(Peer::Node(2));
-    assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
-}
+impl Scene {}
 
 #[test]
 fn a_leader_that_differs_answers_rightly_before_it_is_compared() {
     let mut scene = Scene::with_a_copy_of_a_wrong_leader();
-    let commit = scene.commits.len() - 2;
-    let read = scene.read_the_wrong_commit(commit);
-    holdfast_known::known_issue("differing-leader-answers", "bytes that nobody wrote", || {
-        assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
-    });
+    scene.assert_the_wrong_leaders_bytes_are_not_read(scene.commits.len() - 2);
 }
 
 /// To ask other replicas at each read would not help. All that run hold what they would if a program had written those bytes.
@@ -1410,45 +1166,17 @@ fn so_does_one_whose_only_right_peer_is_down() {
     let mut scene = Scene::with_a_copy_of_a_wrong_leader();
     scene.world.kill(Peer::Node(2), Death::Killed);
     scene.world.run_for(10 * SECOND);
-    let commit = scene.commits.len() - 2;
-    let read = scene.read_the_wrong_commit(commit);
-    holdfast_known::known_issue("differing-leader-answers", "bytes that nobody wrote", || {
-        assert!(read.is_err() || read == Ok([u64::from_le_bytes(label(commit))]), "bytes that nobody wrote");
-    });
+    scene.assert_the_wrong_leaders_bytes_are_not_read(scene.commits.len() - 2);
 }
 
 #[test]
-fn a_wrong_leader_and_its_copy_do_not_outvote_the_replica_that_is_right() {
+fn so_does_one_whose_only_right_peer_loses_those_very_bytes() {
     let mut scene = Scene::with_a_copy_of_a_wrong_leader();
-    scene.assert_disputed();
-    scene.world.stop_intercepting();
-    for has_checkpoint in [false, true] {
-        if has_checkpoint {
-            scene.checkpoint(0);
-        }
-        lose_all_power(&mut scene.world);
-        scene.restart_all();
-        scene.assert_disputed();
-    }
-}
-
-#[test]
-fn a_copy_that_has_agreed_with_all_on_every_page_outvotes_like_any_other() {
-    let mut scene = Scene::new();
-    scene.commit_to_all();
-    scene.world.kill(Peer::Node(1), Death::Killed);
-    scene.world.drive(1).disk = MemoryDisk::new(0);
-    scene.world.start(1);
-    scene.world.run_for(6 * SECOND);
     lose_all_power(&mut scene.world);
+    scene.flip(2, "log", scene.commits.len() - 2);
     scene.restart_all();
-    await_whole(&mut scene.world);
-    scene.commit_to_all();
-    assert_eq!(scene.world.leader(HOME), Some(0));
-    scene.commit_wrongly_at(&[2]);
-    scene.world.run_for(6 * SECOND);
-    assert_eq!(scene.outvoted(), [0, 0, 1]);
-    scene.assert_all_served();
+    scene.world.run_for(10 * SECOND);
+    scene.assert_the_wrong_leaders_bytes_are_not_read(scene.commits.len() - 2);
 }
 
 /// Node 0 has been started since. Only node 1 has that entry, behind a bad one.
@@ -1486,23 +1214,6 @@ fn a_replica_that_is_still_mending_neither_answers_nor_sends_a_probe() {
     assert!(scene.world.run_until_sent(SECOND, takes_part).is_none());
     scene.world.stop_intercepting();
     scene.assert_all_served();
-}
-
-/// No replica has then applied the entry of a sample by the time that it is asked for it.
-#[test]
-fn a_follower_that_differs_is_found_while_commits_never_cease() {
-    let mut scene = Scene::new();
-    scene.commit_to_all();
-    scene.commit_wrongly_at(&[2]);
-    for thread in 0..4 {
-        let word = (PAGES + thread) * PAGE_BYTES as u64;
-        scene.world.spawn(scene.peer, async move |program| {
-            while run(&program, Mode::Writing, async |attempt| attempt.add(word, 1)).await.is_ok() {}
-        });
-    }
-    assert!(
-        scene.world.run_until(6 * SECOND, |world| world.node(2).unwrap().status(false).replicas_outvoted > 0)
-    );
 }
 
 /// It would save an empty state, and the files that it is mending from would go.
@@ -1952,115 +1663,5 @@ fn an_earlier_log_does_not_pass_for_the_last_while_the_disk_refuses_that() {
             give_the_word(&mut scene.world, &[1]);
         }
         scene.assert_all_served();
-    }
-}
-
-/// A stand-in leader has made a commit's writes, and falls asleep before the others have the decision. They fall out before they can settle
-/// the try. It does not lead again, so it cannot log the decision.
-#[test]
-fn a_dispute_ends_though_the_third_replica_is_a_commit_ahead_of_the_log() {
-    let mut scene = Scene::with(Setup::new(6, 2, 3));
-    scene.world.pause(Peer::Node(0));
-    scene.world.run_for(SECOND);
-    scene.world.resume(Peer::Node(0));
-    scene.world.run_for(300 * MILLI);
-    scene.commit_to_all();
-    let ahead = scene.world.leader(HOME).filter(|&leader| leader != 0).unwrap();
-    let wrong = 3 - ahead;
-    scene.commit_wrongly_at(&[wrong]);
-    scene.world.dismiss_oracle();
-    let commit = scene.commits.len() - 1;
-    scene.world.run_for(20 * MILLI);
-
-    let is_decision = |it: &Envelope| matches!(it.message, Message::ToHome(0, HomeRequest::Decide(..), _));
-    scene.world.intercept(move |it| is_decision(it) || is_settling(it));
-    scene.world.perform(scene.peer, async move |program| {
-        let mut attempt = program.begin(Mode::Writing);
-        [place(commit, 0) + 64, Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
-        assert_eq!(attempt.commit().await, Ok(()));
-    });
-    scene.world.run_for(60 * MILLI);
-    let decision = scene.world.intercepted().iter().find(|it| is_decision(it)).unwrap().clone();
-    assert_eq!(decision.to, Peer::Node(ahead));
-    scene.world.intercept(move |it| is_decision(it) || is_settling(it) || it.from == Peer::Node(ahead));
-    scene.world.deliver(&decision);
-    scene.world.run_for(5 * MILLI);
-    scene.world.pause(Peer::Node(ahead));
-    scene.world.run_for(10 * SECOND);
-    for replica in [0, wrong].map(|node| scene.replica(node)) {
-        assert!(replica.comparisons.is_disputed && replica.prepared == 1);
-    }
-
-    scene.world.stop_intercepting();
-    scene.world.resume(Peer::Node(ahead));
-    scene.world.run_for(30 * SECOND);
-    assert_eq!(scene.outvoted(), Vec::from_iter((0..6).map(|node| u64::from(node == wrong))));
-    assert_eq!(scene.read_the_wrong_commit(commit), Ok([u64::from_le_bytes(label(commit))]));
-}
-
-/// The other two settle it among themselves, and the comparison moves on to other pages. Then the wrong one returns, and is elected.
-#[test]
-fn a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it() {
-    for restarts in [false, true] {
-        let mut scene = Scene::new();
-        scene.world.dismiss_oracle();
-        // A pass takes half a minute.
-        scene.world.perform(scene.peer, async |program| {
-            let fill = async |attempt: &mut Try<Program>| {
-                (PAGES..30 * 256).try_for_each(|page| attempt.write(place(0, page), &[1]))
-            };
-            assert_eq!(run(&program, Mode::Writing, fill).await, Ok(()));
-        });
-        scene.commit_to_all();
-        scene.world.pause(Peer::Node(2));
-        scene.commit_wrongly_at(&[1]);
-        let commit = scene.commits.len() - 1;
-        assert!(scene.world.run_until(40 * SECOND, |world| replica_of(world, 1).comparisons.is_disputed));
-
-        scene.world.run_for(100 * MILLI);
-        let links = scene.world.isolate(&[Peer::Node(1)]);
-        scene.world.resume(Peer::Node(2));
-        assert!(scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()));
-        scene.world.run_for(3 * SECOND);
-        // Or it would be outvoted before it is elected.
-        scene.world.intercept(|it| {
-            it.from == Peer::Node(1)
-                && matches!(suspects::compare_of(it), Some(CompareMessage::Answer { .. }))
-        });
-        scene.world.mend(&links);
-        scene.world.run_for(3 * SECOND);
-        if restarts {
-            scene.world.kill(Peer::Node(1), Death::PowerLoss);
-            scene.world.start(1);
-            scene.world.run_for(3 * SECOND);
-        }
-
-        scene.world.stop_intercepting();
-        scene.world.pause(Peer::Node(0));
-        scene.world.run_for(2 * SECOND);
-        let right = Ok([u64::from_le_bytes(label(commit))]);
-        let read = scene.read_the_wrong_commit(commit);
-        assert!(read.is_err() || read == right, "bytes that nobody wrote");
-        scene.world.resume(Peer::Node(0));
-        scene.world.run_for(15 * SECOND);
-        assert_eq!((scene.outvoted(), scene.read_the_wrong_commit(commit)), (vec![0, 1, 0], right));
-    }
-}
-
-/// Or the next failover would stop the home for another comparison.
-#[test]
-fn the_replicas_that_were_right_in_a_dispute_serve_at_once_when_they_are_elected() {
-    let (mut scene, _) = Scene::with_two_replicas_that_differ(Setup::new(3, 1, 3));
-    scene.world.run_for(6 * SECOND);
-    scene.world.start(2);
-    scene.world.run_for(15 * SECOND);
-    assert_eq!(scene.outvoted(), [0, 1, 0]);
-    for _ in 0..2 {
-        let leader = Peer::Node(scene.world.leader(HOME).unwrap());
-        scene.world.pause(leader);
-        let has_successor = |world: &World| world.leader(HOME).is_some_and(|it| Peer::Node(it) != leader);
-        assert!(scene.world.run_until(SECOND, has_successor));
-        scene.world.resume(leader);
-        scene.world.run_for(500 * MILLI);
     }
 }
