@@ -93,6 +93,31 @@ auto atomically(Body body, Mode mode = Mode::writing) {
 
 namespace detail {
 
+template <class T>
+void *allocate_aligned(std::size_t count) noexcept {
+  static_assert(alignof(T) <= HF_PAGE_SIZE, "no block in the space is aligned to more than a page");
+  void *const block = allocate(std::max<std::size_t>(count * sizeof(T), 1));
+  if (reinterpret_cast<hf_addr>(block) % alignof(T) == 0) return block;
+  // The heap promises more than 16 bytes of alignment only from one page up.
+  deallocate(block);
+  return allocate(HF_PAGE_SIZE);
+}
+
+}  // namespace detail
+
+// The root of this name. The first to ask makes it, as `T(arguments...)`. Outside a section this is one of its own.
+template <class T, class... Arguments>
+T *root_or_create(const char *name, Arguments &&...arguments) {
+  return atomically([&] {
+    if (T *const found = root<T>(name)) return found;
+    T *const made = ::new (detail::allocate_aligned<T>(1)) T(std::forward<Arguments>(arguments)...);
+    set_root(name, made);
+    return made;
+  });
+}
+
+namespace detail {
+
 // One plain::call: in its caller's thread from start to end, or in an executor for one run.
 template <class Body>
 struct Call {

@@ -43,6 +43,8 @@ void *holdfast_plain_allocate(std::size_t, const void *) noexcept { stop_outside
 void *holdfast_plain_root(const char *, std::uint64_t) noexcept { stop_outside(); }
 void holdfast_plain_set_root(const char *, const void *, std::uint64_t) noexcept { stop_outside(); }
 void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
+void holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
+bool holdfast_plain_is_temporary(const void *) noexcept { stop_outside(); }
 
 void holdfast_plain_deallocate(void *block) noexcept {
   if (block) stop_outside();
@@ -68,6 +70,8 @@ static void *root(const char *name, std::uint64_t tag) { return Block::current()
 static void set_root(const char *name, const void *to, std::uint64_t tag) { Block::current().set_root(name, to, tag); }
 static void restart_on_change() { Block::current().restart_on_change(); }
 static void add(std::int64_t *counter, std::int64_t delta) { Block::current().add(counter, delta); }
+static void borrow(const void *allocator, int change) { Block::current().count_borrower(allocator, change); }
+static bool is_temporary(const void *at) { return Block::current().is_in_own_frames(at); }
 
 static void deallocate(void *block) {
   if (block) Block::current().deallocate(block);
@@ -90,6 +94,8 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_restart_on_change", inside::restart_on_change},
       {"holdfast_plain_add", inside::add},
       {"holdfast_plain_prefetch", inside::prefetch},
+      {"holdfast_plain_borrow", inside::borrow},
+      {"holdfast_plain_is_temporary", inside::is_temporary},
   };
 }
 

@@ -5,6 +5,8 @@
 mod c;
 mod calls;
 mod collections;
+#[cfg(target_arch = "x86_64")]
+mod containers;
 mod cpp;
 mod guides;
 #[cfg(target_arch = "x86_64")]

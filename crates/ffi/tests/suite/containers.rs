@@ -1,0 +1,54 @@
+//! The standard containers in the space.
+
+use std::path::PathBuf;
+use std::thread;
+
+use holdfast_testbed::Cluster;
+
+use crate::tools::{Running, compile, program, run};
+
+fn build(cluster: &Cluster, compiler: &str, name: &str) -> PathBuf {
+    let compiler = format!("{compiler} -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish");
+    compile(cluster, &compiler, &program(&format!("cpp/containers/{name}.cpp")), "holdfast-plain")
+}
+
+fn run_in_each_build(name: &str) {
+    let compilers =
+        ["g++ -O0 -std=c++17", "g++ -O2 -std=c++20", "g++ -O3 -march=native -D_GLIBCXX_ASSERTIONS"];
+    thread::scope(|scope| {
+        for compiler in compilers {
+            scope.spawn(move || {
+                let cluster = Cluster::start(1, 2);
+                run(&cluster, &build(&cluster, compiler, name), &[]);
+            });
+        }
+    });
+}
+
+#[test]
+fn containers_keep_their_elements_where_they_lie() {
+    run_in_each_build("standard");
+}
+
+#[test]
+fn containers_stay_whole_while_programs_and_nodes_are_killed() {
+    let mut cluster = Cluster::start(3, 3);
+    let binary = build(&cluster, "g++ -O2", "depot");
+    let mut saved = 0;
+    for node in 0..3 {
+        let mut workers = [(); 2].map(|()| Running::start(&cluster, &binary, "work"));
+        workers[0].on("25 more are saved", |_| cluster.kill(node));
+        for worker in &mut workers {
+            worker.on("25 more are saved", |_| {});
+        }
+        saved += 3 * 25;
+        drop(workers);
+        cluster.start_node(node);
+        cluster.wait_healthy();
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_healthy();
+    let found: u32 = run(&cluster, &binary, &["audit_and_delete"]).parse().unwrap();
+    assert!(found >= saved, "{found} of {saved}");
+}

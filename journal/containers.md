@@ -1,0 +1,36 @@
+# Standard containers in the space
+
+## The problem
+A trial port of a solver of 227 lines, written with standard containers and mutexes, needed 102 new lines with plain pointers and 183 with `Ptr`. The guide said to keep containers out of the space.
+An allocator of ten lines over `plain::allocate` made them work there, but a solver does not keep its types on one side. It parses a `Shipment` before it takes a lock, copies a route out to improve it, and moves the result back.
+
+An exception adds a danger. It drops the section's writes and allocations, and keeps its local changes. A local container would then own a block that the heap gives to somebody else.
+
+## Options
+The first three were weighed on paper.
+
+| a container's buffer lies | outside a section | returned from one | after an exception |
+|---|---|---|---|
+| always in the space | stops the program | stops at the first use; leaks if the process dies | owns a block that is free |
+| in the space while a section is open | works, until a section grows it | the same | the same |
+| locally, and is moved in at the commit | works | works | works; but moving needs every pointer, and the runtime sees only bytes |
+| **where the container lies** | works | works | works |
+
+The allocator tells by its own address. That alone is not enough, for two reasons.
+
+**Containers allocate through copies.** `unordered_map` and `deque` rebind their allocator on the stack, and a vector's move assignment makes a temporary vector. So a copy of an allocator in the space gives out the space too: it is a *borrower*.
+The section counts borrowers. If one is alive at its end, by a return or an exception, the try is undone, local memory included, and `Invalid` is thrown. The body's own exception cannot come out then, since undoing frees what it holds.
+Borrowers in the body's frames are counted apart, and only inner sections mind them. libstdc++ 12 never destroys the allocator of a node handle that is inserted, so one count would refuse `map.insert(other.extract(key))`.
+
+**A move constructor never asks the allocator.** `return std::move(plan.route)` and `trucks.push_back(std::move(truck))` are everyday code, and with true aliases both would be refused. So the aliases name a thin subclass,
+whose move constructor and `swap` move the elements when the sides differ. A variable in the body's frames borrows instead. Otherwise each `std::swap` in a sort would copy its buffers twice, and leave pointers into them dangling.
+
+## What went wrong
+- The subclass first passed a default allocator to `vector(vector &&, const allocator &)`, expecting the copy in the space to decide. libstdc++ compares the argument, so a local buffer was handed over. The check for stray pointers refused it.
+- A move assignment between unequal allocators leaves some containers full of moved-from elements. Programs count on an empty source, so the subclass clears it.
+- We expected every local pointer in an element to be caught, since a custom allocator makes libstdc++ construct elements one by one, with their types. Pointers, structs, `string_view` and `std::string` are caught at `-O0`, `-O2` and `-O3`.
+  `std::optional<long *>` is not: it is a union, and so part of [an open bug](bug-local-pointers-in-space.md).
+
+## Left out
+- **A placement hint.** Allocating `near` the container would put a map, and all that it leads to, on one home.
+- **A conversion to `std::vector`.** `const std::vector<int> &route = truck.route` would compile, and go stale without a word. `string` has one all the same, since `stoi`, exceptions and most functions take a `std::string`.
