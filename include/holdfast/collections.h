@@ -23,6 +23,21 @@ typedef struct hf_collection {
 
 /* Called once with all the entries: each one's key or priority, and then its value, with no gaps. */
 typedef void (*hf_entries_visitor)(const void *entries, size_t count, void *arg);
+/* Called for each entry. The bytes have no alignment, and a string key has no zero at its end.
+ * Neither kind of visitor may use the section. */
+typedef void (*hf_entry_visitor)(const void *key, size_t key_len, const void *value, void *arg);
+
+/* How far a scan of a map has come. All zeros is the start. It holds no address, so it stays good
+ * whatever happens to the map, and can be stored in the space. */
+typedef struct hf_cursor {
+  uint64_t first;
+  uint8_t further[32];
+} hf_cursor;
+static inline bool hf_cursor_is_at_end(const hf_cursor *cursor) { return cursor->first == UINT64_MAX; }
+
+/* The key_len of hf_map_create and hf_map_scan for a map whose keys may each have any length. The
+ * other functions take the length of the key at hand. */
+#define HF_STRING_KEYS SIZE_MAX
 
 /* An array of zeroed elements, one after another. Read and write them with hf_read and hf_write. */
 hf_status hf_array_create(hf_section *section, size_t element_len, uint64_t count, hf_collection *array);
@@ -45,8 +60,15 @@ hf_status hf_map_exchange(hf_section *section, const hf_collection *map, const v
 /* Gives the value that the key had. */
 hf_status hf_map_remove(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
                         void *value, size_t value_len, bool *found);
+/* The whole map, if its keys have a fixed size. */
 hf_status hf_map_walk(hf_section *section, const hf_collection *map, size_t key_len, size_t value_len,
                       hf_entries_visitor visit, void *arg);
+/* Visits the next `count` entries or a few more, and gives the cursor after them in `next`, which must
+ * not be `from`. Only the last part has fewer. Each part may be read in a section of its own. No key
+ * comes twice, and one that stays in the map comes once. */
+hf_status hf_map_scan(hf_section *section, const hf_collection *map, size_t key_len, size_t value_len,
+                      const hf_cursor *from, size_t count, hf_entry_visitor visit, void *arg,
+                      hf_cursor *next);
 hf_status hf_map_destroy(hf_section *section, const hf_collection *map);
 
 /* A priority queue: lower priorities leave first. With one shard it is exact. With n shards, about
@@ -60,6 +82,12 @@ hf_status hf_queue_pop(hf_section *section, const hf_collection *queue, uint32_t
                        uint64_t *priority, void *value, size_t value_len, bool *found);
 hf_status hf_queue_peek(hf_section *section, const hf_collection *queue, uint64_t *priority, void *value,
                         size_t value_len, bool *found);
+/* Takes out one entry with this priority and these bytes. `found` says whether there was one. */
+hf_status hf_queue_remove(hf_section *section, const hf_collection *queue, uint64_t priority,
+                          const void *value, size_t value_len, bool *found);
+/* Gives such an entry a new priority, behind those that have it already. */
+hf_status hf_queue_reprioritize(hf_section *section, const hf_collection *queue, uint64_t priority,
+                                const void *value, size_t value_len, uint64_t new_priority, bool *found);
 /* Shard by shard, in the order of leaving. HF_INVALID if the queue's links or order are broken. */
 hf_status hf_queue_walk(hf_section *section, const hf_collection *queue, size_t value_len,
                         hf_entries_visitor visit, void *arg);

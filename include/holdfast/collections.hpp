@@ -2,7 +2,8 @@
 // either language can use what the other made. docs/guides/collections.md has their layout and their costs.
 //
 // Each class is a handle: a small value that never changes. Keep it in a struct in the space or under a
-// root, and copy it freely. Its operations take a section, and commit or vanish with it.
+// root, and copy it freely. Its operations take a section, and commit or vanish with it. In a section with
+// plain pointers, leave that argument out of a map's or a queue's operations.
 #ifndef HOLDFAST_COLLECTIONS_HPP
 #define HOLDFAST_COLLECTIONS_HPP
 #include <holdfast/collections.h>
@@ -10,8 +11,8 @@
 #include <algorithm>
 #include <chrono>
 #include <cstring>
-#include <exception>
 #include <holdfast.hpp>
+#include <holdfast/operations.hpp>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -68,33 +69,6 @@ class Array {
 
 namespace detail {
 
-// Copies out what a walk shows. No exception may unwind through the library, so one is kept for later.
-template <class K, class V>
-struct Entries {
-  std::vector<std::pair<K, V>> pairs;
-  std::exception_ptr failure;
-
-  static void visit(const void* entries, size_t count, void* arg) {
-    auto& self = *static_cast<Entries*>(arg);
-    try {
-      self.pairs.resize(count);
-    } catch (...) {
-      self.failure = std::current_exception();
-    }
-    auto* next = static_cast<const char*>(entries);
-    for (auto& [key, value] : self.pairs) {
-      std::memcpy(&key, next, sizeof(K));
-      std::memcpy(&value, next + sizeof(K), sizeof(V));
-      next += sizeof(K) + sizeof(V);
-    }
-  }
-
-  std::vector<std::pair<K, V>> take() {
-    if (failure) std::rethrow_exception(failure);
-    return std::move(pairs);
-  }
-};
-
 // What both queues do. Lower priorities leave first.
 template <class T>
 class QueueBase {
@@ -104,81 +78,187 @@ class QueueBase {
   // A priority and its value.
   using Entry = std::pair<uint64_t, T>;
 
-  void push(Section& section, uint64_t priority, const T& value) const {
-    check(hf_queue_push(section.handle(), &handle_, priority, &value, sizeof(T)));
+  template <class In>
+  void push(In&& in, uint64_t priority, const T& value) const {
+    vet<In>(value);
+    operate(in, Mode::writing, [&, queue = handle_, copy = bytes_of(value)](hf_section* section) {
+      return hf_queue_push(section, &queue, priority, copy.bytes, sizeof(T));
+    });
   }
 
-  // Sleeps for up to `wait` while the queue is empty. Wait inside Space::run: when an entry arrives, the
-  // try fails with a conflict and the body runs again.
-  std::optional<Entry> pop(Section& section, Wait wait = {}) const {
+  // Sleeps for up to `wait` while the queue is empty. Wait inside Space::run or plain::atomically: when an
+  // entry arrives, the try fails with a conflict and the body runs again.
+  template <class In, IfSection<In> = 0>
+  std::optional<Entry> pop(In&& in, Wait wait = {}) const {
     Entry entry;
     bool found;
-    check(hf_queue_pop(section.handle(), &handle_, to_ms(wait), &entry.first, &entry.second, sizeof(T), &found));
+    operate(in, Mode::writing, [&, queue = handle_](hf_section* section) {
+      return hf_queue_pop(section, &queue, to_ms(wait), &entry.first, &entry.second, sizeof(T), &found);
+    });
     return found ? std::optional(entry) : std::nullopt;
   }
 
   // An entry that a pop could take, left in place.
-  std::optional<Entry> peek(Section& section) const {
+  template <class In>
+  std::optional<Entry> peek(In&& in) const {
     Entry entry;
     bool found;
-    check(hf_queue_peek(section.handle(), &handle_, &entry.first, &entry.second, sizeof(T), &found));
+    operate(in, Mode::read_only, [&, queue = handle_](hf_section* section) {
+      return hf_queue_peek(section, &queue, &entry.first, &entry.second, sizeof(T), &found);
+    });
     return found ? std::optional(entry) : std::nullopt;
   }
 
+  // Takes out one entry with this priority and this value, and says whether there was one.
+  template <class In>
+  bool remove(In&& in, uint64_t priority, const T& value) const { return change(hf_queue_remove, in, priority, value); }
+  // Gives such an entry a new priority, behind those that have it already, and says whether there was one.
+  template <class In>
+  bool reprioritize(In&& in, uint64_t priority, const T& value, uint64_t new_priority) const {
+    return change(hf_queue_reprioritize, in, priority, value, new_priority);
+  }
+
   // Every entry, shard by shard in the order of leaving. It reads the whole queue.
-  std::vector<Entry> entries(Section& section) const {
-    Entries<uint64_t, T> entries;
-    check(hf_queue_walk(section.handle(), &handle_, sizeof(T), entries.visit, &entries));
-    return entries.take();
+  template <class In>
+  std::vector<Entry> entries(In&& in) const {
+    Shown<In, uint64_t, T> shown;
+    operate(in, Mode::read_only, [&, queue = handle_](hf_section* section) {
+      return hf_queue_walk(section, &queue, sizeof(T), shown.visit_all, &shown);
+    });
+    return shown.decode();
   }
 
   // Frees the queue, but nothing that its entries point to.
-  void destroy(Section& section) const { check(hf_queue_destroy(section.handle(), &handle_)); }
+  template <class In>
+  void destroy(In&& in) const {
+    operate(in, Mode::writing, [queue = handle_](hf_section* section) { return hf_queue_destroy(section, &queue); });
+  }
+
+  // In a section with plain pointers.
+  void push(uint64_t priority, const T& value) const { push(PlainSection(), priority, value); }
+  std::optional<Entry> pop(Wait wait = {}) const { return pop(PlainSection(), wait); }
+  std::optional<Entry> peek() const { return peek(PlainSection()); }
+  bool remove(uint64_t priority, const T& value) const { return remove(PlainSection(), priority, value); }
+  bool reprioritize(uint64_t priority, const T& value, uint64_t new_priority) const {
+    return reprioritize(PlainSection(), priority, value, new_priority);
+  }
+  std::vector<Entry> entries() const { return entries(PlainSection()); }
+  void destroy() const { destroy(PlainSection()); }
 
  protected:
+  template <class In>
+  void allocate(In& in, uint64_t shards) {
+    hf_collection queue;
+    operate(in, Mode::writing, [&](hf_section* section) { return hf_queue_create(section, sizeof(T), shards, &queue); });
+    handle_ = queue;
+  }
+
+ private:
+  template <class Function, class In, class... More>
+  bool change(Function* function, In& in, uint64_t priority, const T& value, More... more) const {
+    static_assert(std::has_unique_object_representations_v<T>, "values are compared as bytes: leave no padding, or queue a pointer or an id");
+    bool found;
+    operate(in, Mode::writing, [&, queue = handle_, copy = bytes_of(value)](hf_section* section) {
+      return function(section, &queue, priority, copy.bytes, sizeof(T), more..., &found);
+    });
+    return found;
+  }
+
   hf_collection handle_{};
 };
 
 }  // namespace detail
 
-// A hash map that grows without bound. Sections that use different keys rarely conflict.
+// How far a scan of a map has come. A new one is at the start. It holds no address, so it stays good whatever
+// happens to the map, and can be stored in the space.
+struct Cursor {
+  hf_cursor place{};
+
+  bool is_at_end() const { return hf_cursor_is_at_end(&place); }
+};
+
+// A hash map that grows without bound. Sections that use different keys rarely conflict. K is plain data, or
+// std::string or holdfast::string for keys of up to 1,024 bytes.
 template <class K, class V>
 class Map {
-  static_assert(std::has_unique_object_representations_v<K>, "keys are compared as bytes: leave no padding");
   static_assert(std::is_trivially_copyable_v<V>, "only plain data can live in the space");
+  using KeyBytes = detail::KeyBytes<K>;
+  using Key = typename KeyBytes::Argument;
 
  public:
+  struct Part {
+    std::vector<std::pair<K, V>> entries;
+    Cursor next;
+  };
+
   // Up to `expected` entries a lookup takes one round trip, and then one more for each eightfold.
-  static Map create(Section& section, uint64_t expected = 0) {
+  template <class In, detail::IfSection<In> = 0>
+  static Map create(In&& in, uint64_t expected = 0) {
+    hf_collection handle;
+    detail::operate(in, Mode::writing, [&](hf_section* section) {
+      return hf_map_create(section, KeyBytes::declared_len, sizeof(V), expected, &handle);
+    });
     Map map;
-    check(hf_map_create(section.handle(), sizeof(K), sizeof(V), expected, &map.handle_));
+    map.handle_ = handle;
     return map;
   }
 
   // Each of these returns the value that the key had.
-  std::optional<V> get(Section& section, const K& key) const { return call(hf_map_get, section, key, {}); }
-  std::optional<V> insert(Section& section, const K& key, const V& value) const {
+  template <class In>
+  std::optional<V> get(In&& in, Key key) const { return call(hf_map_get, in, Mode::read_only, key); }
+  template <class In>
+  std::optional<V> insert(In&& in, Key key, const V& value) const {
+    if constexpr (!detail::is_string_key<K>) detail::vet<In>(key);
+    detail::vet<In>(value);
     V old = value;
     bool found;
-    check(hf_map_exchange(section.handle(), &handle_, &key, sizeof(K), &value, sizeof(V), &old, &found));
+    detail::operate(in, Mode::writing, [&, map = handle_, key = KeyBytes(key), copy = detail::bytes_of(value)](hf_section* section) {
+      return hf_map_exchange(section, &map, key.data(), key.size(), copy.bytes, sizeof(V), &old, &found);
+    });
     return found ? std::make_optional<V>(old) : std::nullopt;
   }
-  std::optional<V> remove(Section& section, const K& key) const { return call(hf_map_remove, section, key, {}); }
+  template <class In>
+  std::optional<V> remove(In&& in, Key key) const { return call(hf_map_remove, in, Mode::writing, key); }
 
-  // Every entry, in no particular order. It reads the whole map.
-  std::vector<std::pair<K, V>> entries(Section& section) const {
-    detail::Entries<K, V> entries;
-    check(hf_map_walk(section.handle(), &handle_, sizeof(K), sizeof(V), entries.visit, &entries));
-    return entries.take();
+  // The next `count` entries or a few more, and the cursor after them. Only the last part has fewer. Each part may
+  // be read in a section of its own. No key comes twice, and one that stays in the map comes once.
+  template <class In>
+  Part scan(In&& in, Cursor from, size_t count) const {
+    detail::Shown<In, K, V> shown;
+    Cursor next;
+    detail::operate(in, Mode::read_only, [&, map = handle_](hf_section* section) {
+      return hf_map_scan(section, &map, KeyBytes::declared_len, sizeof(V), &from.place, count, shown.visit_one, &shown, &next.place);
+    });
+    return {shown.decode(), next};
   }
 
+  // Every entry, in no particular order. It reads the whole map.
+  template <class In>
+  std::vector<std::pair<K, V>> entries(In&& in) const { return scan(in, Cursor(), SIZE_MAX).entries; }
+
   // Frees the map, but nothing that its entries point to.
-  void destroy(Section& section) const { check(hf_map_destroy(section.handle(), &handle_)); }
+  template <class In>
+  void destroy(In&& in) const {
+    detail::operate(in, Mode::writing, [map = handle_](hf_section* section) { return hf_map_destroy(section, &map); });
+  }
+
+  // In a section with plain pointers.
+  static Map create(uint64_t expected = 0) { return create(detail::PlainSection(), expected); }
+  std::optional<V> get(Key key) const { return get(detail::PlainSection(), key); }
+  std::optional<V> insert(Key key, const V& value) const { return insert(detail::PlainSection(), key, value); }
+  std::optional<V> remove(Key key) const { return remove(detail::PlainSection(), key); }
+  Part scan(Cursor from, size_t count) const { return scan(detail::PlainSection(), from, count); }
+  std::vector<std::pair<K, V>> entries() const { return entries(detail::PlainSection()); }
+  void destroy() const { destroy(detail::PlainSection()); }
 
  private:
-  std::optional<V> call(decltype(hf_map_get)* operation, Section& section, const K& key, V value) const {
+  template <class In>
+  std::optional<V> call(decltype(hf_map_get)* function, In& in, Mode mode, Key key) const {
+    V value{};
     bool found;
-    check(operation(section.handle(), &handle_, &key, sizeof(K), &value, sizeof(V), &found));
+    detail::operate(in, mode, [&, map = handle_, key = KeyBytes(key)](hf_section* section) {
+      return function(section, &map, key.data(), key.size(), &value, sizeof(V), &found);
+    });
     return found ? std::make_optional<V>(value) : std::nullopt;
   }
 
@@ -189,9 +269,10 @@ class Map {
 template <class T>
 class Queue : public detail::QueueBase<T> {
  public:
-  static Queue create(Section& section) {
+  template <class In = detail::PlainSection>
+  static Queue create(In&& in = {}) {
     Queue queue;
-    check(hf_queue_create(section.handle(), sizeof(T), 1, &queue.handle_));
+    queue.allocate(in, 1);
     return queue;
   }
 };
@@ -202,11 +283,13 @@ template <class T>
 class ShardedQueue : public detail::QueueBase<T> {
  public:
   // Eight shards for each section that uses it at one time keep conflicts rare. The limit is 65,536.
-  static ShardedQueue create(Section& section, uint64_t shards) {
+  template <class In>
+  static ShardedQueue create(In&& in, uint64_t shards) {
     ShardedQueue queue;
-    check(hf_queue_create(section.handle(), sizeof(T), shards, &queue.handle_));
+    queue.allocate(in, shards);
     return queue;
   }
+  static ShardedQueue create(uint64_t shards) { return create(detail::PlainSection(), shards); }
 };
 
 }  // namespace holdfast

@@ -1,9 +1,11 @@
 //! The functions of `include/holdfast/collections.h`. They only forward to the code that Rust's collections
 //! use, so there is one layout.
 
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use holdfast::bytemuck::Zeroable;
+use holdfast::collections::Cursor;
 use holdfast::collections::raw::{self, Contents, Handle, MAX_ITEM_BYTES, whole};
 use holdfast::{Addr, AsyncSection, Error, Result, block_on};
 use smallvec::SmallVec;
@@ -14,6 +16,9 @@ use crate::status::Status;
 
 /// Receives a walk's entries. They are valid until it returns.
 type Visitor = Option<unsafe extern "C" fn(entries: *const u8, count: usize, arg: *mut u8)>;
+/// Receives one of a scan's entries, likewise.
+type EntryVisitor =
+    Option<unsafe extern "C" fn(key: *const u8, key_len: usize, value: *const u8, arg: *mut u8)>;
 
 /// Runs one operation. `section` must be as for [`with_section`].
 unsafe fn operate(
@@ -165,7 +170,31 @@ export! {
     fn hf_map_walk(
         section, map: Option<&Handle>, key_len: usize, value_len: usize, visit: Visitor, arg: *mut u8
     ) {
+        if key_len == raw::STRING_KEYS {
+            return Err(Error::Invalid("hf_map_walk cannot show string keys: use hf_map_scan".into()));
+        }
+        given(map)?.expect_entries(key_len, value_len)?;
         show(given(map)?, raw::map::walk(section, given(map)?).await?, (key_len, value_len), visit, arg)
+    }
+
+    fn hf_map_scan(
+        section, map: Option<&Handle>, key_len: usize, value_len: usize, from: *const Cursor, count: usize,
+        visit: EntryVisitor, arg: *mut u8, next: *mut Cursor
+    ) {
+        if from == next {
+            return Err(Error::Invalid("`next` is `from`, so a second try would skip entries".into()));
+        }
+        let map = *given(map)?;
+        let from = *from.as_ref().ok_or_else(|| null("from"))?;
+        let next = cleared(next.cast::<MaybeUninit<Cursor>>().as_mut(), "next", from)?;
+        let visit = visit.ok_or_else(|| null("visit"))?;
+        map.expect_entries(key_len, value_len)?;
+        let (entries, after) = raw::map::scan(section, &map, &from, count).await?;
+        let show = |key: &[u8], value: &[u8]| {
+            visit(key.as_ptr(), key.len(), value.as_ptr(), arg);
+            Ok(())
+        };
+        raw::map::each_entry(section, &map, &entries, show).await.map(|()| *next = after)
     }
 
     fn hf_map_destroy(section, map: Option<&Handle>) {
@@ -205,6 +234,23 @@ export! {
         *found = seen.is_some();
         *priority = seen.unwrap_or(0);
         Ok(())
+    }
+
+    fn hf_queue_remove(
+        section, queue: Option<&Handle>, priority: u64, value: *const u8, value_len: usize, found: Out<bool>
+    ) {
+        let value = item(value, value_len, "value")?;
+        let found = cleared(found, "found", false)?;
+        raw::queue::remove(section, given(queue)?, priority, &value).await.map(|was| *found = was)
+    }
+
+    fn hf_queue_reprioritize(
+        section, queue: Option<&Handle>, priority: u64, value: *const u8, value_len: usize, new: u64,
+        found: Out<bool>
+    ) {
+        let value = item(value, value_len, "value")?;
+        let found = cleared(found, "found", false)?;
+        raw::queue::reprioritize(section, given(queue)?, priority, &value, new).await.map(|was| *found = was)
     }
 
     fn hf_queue_walk(section, queue: Option<&Handle>, value_len: usize, visit: Visitor, arg: *mut u8) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use holdfast::collections::{Array, Map, Queue, ShardedQueue};
+use holdfast::collections::{Array, Cursor, Map, Queue, ShardedQueue, StringMap};
 use holdfast::{Addr, Error, Plain, Ptr, Result, Section, Space};
 use holdfast_testbed::Cluster;
 use rand::rngs::StdRng;
@@ -295,4 +295,136 @@ fn a_map_that_is_emptied_gives_its_tables_back() {
     holdfast_known::known_issue("map-keeps-its-tables", "it keeps", || {
         assert!(blocks <= when_new, "it keeps {blocks} blocks, and had {when_new} when it was new");
     });
+}
+
+/// The model has each entry's priority, when it got that, and its value.
+fn compare_removals<const WORDS: usize>(space: &Space, priorities: u64) {
+    let queue = run(space, Queue::<[u64; WORDS]>::create);
+    let mut model = BTreeSet::new();
+    for (phase, push_chance) in (0..).zip([1.0, 0.4, 0.1, 0.6, 0.0, 0.0]) {
+        model = run(space, |section| {
+            let (mut model, mut rng) = (model.clone(), StdRng::seed_from_u64(phase));
+            for serial in phase * 2_000..(phase + 1) * 2_000 {
+                let new = rng.random_range(0..priorities);
+                if rng.random_bool(push_chance) {
+                    queue.push(section, new, &[serial; WORDS])?;
+                    model.insert((new, serial, [serial; WORDS]));
+                    continue;
+                }
+                assert!(!queue.reprioritize(section, new, &[serial; WORDS], 0)?);
+                // One time in four it is among the most urgent.
+                let among = if rng.random_bool(0.25) { 3 } else { model.len().max(1) };
+                let Some(&entry) = model.iter().nth(rng.random_range(0..among)) else { continue };
+                let (priority, _, value) = entry;
+                model.remove(&entry);
+                if rng.random_bool(0.25) {
+                    assert!(queue.reprioritize(section, priority, &value, new)?);
+                    model.insert((new, serial, value));
+                } else {
+                    assert!(queue.remove(section, priority, &value)?);
+                }
+            }
+            Ok(model)
+        });
+        let expected = model.iter().map(|&(priority, _, value)| (priority, value));
+        assert!(run(space, |section| queue.entries(section)).into_iter().eq(expected), "after phase {phase}");
+        assert_eq!(BTreeSet::from_iter(run(space, |section| queue.allocations(section))), allocated(space));
+    }
+    assert_eq!((model.len(), allocated(space).len()), (0, 1));
+    run(space, |section| queue.destroy(section));
+}
+
+#[test]
+fn a_queue_stays_exact_while_entries_are_removed_and_given_new_priorities() {
+    let (_cluster, space) = start();
+    compare_removals::<1>(&space, 1_000_000);
+    compare_removals::<1>(&space, 5);
+    // Equal priorities then cross the borders of index blocks.
+    compare_removals::<14>(&space, 60);
+}
+
+#[test]
+fn an_entry_is_removed_from_whichever_shard_has_it_and_its_twin_stays() {
+    let (_cluster, space) = start();
+    let mut left = run(&space, |section| {
+        let queue = ShardedQueue::<u64>::create(section, 7)?;
+        (0..1_000).try_for_each(|nth| queue.push(section, nth % 500, &(nth % 500)))?;
+        for job in 0..500 {
+            assert!(!queue.remove(section, job + 1, &job)?);
+            assert!(queue.remove(section, job, &job)? && queue.reprioritize(section, job, &job, job + 7)?);
+            assert!(!queue.remove(section, job, &job)?);
+        }
+        queue.entries(section)
+    });
+    left.sort_unstable();
+    assert!(left.into_iter().eq((0..500).map(|job| (job + 7, job))));
+}
+
+#[test]
+fn string_keys_of_every_length_are_told_apart_and_freed() {
+    let (_cluster, space) = start();
+    let map = run(&space, |section| StringMap::<u64>::create(section, 0));
+    let mut model = BTreeMap::new();
+    for seed in 0..3 {
+        model = run(&space, |section| {
+            let (mut model, mut rng) = (model.clone(), StdRng::seed_from_u64(seed));
+            for value in 0..3_000 {
+                let mut key = "x".repeat([0, 26, 28, 29, 30, 100, 1_016][rng.random_range(0..7)]);
+                (0..rng.random_range(0..5))
+                    .for_each(|_| key.push(['\0', 'x', 'y', 'é'][rng.random_range(0..4)]));
+                match rng.random_range(0..5) {
+                    0 => assert_eq!(map.remove(section, &key)?, model.remove(&key)),
+                    1 => assert_eq!(map.get(section, &key)?, model.get(&key).copied()),
+                    _ => assert_eq!(map.insert(section, &key, &value)?, model.insert(key, value)),
+                }
+            }
+            Ok(model)
+        });
+    }
+    let mut entries = run(&space, |section| map.entries(section));
+    entries.sort_unstable();
+    assert!(entries.into_iter().eq(model));
+    assert_eq!(BTreeSet::from_iter(run(&space, |section| map.allocations(section))), allocated(&space));
+
+    let refusal = |result: Result<Option<u64>>| result.unwrap_err().to_string();
+    assert_eq!(run(&space, |section| map.insert(section, &"z".repeat(1_024), &0)), None);
+    assert!(
+        refusal(space.run(|section| map.insert(section, &"z".repeat(1_025), &0))).contains("1024 at most")
+    );
+    let disguised: Map<[u8; 40], u64> = holdfast::bytemuck::cast(map);
+    assert!(refusal(space.run(|section| disguised.get(section, &[0; 40]))).contains("keys are strings"));
+    run(&space, |section| map.destroy(section));
+    assert_eq!(allocated(&space), BTreeSet::new());
+}
+
+#[test]
+fn a_cursor_sees_each_lasting_key_once_while_the_map_grows_and_shrinks() {
+    const LASTING: u64 = 1_500;
+    let (_cluster, space) = start();
+    for (expected, count) in [(0, 1), (0, 200), (3_000, 40), (100_000, 100)] {
+        let map = run(&space, |section| {
+            let map = Map::<u64, u64>::create(section, expected)?;
+            (0..LASTING).try_for_each(|key| map.insert(section, &key, &!key).map(drop))?;
+            Ok(map)
+        });
+        let (mut cursor, mut seen, mut added) = (Cursor::default(), BTreeSet::new(), LASTING);
+        while !cursor.is_at_end() {
+            let entries;
+            (entries, cursor) = space.run_read_only(|section| map.scan(section, cursor, count)).unwrap();
+            // A bucket holds 15.
+            assert!(entries.len() < count + 15 && (entries.len() >= count || cursor.is_at_end()));
+            assert!(entries.into_iter().all(|(key, value)| value == !key && seen.insert(key)));
+            if added < 6 * LASTING {
+                run(&space, |section| {
+                    (added..added + 500).try_for_each(|key| map.insert(section, &key, &!key).map(drop))?;
+                    (added..added + 250).try_for_each(|key| map.remove(section, &key).map(drop))
+                });
+                added += 500;
+            }
+        }
+        assert!(seen.into_iter().take(LASTING as usize).eq(0..LASTING));
+        assert_eq!(run(&space, |section| map.scan(section, cursor, count)), (vec![], cursor));
+        let forged = holdfast::bytemuck::cast([9_u8; 40]);
+        assert!(matches!(space.run(|section| map.scan(section, forged, count)), Err(Error::Invalid(_))));
+    }
 }

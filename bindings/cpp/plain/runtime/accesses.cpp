@@ -73,7 +73,7 @@ void holdfast_plain_store8(void *to, std::uint64_t value) noexcept { store(to, v
 
 void holdfast_plain_store_pointer(void *to, const void *pointer) noexcept {
   store(to, pointer);
-  if (is_shared(to)) Block::current().after_pointer_write(to, &pointer);
+  if (Block::current().is_bound_for_space(to)) Block::current().after_pointer_write(to, &pointer);
 }
 
 __uint128_t holdfast_plain_load_bits(const void *from, std::size_t first_bit, std::size_t bits) noexcept {
@@ -100,14 +100,14 @@ static void check_row(Block &block, void *to, const void *from, std::size_t len,
 void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
   Block &block = Block::current();
   block.copy(to, from, len);
-  for (std::size_t nth = 0; is_shared(to) && nth < row_count; ++nth) check_row(block, to, from, len, row_of(rows, nth));
+  for (std::size_t nth = 0; block.is_bound_for_space(to) && nth < row_count; ++nth) check_row(block, to, from, len, row_of(rows, nth));
 }
 
 void holdfast_plain_copy_elements(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
   Block &block = Block::current();
   block.copy(to, from, len);
   const std::size_t stride = row_of(rows, 0).stride;
-  for (std::size_t start = 0; is_shared(to) && start < len; start += stride) {
+  for (std::size_t start = 0; block.is_bound_for_space(to) && start < len; start += stride) {
     for (std::size_t nth = 1; nth < row_count; ++nth) {
       holdfast_plain_pointer_row row = row_of(rows, nth);
       row.offset += start;

@@ -45,6 +45,10 @@ void holdfast_plain_set_root(const char *, const void *, std::uint64_t) noexcept
 void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
 void holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
 bool holdfast_plain_is_temporary(const void *) noexcept { stop_outside(); }
+void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, bool) noexcept { stop_outside(); }
+void *holdfast_plain_watch(void *, std::size_t) noexcept { stop_outside(); }
+// Only an operation calls this, and that is no twin.
+void *holdfast_plain_scratch(std::size_t len) noexcept { return Block::current().scratch(len); }
 
 void holdfast_plain_deallocate(void *block) noexcept {
   if (block) stop_outside();
@@ -73,6 +77,15 @@ static void add(std::int64_t *counter, std::int64_t delta) { Block::current().ad
 static void borrow(const void *allocator, int change) { Block::current().count_borrower(allocator, change); }
 static bool is_temporary(const void *at) { return Block::current().is_in_own_frames(at); }
 
+static void *watch(void *outgoing, std::size_t len) {
+  Block::current().watch({outgoing, len});
+  return outgoing;
+}
+
+static void operate(hf_status (*operation)(hf_section *, void *), void *argument, bool is_change) {
+  Block::current().operate(operation, argument, is_change);
+}
+
 static void deallocate(void *block) {
   if (block) Block::current().deallocate(block);
 }
@@ -96,6 +109,8 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_prefetch", inside::prefetch},
       {"holdfast_plain_borrow", inside::borrow},
       {"holdfast_plain_is_temporary", inside::is_temporary},
+      {"holdfast_plain_operate", inside::operate},
+      {"holdfast_plain_watch", inside::watch},
   };
 }
 

@@ -1,6 +1,6 @@
 //! The collections have one layout: C++ takes over what Rust wrote, and Rust reads what C++ wrote.
 
-use holdfast::collections::{Array, Map, Queue, ShardedQueue};
+use holdfast::collections::{Array, Map, Queue, ShardedQueue, StringMap};
 use holdfast::{Result, Section, Space};
 use holdfast_testbed::Cluster;
 
@@ -21,11 +21,16 @@ holdfast::plain! {
         by_label: Map<u32, Parcel>,
         exact: Queue<Parcel>,
         sharded: ShardedQueue<Parcel>,
+        by_name: StringMap<Parcel>,
     }
 }
 
 fn parcels() -> Vec<Parcel> {
     (0..PARCELS).map(|label| Parcel { weight: label * 7 % 100, zone: label % 5, label }).collect()
+}
+
+fn name_of(label: u32) -> String {
+    format!("{}{label}", "x".repeat(label as usize % 50))
 }
 
 fn write(section: &mut Section) -> Result<()> {
@@ -34,9 +39,11 @@ fn write(section: &mut Section) -> Result<()> {
         by_label: Map::create(section, 0)?,
         exact: Queue::create(section)?,
         sharded: ShardedQueue::create(section, 7)?,
+        by_name: StringMap::create(section, 0)?,
     };
     for parcel in parcels() {
         depot.by_label.insert(section, &parcel.label, &parcel)?;
+        depot.by_name.insert(section, &name_of(parcel.label), &parcel)?;
         depot.exact.push(section, (PARCELS - parcel.label).into(), &parcel)?;
         depot.sharded.push(section, parcel.label.into(), &parcel)?;
     }
@@ -50,6 +57,7 @@ fn read(section: &mut Section) -> Result<()> {
     assert_eq!(depot.parcels.to_vec(section)?, parcels());
     for parcel in parcels().into_iter().rev() {
         assert_eq!(depot.by_label.get(section, &parcel.label)?, Some(parcel));
+        assert_eq!(depot.by_name.get(section, &name_of(parcel.label))?, Some(parcel));
         assert_eq!(depot.exact.pop(section)?, Some(((PARCELS - parcel.label).into(), parcel)));
     }
     let mut entries = depot.sharded.entries(section)?;
@@ -67,4 +75,14 @@ fn each_language_reads_what_the_other_wrote() {
         run(&cluster, &compile(&cluster, compiler, &program("cpp/collections.cpp"), "holdfast"), &[]);
         space.run(read).unwrap();
     }
+}
+
+#[test]
+fn c_has_string_keys_cursors_and_removal() {
+    let cluster = Cluster::start(1, 2);
+    run(
+        &cluster,
+        &compile(&cluster, "gcc -O2 -Wextra -pedantic", &program("c/collections.c"), "holdfast"),
+        &[],
+    );
 }

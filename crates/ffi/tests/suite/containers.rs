@@ -31,6 +31,11 @@ fn containers_keep_their_elements_where_they_lie() {
 }
 
 #[test]
+fn plain_sections_use_maps_and_queues() {
+    run_in_each_build("collections");
+}
+
+#[test]
 fn containers_stay_whole_while_programs_and_nodes_are_killed() {
     let mut cluster = Cluster::start(3, 3);
     let binary = build(&cluster, "g++ -O2", "depot");

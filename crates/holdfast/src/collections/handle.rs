@@ -8,6 +8,10 @@ use crate::{Addr, AsyncSection, Error, Result};
 
 /// The largest key, and the largest value, of a map or a queue. Store a pointer to anything larger.
 pub const MAX_ITEM_BYTES: usize = 1024;
+/// In place of a map's key size: its keys are strings of bytes, of any length up to [`MAX_ITEM_BYTES`].
+pub const STRING_KEYS: usize = usize::MAX;
+/// What such a key takes in a bucket.
+pub(super) const STORED_STRING_BYTES: usize = 40;
 /// The layout in docs/guides/collections.md.
 const LAYOUT_VERSION: u32 = 2;
 /// It differs only in the hash of a map's further tables. Backups of the former release bring such collections.
@@ -20,6 +24,8 @@ pub(super) enum Kind {
     Queue = 3,
     /// One shard of a queue, which works as a queue but does not own its first blocks.
     Shard = 4,
+    /// A map whose keys are strings of any length.
+    StringMap = 5,
 }
 
 crate::plain! {
@@ -56,6 +62,10 @@ impl Handle {
         self.version != UNSALTED_VERSION
     }
 
+    pub(super) fn has_string_keys(&self) -> bool {
+        self.kind == Kind::StringMap as u32 && self.key_bytes as usize == STORED_STRING_BYTES
+    }
+
     /// Where its first allocation starts.
     pub fn addr(&self) -> Addr {
         Addr(self.addr)
@@ -69,7 +79,9 @@ impl Handle {
     /// Handles are stored in the space, so they are input: check one before computing with it.
     #[inline]
     pub(super) fn expect(&self, kind: Kind) -> Result<()> {
-        let right_kind = self.kind == kind as u32 || (kind == Kind::Queue && self.kind == Kind::Shard as u32);
+        let right_kind = self.kind == kind as u32
+            || (kind == Kind::Queue && self.kind == Kind::Shard as u32)
+            || (kind == Kind::Map && self.has_string_keys());
         if !right_kind || !matches!(self.version, UNSALTED_VERSION | LAYOUT_VERSION) {
             return Err(invalid(format!(
                 "this handle (kind {}, layout {}) names no {kind:?} of layout {LAYOUT_VERSION}: \
@@ -98,6 +110,18 @@ impl Handle {
              use the types that it was created with",
             self.key_bytes, self.value_bytes
         )))
+    }
+
+    /// Checks that it is a map of the entries that the caller has in mind. `key_bytes` may be [`STRING_KEYS`].
+    pub fn expect_entries(&self, key_bytes: usize, value_bytes: usize) -> Result<()> {
+        self.expect(Kind::Map)?;
+        if self.has_string_keys() != (key_bytes == STRING_KEYS) {
+            let keys = if self.has_string_keys() { "strings" } else { "of a fixed size" };
+            return Err(invalid(format!(
+                "this map's keys are {keys}: use the types that it was created with"
+            )));
+        }
+        self.expect_sizes(if self.has_string_keys() { STORED_STRING_BYTES } else { key_bytes }, value_bytes)
     }
 
     pub(super) fn entry_bytes(&self) -> usize {

@@ -13,25 +13,29 @@ use rand::Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::block::{Block, HEADER_BYTES};
-use super::handle::{Contents, Handle, Kind, damaged};
+use super::handle::{Contents, Handle, Kind, STORED_STRING_BYTES, STRING_KEYS, damaged};
+use super::key;
 use crate::{Addr, AsyncSection, Result, chance};
 
 /// The buckets of every table but the first.
-const FANOUT: u64 = 8;
-const MIN_BUCKET_ENTRIES: usize = 8;
+pub(super) const FANOUT: u64 = 8;
+pub(super) const MIN_BUCKET_ENTRIES: usize = 8;
 const MIN_BUCKET_BYTES: usize = 256;
 const MIN_FIRST_BUCKETS: u64 = 16;
 /// No space has room for a map this deep, so a deeper one is a cycle.
-const MAX_DEPTH: u64 = 32;
+pub(super) const MAX_DEPTH: u64 = 32;
 
-/// An empty map that is quickest up to `expected` entries, and holds any number.
+/// An empty map that is quickest up to `expected` entries, and holds any number. `key_bytes` may be [`STRING_KEYS`].
 pub async fn create(
     section: &mut AsyncSection,
     key_bytes: usize,
     value_bytes: usize,
     expected: u64,
 ) -> Result<Handle> {
-    let mut map = Handle::new(Kind::Map, MIN_FIRST_BUCKETS, key_bytes, value_bytes)?;
+    let mut map = match key_bytes {
+        STRING_KEYS => Handle::new(Kind::StringMap, MIN_FIRST_BUCKETS, STORED_STRING_BYTES, value_bytes)?,
+        _ => Handle::new(Kind::Map, MIN_FIRST_BUCKETS, key_bytes, value_bytes)?,
+    };
     map.expect(Kind::Map)?;
     // At half full, about one bucket in fifty has overflowed.
     let half_bucket = (bucket_bytes(&map) - HEADER_BYTES) / map.entry_bytes() / 2;
@@ -43,7 +47,7 @@ pub async fn create(
 pub async fn get(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
     let place = find(section, map, key, value.len()).await?;
     if let Some(index) = place.index {
-        value.copy_from_slice(&place.bucket.entry(index)[key.len()..]);
+        value.copy_from_slice(&place.bucket.entry(index)[map.key_bytes as usize..]);
     }
     Ok(place.index.is_some())
 }
@@ -53,8 +57,11 @@ pub async fn get(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &m
 pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
     let Place { mut bucket, mut table, index } = find(section, map, key, value.len()).await?;
     match index {
-        Some(index) => bucket.entry_mut(index)[key.len()..].swap_with_slice(value),
-        None => bucket.insert(bucket.len(), key, value),
+        Some(index) => bucket.entry_mut(index)[map.key_bytes as usize..].swap_with_slice(value),
+        None => {
+            let stored = key::store(section, map, key, bucket.addr).await?;
+            bucket.insert(bucket.len(), &stored, value);
+        }
     }
     while bucket.overflows() {
         (table, bucket) = split(section, map, &table, bucket).await?;
@@ -68,7 +75,10 @@ pub async fn remove(section: &mut AsyncSection, map: &Handle, key: &[u8], value:
     let Place { mut bucket, index: Some(index), .. } = find(section, map, key, value.len()).await? else {
         return Ok(false);
     };
-    value.copy_from_slice(&bucket.entry(index)[key.len()..]);
+    value.copy_from_slice(&bucket.entry(index)[map.key_bytes as usize..]);
+    if let Some((block, _)) = key::block_of(map, bucket.entry(index)) {
+        section.free(block).await?;
+    }
     let last = bucket.split_off(bucket.len() - 1);
     if index < bucket.len() {
         bucket.entry_mut(index).copy_from_slice(&last);
@@ -81,23 +91,17 @@ pub async fn remove(section: &mut AsyncSection, map: &Handle, key: &[u8], value:
 pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> {
     map.expect(Kind::Map)?;
     section.time_each_step();
-    let bucket_bytes = bucket_bytes(map);
     let mut contents = Contents::default();
     let mut tables = vec![Table::first(map)];
     for _ in 0..MAX_DEPTH {
-        let range = |Table { buckets, .. }: &Table| {
-            (buckets.addr(), (buckets.count as usize).saturating_mul(bucket_bytes))
-        };
-        section.prefetch(&tables.iter().map(range).collect::<Vec<_>>()).await?;
+        section.prefetch(&tables.iter().map(Table::range).collect::<Vec<_>>()).await?;
         for table in std::mem::take(&mut tables) {
             contents.allocations.push(table.buckets.addr());
-            for addr in (0..table.buckets.count).map(|index| table.buckets.unit(index, bucket_bytes)) {
-                let bucket = Block::load(section, addr, bucket_bytes, map.entry_bytes()).await?;
+            for index in 0..table.buckets.count {
+                let bucket = table.load_checked(section, index).await?;
                 for entry in bucket.entries() {
-                    if table.bucket_of(&entry[..map.key_bytes as usize]) != addr {
-                        return Err(damaged(addr, "holds a key that belongs elsewhere"));
-                    }
                     contents.entries.extend_from_slice(entry);
+                    contents.allocations.extend(key::block_of(map, entry).map(|(block, _)| block));
                 }
                 tables.extend((bucket.table != 0).then(|| table.behind(&bucket)));
             }
@@ -123,13 +127,13 @@ struct Place {
 
 async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes: usize) -> Result<Place> {
     map.expect(Kind::Map)?;
-    map.expect_sizes(key.len(), value_bytes)?;
+    let identity = key::identity(map, key, value_bytes)?;
     let mut table = Table::first(map);
     for _ in 0..MAX_DEPTH {
-        let addr = table.bucket_of(key);
+        let addr = table.bucket_of(&identity);
         let bucket = Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await?;
         if bucket.table == 0 {
-            let index = bucket.entries().position(|entry| entry.starts_with(key));
+            let index = bucket.entries().position(|entry| entry.starts_with(&identity));
             return Ok(Place { bucket, table, index });
         }
         table = table.behind(&bucket);
@@ -154,7 +158,7 @@ async fn split(
     let mut buckets: Vec<Block> = (0..FANOUT).map(fresh).collect();
     for entry in full.split_off(0).chunks_exact(map.entry_bytes()) {
         let (key, value) = entry.split_at(map.key_bytes as usize);
-        let bucket = &mut buckets[table.index_of(key) as usize];
+        let bucket = &mut buckets[table.index_of(key::identity_in(map, entry)) as usize];
         bucket.insert(bucket.len(), key, value);
     }
     full.store(section)?;
@@ -166,25 +170,41 @@ async fn split(
     Ok((table, fullest))
 }
 
-struct Table {
-    buckets: Handle,
+#[derive(Clone, Copy)]
+pub(super) struct Table {
+    pub buckets: Handle,
     /// The first table has none. Keys that all meet there only make the map as deep as if that table had one bucket.
     salt: Option<u32>,
     /// The seed of a table without a salt.
-    depth: u64,
+    pub depth: u64,
 }
 
 impl Table {
-    fn first(map: &Handle) -> Table {
+    pub(super) fn first(map: &Handle) -> Table {
         Table { buckets: *map, salt: None, depth: 0 }
     }
 
     /// The one that took this bucket's entries.
-    fn behind(&self, bucket: &Block) -> Table {
+    pub(super) fn behind(&self, bucket: &Block) -> Table {
         let mut buckets = self.buckets;
         buckets.addr = bucket.table;
         buckets.count = FANOUT;
         Table { buckets, salt: buckets.is_salted().then_some(bucket.height), depth: self.depth + 1 }
+    }
+
+    pub(super) fn range(&self) -> (Addr, usize) {
+        (self.buckets.addr(), (self.buckets.count as usize).saturating_mul(bucket_bytes(&self.buckets)))
+    }
+
+    /// Reads a bucket, and checks that its keys belong there.
+    pub(super) async fn load_checked(&self, section: &mut AsyncSection, index: u64) -> Result<Block> {
+        let map = &self.buckets;
+        let addr = map.unit(index, bucket_bytes(map));
+        let bucket = Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await?;
+        if bucket.entries().any(|entry| self.index_of(key::identity_in(map, entry)) != index) {
+            return Err(damaged(addr, "holds a key that belongs elsewhere"));
+        }
+        Ok(bucket)
     }
 
     fn index_of(&self, key: &[u8]) -> u64 {
@@ -204,7 +224,7 @@ impl Table {
 }
 
 /// Whole lines, so that neighbouring buckets never conflict.
-fn bucket_bytes(map: &Handle) -> usize {
+pub(super) fn bucket_bytes(map: &Handle) -> usize {
     let bytes = HEADER_BYTES + MIN_BUCKET_ENTRIES * map.entry_bytes();
     bytes.next_multiple_of(holdfast_wire::space::LINE_BYTES).max(MIN_BUCKET_BYTES)
 }

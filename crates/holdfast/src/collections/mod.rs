@@ -1,4 +1,4 @@
-//! Collections that live in the space: [`Array`], [`Map`], [`Queue`] and [`ShardedQueue`].
+//! Collections that live in the space: [`Array`], [`Map`], [`StringMap`], [`Queue`] and [`ShardedQueue`].
 //!
 //! Each type is a handle: a small [`Plain`](crate::Plain) value that never changes. Keep it in a struct in the
 //! space or under a root, and copy it freely. Its operations take a section, and commit or vanish with it.
@@ -18,28 +18,35 @@
 
 mod array;
 mod block;
+mod cursor;
 mod handle;
+mod key;
 mod map;
 mod queue;
 mod shard;
 mod typed;
 
-pub use typed::{Array, Map, Queue, ShardedQueue};
+pub use cursor::Cursor;
+pub use typed::{Array, Map, Queue, ShardedQueue, StringMap};
 
 /// The collections as bytes, for bindings to other languages. Run each operation through [`whole`](raw::whole).
 pub mod raw {
-    pub use super::handle::{Contents, Handle, MAX_ITEM_BYTES, whole};
+    pub use super::handle::{Contents, Handle, MAX_ITEM_BYTES, STRING_KEYS, whole};
 
     /// An array whose elements are bytes of one size.
     pub mod array {
         pub use crate::collections::array::{create, destroy, locate};
     }
-    /// A hash map whose keys, and whose values, are bytes of one size.
+    /// A hash map whose values are bytes of one size. So are its keys, unless they are strings.
     pub mod map {
+        pub use crate::collections::cursor::scan;
+        pub use crate::collections::key::each_entry;
         pub use crate::collections::map::{create, destroy, get, remove, swap, walk};
     }
     /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {
-        pub use crate::collections::queue::{MAX_SHARDS, create, destroy, peek, pop, pop_wait, push, walk};
+        pub use crate::collections::queue::{
+            MAX_SHARDS, create, destroy, peek, pop, pop_wait, push, remove, reprioritize, walk,
+        };
     }
 }

@@ -63,6 +63,48 @@ pub async fn peek(section: &mut AsyncSection, queue: &Handle, value: &mut [u8]) 
     Shard::of(queue, index).peek(section, value).await
 }
 
+/// Takes out one entry with this priority and this value, and says whether there was one.
+pub async fn remove(section: &mut AsyncSection, queue: &Handle, priority: u64, value: &[u8]) -> Result<bool> {
+    Ok(take_out(section, queue, priority, value).await?.is_some())
+}
+
+/// Gives such an entry a new priority, behind those that have it already, and says whether there was one.
+pub async fn reprioritize(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    priority: u64,
+    value: &[u8],
+    new_priority: u64,
+) -> Result<bool> {
+    let Some(shard) = take_out(section, queue, priority, value).await? else { return Ok(false) };
+    shard.push(section, new_priority, value).await.map(|()| true)
+}
+
+/// Returns the shard that had the entry.
+async fn take_out(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    priority: u64,
+    value: &[u8],
+) -> Result<Option<Shard>> {
+    check_value(queue, value)?;
+    section.time_each_step();
+    section.prefetch(&[range(queue)?]).await?;
+    let mut ranges = Vec::new();
+    for index in 0..queue.count {
+        ranges.extend(Shard::of(queue, index).below_root(section, priority).await?);
+    }
+    section.prefetch(&ranges).await?;
+    let entry = [&priority.to_le_bytes(), value].concat();
+    for index in 0..queue.count {
+        let shard = Shard::of(queue, index);
+        if shard.remove(section, &entry).await? {
+            return Ok(Some(shard));
+        }
+    }
+    Ok(None)
+}
+
 /// The number of the shard that a pop should take from. `None` if all are empty, and then the section has
 /// read the line of each that a push would change.
 pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option<u64>> {

@@ -70,10 +70,7 @@ impl Shard {
         let Some(last) = front.len().checked_sub(1) else { return Ok(None) };
         let entry = front.split_off(last);
         value.copy_from_slice(&entry[PRIORITY_BYTES..]);
-        if front.is_empty() {
-            self.refill(section, &mut front).await?;
-        }
-        front.store(section)?;
+        self.store_front(section, front).await?;
         Ok(Some(priority_of(&entry)))
     }
 
@@ -92,6 +89,80 @@ impl Shard {
             link(section, path, after, upper).await?;
         }
         leaf.store(section)
+    }
+
+    /// Takes out the first entry that has these bytes, and says whether there was one.
+    pub async fn remove(self, section: &mut AsyncSection, entry: &[u8]) -> Result<bool> {
+        let priority = priority_of(entry);
+        let root = self.index(section, self.root(), None).await?;
+        // Reading the front for nothing would conflict with every pop.
+        if root.entries().next().is_none_or(|first| priority_of(first) >= priority) {
+            let mut front = self.leaf(section, self.front).await?;
+            if let Some(index) = front.entries().rposition(|it| it == entry) {
+                front.remove(index);
+                return self.store_front(section, front).await.map(|()| true);
+            }
+        }
+        let Some((path, mut leaf, index)) = self.search(section, root, entry).await? else {
+            return Ok(false);
+        };
+        leaf.remove(index);
+        if leaf.is_empty() {
+            self.unlink(section, path, leaf.addr).await?;
+        } else {
+            leaf.store(section)?;
+        }
+        Ok(true)
+    }
+
+    /// The first leaf that has this entry, the way there, and the entry's place in it. Equal priorities may fill many leaves.
+    async fn search(
+        self,
+        section: &mut AsyncSection,
+        root: Block,
+        entry: &[u8],
+    ) -> Result<Option<(Path, Block, usize)>> {
+        let priority = priority_of(entry);
+        let mut path = vec![self.enter(section, root, priority).await?];
+        while let Some((block, followed)) = path.last_mut() {
+            let link = block.entries().nth(*followed).map(link_of);
+            let Some((_, child)) = link.filter(|&(bound, _)| bound <= priority) else {
+                path.pop();
+                if let Some((_, followed)) = path.last_mut() {
+                    *followed += 1;
+                }
+                continue;
+            };
+            if let Some(below) = block.height.checked_sub(1) {
+                let index = self.index(section, child, Some(below)).await?;
+                path.push(self.enter(section, index, priority).await?);
+                continue;
+            }
+            let leaf = self.leaf(section, child).await?;
+            if let Some(index) = leaf.entries().position(|it| it == entry) {
+                return Ok(Some((path, leaf, index)));
+            }
+            *followed += 1;
+        }
+        Ok(None)
+    }
+
+    /// Fetches the children of an index block that may hold this priority, and says which is the first.
+    async fn enter(self, section: &mut AsyncSection, index: Block, priority: u64) -> Result<(Block, usize)> {
+        let (first, ranges) = self.children_for(&index, priority);
+        section.prefetch(&ranges).await?;
+        Ok((index, first))
+    }
+
+    fn children_for(self, index: &Block, priority: u64) -> (usize, Vec<(Addr, usize)>) {
+        let first = index.entries().rposition(|link| priority_of(link) < priority).unwrap_or(0);
+        let links = index.entries().skip(first).map(link_of).take_while(|&(bound, _)| bound <= priority);
+        (first, links.map(|(_, child)| (child, self.block_bytes)).collect())
+    }
+
+    /// What a removal reads after the root.
+    pub async fn below_root(self, section: &mut AsyncSection, priority: u64) -> Result<Vec<(Addr, usize)>> {
+        Ok(self.children_for(&self.index(section, self.root(), None).await?, priority).1)
     }
 
     /// The block that a push with this priority would write.
@@ -149,14 +220,23 @@ impl Shard {
         front.store(section)
     }
 
-    /// Moves the tree's first leaf, if it has one, into the empty front.
-    async fn refill(self, section: &mut AsyncSection, front: &mut Block) -> Result<()> {
-        let Some((mut path, addr)) = self.descend(section, None).await? else { return Ok(()) };
-        let leaf = self.leaf(section, addr).await?;
-        front.replace_entries(sorted(&leaf).into_iter().rev().flatten().copied().collect());
-        section.free(addr).await?;
-        while let Some((block, _)) = path.last_mut() {
-            block.remove(0);
+    /// A front that has become empty takes over the tree's first leaf, if there is one.
+    async fn store_front(self, section: &mut AsyncSection, mut front: Block) -> Result<()> {
+        if front.is_empty()
+            && let Some((path, addr)) = self.descend(section, None).await?
+        {
+            let leaf = self.leaf(section, addr).await?;
+            front.replace_entries(sorted(&leaf).into_iter().rev().flatten().copied().collect());
+            self.unlink(section, path, addr).await?;
+        }
+        front.store(section)
+    }
+
+    /// Frees the leaf at the end of `path`, and the index blocks that then lead nowhere.
+    async fn unlink(self, section: &mut AsyncSection, mut path: Path, leaf: Addr) -> Result<()> {
+        section.free(leaf).await?;
+        while let Some((block, followed)) = path.last_mut() {
+            block.remove(*followed);
             let addr = block.addr;
             if !block.is_empty() || addr == self.root() {
                 break;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 
-use super::handle::{Contents, Handle, whole};
-use super::{array, map, queue};
+use super::cursor::{Cursor, scan};
+use super::handle::{Contents, Handle, STRING_KEYS, whole};
+use super::{array, key, map, queue};
 use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on, fingerprint};
 
 /// Declares a handle type that can itself be stored in the space.
@@ -159,47 +160,96 @@ handle! {
     Map<K, V>
 }
 
-impl<K: Plain, V: Plain> Map<K, V> {
-    operations! {
-        /// An empty map. Up to `expected` entries a lookup takes one round trip, and then one more for each
-        /// eightfold.
-        fn create | create_async(section, expected: usize) -> Self {
-            map::create(section, size_of::<K>(), size_of::<V>(), expected as u64).await.map(Self::wrap)
-        }
+handle! {
+    /// A [`Map`] whose keys are strings of up to 1,024 bytes.
+    StringMap<V>
+}
 
-        /// A copy of the key's value.
-        fn get | get_async(&self, section, key: &K) -> Option<V> {
-            let mut value = V::zeroed();
-            Ok(map::get(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
-        }
+macro_rules! map_operations {
+    ($name:ident<$($item:ident),+>, $key:ty, $owned:ty, $key_bytes:expr, $to_bytes:expr, $from_bytes:expr) => {
+        impl<$($item: Plain),+> $name<$($item),+> {
+            const KEY_BYTES: usize = $key_bytes;
 
-        /// Sets the key's value, and returns the one that it had.
-        fn insert | insert_async(&self, section, key: &K, value: &V) -> Option<V> {
-            let mut value = *value;
-            Ok(map::swap(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
-        }
+            fn checked(&self) -> Result<&Handle> {
+                self.0.expect_entries(Self::KEY_BYTES, size_of::<V>()).map(|()| &self.0)
+            }
 
-        /// Takes the key out, and returns its value.
-        fn remove | remove_async(&self, section, key: &K) -> Option<V> {
-            let mut value = V::zeroed();
-            Ok(map::remove(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
-        }
+            operations! {
+                /// An empty map. Up to `expected` entries a lookup takes one round trip, and then one more for each
+                /// eightfold.
+                fn create | create_async(section, expected: usize) -> Self {
+                    map::create(section, Self::KEY_BYTES, size_of::<V>(), expected as u64).await.map(Self::wrap)
+                }
 
-        /// Every entry, in no particular order. It reads the whole map, so prefer a read-only section.
-        fn entries | entries_async(&self, section) -> Vec<(K, V)> {
-            decode(&self.0, map::walk(section, &self.0).await?)
-        }
+                /// A copy of the key's value.
+                fn get | get_async(&self, section, key: &$key) -> Option<V> {
+                    let mut value = V::zeroed();
+                    let key = $to_bytes(key);
+                    let found = map::get(section, self.checked()?, key, bytes_of_mut(&mut value)).await?;
+                    Ok(found.then_some(value))
+                }
 
-        /// Every allocation that the map owns, for a leak check.
-        fn allocations | allocations_async(&self, section) -> Vec<Addr> {
-            Ok(map::walk(section, &self.0).await?.allocations)
-        }
+                /// Sets the key's value, and returns the one that it had.
+                fn insert | insert_async(&self, section, key: &$key, value: &V) -> Option<V> {
+                    let mut value = *value;
+                    let key = $to_bytes(key);
+                    let found = map::swap(section, self.checked()?, key, bytes_of_mut(&mut value)).await?;
+                    Ok(found.then_some(value))
+                }
 
-        /// Frees the map, but nothing that its entries point to.
-        fn destroy | destroy_async(&self, section) -> () {
-            map::destroy(section, &self.0).await
+                /// Takes the key out, and returns its value.
+                fn remove | remove_async(&self, section, key: &$key) -> Option<V> {
+                    let mut value = V::zeroed();
+                    let key = $to_bytes(key);
+                    let found = map::remove(section, self.checked()?, key, bytes_of_mut(&mut value)).await?;
+                    Ok(found.then_some(value))
+                }
+
+                /// Every entry, in no particular order. It reads the whole map, so prefer a read-only section.
+                fn entries | entries_async(&self, section) -> Vec<($owned, V)> {
+                    let entries = map::walk(section, self.checked()?).await?.entries;
+                    decode_map(section, &self.0, &entries, $from_bytes).await
+                }
+
+                /// The next `count` entries or a few more, and the cursor after them. Only the last part has fewer. Each
+                /// part may be read in a section of its own. No key comes twice, and one that stays in the map comes once.
+                fn scan | scan_async(&self, section, from: Cursor, count: usize) -> (Vec<($owned, V)>, Cursor) {
+                    let (entries, next) = scan(section, self.checked()?, &from, count).await?;
+                    Ok((decode_map(section, &self.0, &entries, $from_bytes).await?, next))
+                }
+
+                /// Every allocation that the map owns, for a leak check.
+                fn allocations | allocations_async(&self, section) -> Vec<Addr> {
+                    Ok(map::walk(section, &self.0).await?.allocations)
+                }
+
+                /// Frees the map, but nothing that its entries point to.
+                fn destroy | destroy_async(&self, section) -> () {
+                    map::destroy(section, &self.0).await
+                }
+            }
         }
-    }
+    };
+}
+map_operations!(Map<K, V>, K, K, size_of::<K>(), bytes_of, |key| Ok(pod_read_unaligned(key)));
+map_operations!(StringMap<V>, str, String, STRING_KEYS, str::as_bytes, decode_string);
+
+fn decode_string(key: &[u8]) -> Result<String> {
+    String::from_utf8(key.to_vec())
+        .map_err(|_| Error::Invalid(format!("the map's key \"{}\" is not UTF-8", key.escape_ascii())))
+}
+
+async fn decode_map<K, V: Plain>(
+    section: &mut AsyncSection,
+    map: &Handle,
+    entries: &[u8],
+    decode_key: fn(&[u8]) -> Result<K>,
+) -> Result<Vec<(K, V)>> {
+    let mut decoded = Vec::with_capacity(entries.len() / map.entry_bytes());
+    let push =
+        |key: &[u8], value: &[u8]| decode_key(key).map(|key| decoded.push((key, pod_read_unaligned(value))));
+    key::each_entry(section, map, entries, push).await?;
+    Ok(decoded)
 }
 
 handle! {
@@ -244,6 +294,17 @@ macro_rules! queue_operations {
                     let mut value = T::zeroed();
                     let priority = queue::peek(section, &self.0, bytes_of_mut(&mut value)).await?;
                     Ok(priority.map(|priority| (priority, value)))
+                }
+
+                /// Takes out one entry with this priority and this value, and says whether there was one.
+                fn remove | remove_async(&self, section, priority: u64, value: &T) -> bool {
+                    queue::remove(section, &self.0, priority, bytes_of(value)).await
+                }
+
+                /// Gives such an entry a new priority, behind those that have it already, and says whether there
+                /// was one.
+                fn reprioritize | reprioritize_async(&self, section, priority: u64, value: &T, new: u64) -> bool {
+                    queue::reprioritize(section, &self.0, priority, bytes_of(value), new).await
                 }
 
                 /// Every entry, shard by shard in the order of leaving. It reads the whole queue, and fails if

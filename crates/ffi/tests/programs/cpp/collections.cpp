@@ -14,11 +14,13 @@ struct Depot {
   holdfast::Map<std::uint32_t, Parcel> by_label;
   holdfast::Queue<Parcel> exact;
   holdfast::ShardedQueue<Parcel> sharded;
+  holdfast::Map<std::string, Parcel> by_name;
 };
 
 static const std::uint32_t PARCELS = 1000;
 
 static Parcel parcel(std::uint32_t label) { return {label * 7 % 100, label % 5, label}; }
+static std::string name_of(std::uint32_t label) { return std::string(label % 50, 'x') + std::to_string(label); }
 static bool is(const Parcel &found, std::uint32_t label) {
   const Parcel expected = parcel(label);
   return std::memcmp(&found, &expected, sizeof expected) == 0;
@@ -29,10 +31,16 @@ static void reads_what_rust_wrote() {
     const Depot depot = section.load(section.root<Depot>("from rust"));
     CHECK(depot.parcels.size() == PARCELS && depot.by_label.entries(section).size() == PARCELS);
     CHECK(depot.sharded.entries(section).size() == PARCELS);
+    const auto [some, cursor] = depot.by_name.scan(section, {}, 100);
+    CHECK(some.size() >= 100 && some.size() + depot.by_name.scan(section, cursor, PARCELS).entries.size() == PARCELS);
+    for (const auto &[name, named] : some) CHECK(name == name_of(named.label));
+    depot.exact.push(section, 500, parcel(7));
+    CHECK(depot.exact.reprioritize(section, 500, parcel(7), 0) && depot.exact.remove(section, 0, parcel(7)));
     std::vector<bool> seen(PARCELS);
     for (std::uint32_t label = 0; label < PARCELS; ++label) {
       CHECK(is(depot.parcels.get(section, label), label) && is(*depot.parcels.at(section, label), label));
       CHECK(is(depot.by_label.remove(section, label).value(), label) && !depot.by_label.get(section, label));
+      CHECK(is(depot.by_name.get(section, name_of(label)).value(), label));
       CHECK(depot.exact.peek(section).value().first == label + 1);
       CHECK(is(depot.exact.pop(section).value().second, PARCELS - 1 - label));
       seen.at(depot.sharded.pop(section).value().second.label) = true;
@@ -43,6 +51,7 @@ static void reads_what_rust_wrote() {
     depot.by_label.destroy(section);
     depot.exact.destroy(section);
     depot.sharded.destroy(section);
+    depot.by_name.destroy(section);
   });
 }
 
@@ -53,10 +62,12 @@ static void writes_for_rust() {
     depot.by_label = depot.by_label.create(section);
     depot.exact = depot.exact.create(section);
     depot.sharded = depot.sharded.create(section, 7);
+    depot.by_name = depot.by_name.create(section);
     for (std::uint32_t label = 0; label < PARCELS; ++label) {
       depot.parcels.set(section, label, parcel(label));
       CHECK(!depot.by_label.insert(section, label, parcel(0)));
       CHECK(is(depot.by_label.insert(section, label, parcel(label)).value(), 0));
+      depot.by_name.insert(section, name_of(label), parcel(label));
       depot.exact.push(section, PARCELS - label, parcel(label));
       depot.sharded.push(section, label, parcel(label));
     }

@@ -1,0 +1,57 @@
+/* holdfast/collections.h: string keys, cursors, and changing a queued entry. */
+#include <holdfast/collections.h>
+
+#include "check.h"
+
+static const char text[] = "Hudson Valley Orchards to Larchmont Timber and Tile";
+
+static void count_prefix(const void *key, size_t key_len, const void *value, void *seen) {
+  size_t stored;
+  memcpy(&stored, value, sizeof stored);
+  CHECK(stored == key_len && memcmp(key, text, key_len) == 0);
+  ++((int *)seen)[key_len];
+}
+
+static void a_cursor_visits_string_keys(void) {
+  hf_section *section = begin(0);
+  hf_collection map;
+  hf_cursor from = {0}, next;
+  int seen[sizeof text] = {0};
+  bool found;
+  OK(hf_map_create(section, HF_STRING_KEYS, sizeof(size_t), 0, &map));
+  for (size_t len = 0; len < sizeof text; ++len) OK(hf_map_insert(section, &map, text, len, &len, sizeof len, &found));
+  for (; !hf_cursor_is_at_end(&from); from = next) {
+    OK(hf_map_scan(section, &map, HF_STRING_KEYS, sizeof(size_t), &from, 5, count_prefix, seen, &next));
+  }
+  for (size_t len = 0; len < sizeof text; ++len) CHECK(seen[len] == 1);
+
+  IS(HF_INVALID, hf_map_scan(section, &map, HF_STRING_KEYS, sizeof(size_t), &from, 5, count_prefix, seen, &from));
+  OK(hf_retry(section));
+  IS(HF_INVALID, hf_map_scan(section, &map, 40, sizeof(size_t), &from, 5, count_prefix, seen, &next));
+  OK(hf_retry(section));
+  IS(HF_INVALID, hf_map_scan(section, &map, HF_STRING_KEYS, sizeof(size_t), &from, 0, count_prefix, seen, &next));
+  hf_end(section);
+}
+
+static void a_queued_entry_is_removed_or_moved(void) {
+  hf_section *section = begin(0);
+  hf_collection queue;
+  uint64_t priority;
+  char letter;
+  bool found;
+  OK(hf_queue_create(section, 1, 1, &queue));
+  for (int nth = 0; nth < 3; ++nth) OK(hf_queue_push(section, &queue, 5, &"abc"[nth], 1));
+  OK(hf_queue_remove(section, &queue, 4, "a", 1, &found));
+  CHECK(!found);
+  OK(hf_queue_remove(section, &queue, 5, "a", 1, &found));
+  CHECK(found);
+  OK(hf_queue_reprioritize(section, &queue, 5, "b", 1, 9, &found));
+  CHECK(found);
+  OK(hf_queue_pop(section, &queue, 0, &priority, &letter, 1, &found));
+  CHECK(priority == 5 && letter == 'c');
+  OK(hf_queue_pop(section, &queue, 0, &priority, &letter, 1, &found));
+  CHECK(priority == 9 && letter == 'b');
+  hf_end(section);
+}
+
+MAIN(CASE(a_cursor_visits_string_keys), CASE(a_queued_entry_is_removed_or_moved))

@@ -1,0 +1,101 @@
+// Map and Queue in sections with plain pointers.
+#include <holdfast/collections.hpp>
+#include <thread>
+
+#include "common.hpp"
+
+struct Shipment {
+  holdfast::string name;
+  std::uint64_t due;
+};
+
+struct Book {
+  holdfast::Map<holdfast::string, Shipment *> by_name = by_name.create();
+  holdfast::Queue<Shipment *> waiting = waiting.create();
+  holdfast::ShardedQueue<int> done = done.create(4);
+  long count = 0;
+
+  void add(unsigned number) {
+    Shipment *const shipment = new (plain::shared) Shipment{name_of(number), number};
+    if (by_name.insert(shipment->name, shipment)) throw std::invalid_argument("booked twice");
+    waiting.push(shipment->due, shipment);
+    ++count;
+  }
+
+  ~Book() {
+    for (const auto &[name, shipment] : by_name.entries()) delete shipment;
+    by_name.destroy();
+    waiting.destroy();
+    done.destroy();
+  }
+};
+
+static void they_commit_and_restart_with_the_section() {
+  const Shared<Book> book;
+  restarted([&] {
+    for (unsigned number = 10; number < 200; ++number) book->add(number);
+  });
+  THROWS(std::invalid_argument, atomically([&] { book->add(5), book->add(10); }));
+  CHECK(restarted([&] {
+    Shipment *const cancelled = book->by_name.remove(name_of(10)).value(), *const rushed = book->by_name.get(name_of(99)).value();
+    const bool were_there = book->waiting.remove(cancelled->due, cancelled) && book->waiting.reprioritize(rushed->due, rushed, 1);
+    delete cancelled;
+    return were_there && !book->waiting.remove(rushed->due, rushed) && !book->by_name.get("5");
+  }));
+  CHECK(restarted([&] { return book->waiting.pop()->second->name; }) == name_of(99));
+  CHECK(atomically([&] { return book->waiting.peek()->first; }, holdfast::Mode::read_only) == 11);
+  CHECK(restarted([&] { return book->waiting.entries(); }).size() == 188);
+
+  std::set<std::string> seen;
+  int parts = 0;
+  for (holdfast::Cursor cursor; !cursor.is_at_end(); ++parts) {
+    CHECK(restarted([&] {
+      const auto part = book->by_name.scan(cursor, 20);
+      cursor = part.next;
+      return std::all_of(part.entries.begin(), part.entries.end(), [&](const auto &entry) {
+        return entry.first == entry.second->name && seen.insert(entry.first).second;
+      });
+    }));
+  }
+  CHECK(seen.size() == 189 && parts >= 7);
+}
+
+static void threads_wait_and_call() {
+  const Shared<Book> shared;
+  Book *const book = &*shared;
+  std::vector<std::thread> threads;
+  for (unsigned first = 0; first < 8; ++first) {
+    threads.emplace_back([=] {
+      for (unsigned number = first; number < 160; number += 8) plain::call(book, [=] { book->add(number); });
+    });
+  }
+  for (int nth = 0; nth < 160; ++nth) {
+    atomically([=] { book->done.push(0, book->waiting.pop(std::chrono::minutes(2)).value().second->due); });
+  }
+  for (std::thread &thread : threads) thread.join();
+  auto done = atomically([=] { return book->done.entries(); });
+  std::sort(done.begin(), done.end());
+  for (int nth = 0; nth < 160; ++nth) CHECK(done.at(nth).second == nth);
+  CHECK(done.size() == 160 && atomically([=] { return book->count == 160 && !book->waiting.pop(); }));
+}
+
+static void what_could_go_wrong_silently_is_refused() {
+  struct Leg {
+    int miles;
+    Shipment *loads[3];
+  };
+  const Shared<Book> book;
+  Shipment local{};
+  const Leg leg{1, {nullptr, nullptr, &local}};
+  CHECK(is_refused("own memory", [&] { book->by_name.insert("local", &local); }));
+  CHECK(is_refused("own memory", [&] { book->waiting.push(1, new Shipment); }));
+  CHECK(is_refused("own memory", [&] { holdfast::Queue<Leg>::create().push(1, leg); }));
+  CHECK(is_refused("own memory", [&] { holdfast::Map<Shipment *, int>::create().insert(&local, 1); }));
+  CHECK(is_refused("names no Queue", [&] { holdfast::Queue<int>().pop(); }));
+  CHECK(is_refused("1024 at most", [&] { book->by_name.get(std::string(1025, 'x')); }));
+  CHECK(is_refused("changed a Map or a Queue", [&] { THROWS(int, atomically([&] { book->done.push(1, 1), throw 1; })); }));
+  atomically([&] { THROWS(int, atomically([&] { book->done.peek(), ++book->count, throw 1; })); });
+  CHECK(atomically([&] { return book->by_name.entries().empty() && !book->waiting.peek() && !book->done.peek() && book->count == 0; }));
+}
+
+MAIN(CASE(they_commit_and_restart_with_the_section), CASE(threads_wait_and_call), CASE(what_could_go_wrong_silently_is_refused))

@@ -1,0 +1,152 @@
+// A part of holdfast/collections.hpp: how an operation reaches the library from either kind of section. Programs use none of it.
+//
+// In a section with plain pointers, the library's accesses are neither redirected nor undone. So an operation first copies its handle and
+// its arguments to the stack, and has the library leave its results there or in scratch memory.
+#ifndef HOLDFAST_OPERATIONS_HPP
+#define HOLDFAST_OPERATIONS_HPP
+#include <holdfast/collections.h>
+
+#include <cstdlib>
+#include <cstring>
+#include <holdfast.hpp>
+#include <string_view>
+
+namespace holdfast::detail {
+
+extern "C" {
+void holdfast_plain_operate(hf_status (*operation)(hf_section *, void *), void *argument, bool is_change) noexcept;
+void *holdfast_plain_scratch(std::size_t len) noexcept;
+// Returns `outgoing`, which the compiler then cannot tell from the space.
+void *holdfast_plain_watch(void *outgoing, std::size_t len) noexcept;
+}
+
+// In place of a Section: the section with plain pointers that this thread is in.
+struct PlainSection {};
+
+template <class In>
+inline constexpr bool is_plain = std::is_same_v<std::decay_t<In>, PlainSection>;
+template <class In>
+using IfSection = std::enable_if_t<is_plain<In> || std::is_convertible_v<In, Section &>, int>;
+
+template <class In, class Operation>
+void operate(In &in, Mode mode, Operation operation) {
+  if constexpr (is_plain<In>) {
+    const auto call = [](hf_section *section, void *self) { return (*static_cast<Operation *>(self))(section); };
+    holdfast_plain_operate(call, &operation, mode == Mode::writing);
+  } else {
+    check(operation(static_cast<Section &>(in).handle()));
+  }
+}
+
+template <class T>
+Room<T> bytes_of(const T &value) {
+  Room<T> copy;
+  std::memcpy(copy.bytes, std::addressof(value), sizeof(T));
+  return copy;
+}
+
+// Has a section with plain pointers check a value that is bound for a collection, as it would any store to the space.
+template <class In, class T>
+void vet([[maybe_unused]] const T &value) {
+  if constexpr (is_plain<In> && !is_pointer_free<T>) {
+    Room<T> room;
+    ::new (holdfast_plain_watch(room.bytes, sizeof(T))) T(value);
+    holdfast_plain_watch(room.bytes, 0);
+  }
+}
+
+template <class K>
+inline constexpr bool is_string_key = std::is_convertible_v<K, std::string_view> && !std::is_trivially_copyable_v<K>;
+
+// A local copy of a key.
+template <class K, bool = is_string_key<K>>
+struct KeyBytes {
+  static_assert(std::has_unique_object_representations_v<K>, "keys are compared as bytes: leave no padding");
+  static_assert(!std::is_same_v<K, std::string_view>, "a string_view is only an address: use std::string as the key's type");
+  using Argument = const K &;
+  static constexpr std::size_t declared_len = sizeof(K);
+
+  explicit KeyBytes(Argument key) { std::memcpy(bytes, std::addressof(key), sizeof(K)); }
+  static void decode(K &key, const char *from, std::size_t) { std::memcpy(std::addressof(key), from, sizeof(K)); }
+  const char *data() const { return bytes; }
+  std::size_t size() const { return sizeof(K); }
+
+  char bytes[sizeof(K)];
+};
+
+template <class K>
+struct KeyBytes<K, true> : std::string {
+  using Argument = std::string_view;
+  static constexpr std::size_t declared_len = HF_STRING_KEYS;
+
+  explicit KeyBytes(Argument key) : std::string(key) {}
+  static void decode(K &key, const char *from, std::size_t len) { key.assign(from, len); }
+};
+
+// Keeps what a walk or a scan shows, as bytes: no exception may unwind through the library.
+template <class In, class K, class V>
+class Shown {
+ public:
+  Shown() = default;
+  Shown(const Shown &) = delete;
+  ~Shown() {
+    if constexpr (!is_plain<In>) std::free(bytes_);
+  }
+
+  static void visit_one(const void *key, std::size_t key_len, const void *value, void *arg) {
+    Shown &self = *static_cast<Shown *>(arg);
+    self.append(&key_len, sizeof key_len);
+    self.append(key, key_len);
+    self.append(value, sizeof(V));
+    ++self.count_;
+  }
+
+  static void visit_all(const void *entries, std::size_t count, void *arg) {
+    const char *next = static_cast<const char *>(entries);
+    for (; count > 0; --count, next += sizeof(K) + sizeof(V)) visit_one(next, sizeof(K), next + sizeof(K), arg);
+  }
+
+  std::vector<std::pair<K, V>> decode() const {
+    if (lacks_memory_) throw std::bad_alloc();
+    std::vector<std::pair<K, V>> entries(count_);
+    const char *next = bytes_;
+    for (auto &[key, value] : entries) {
+      std::size_t key_len;
+      std::memcpy(&key_len, next, sizeof key_len);
+      next += sizeof key_len;
+      KeyBytes<K>::decode(key, next, key_len);
+      std::memcpy(static_cast<void *>(std::addressof(value)), next + key_len, sizeof(V));
+      next += key_len + sizeof(V);
+    }
+    return entries;
+  }
+
+ private:
+  void append(const void *from, std::size_t len) noexcept {
+    if (!lacks_memory_ && len > capacity_ - len_) grow(2 * (len_ + len));
+    if (lacks_memory_) return;
+    std::memcpy(bytes_ + len_, from, len);
+    len_ += len;
+  }
+
+  void grow(std::size_t capacity) noexcept {
+    void *larger;
+    if constexpr (is_plain<In>) {
+      larger = holdfast_plain_scratch(capacity);
+      if (larger && bytes_) std::memcpy(larger, bytes_, len_);
+    } else {
+      larger = std::realloc(bytes_, capacity);
+    }
+    lacks_memory_ = !larger;
+    if (lacks_memory_) return;
+    bytes_ = static_cast<char *>(larger);
+    capacity_ = capacity;
+  }
+
+  char *bytes_ = nullptr;
+  std::size_t len_ = 0, capacity_ = 0, count_ = 0;
+  bool lacks_memory_ = false;
+};
+
+}  // namespace holdfast::detail
+#endif
