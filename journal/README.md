@@ -63,6 +63,8 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [library-calls](library-calls.md): clocks, `snprintf` and their kin in a plain section, and warnings for the rest
 - [lambdas](lambdas.md): sending a C++ lambda as a call: its name, its captures and its exceptions
 - [priority-queues](priority-queues.md): queues whose every pointer costs a round trip, and the map
+- [string-keys](string-keys.md): string keys, cursors and removal from a queue, with no change to stored collections
+- [containers](containers.md): standard containers whose elements lie where they do, and a ported solver
 - [dispatch](dispatch.md): the solver's sections
 
 ## Operating

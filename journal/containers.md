@@ -31,6 +31,19 @@ whose move constructor and `swap` move the elements when the sides differ. A var
 - We expected every local pointer in an element to be caught, since a custom allocator makes libstdc++ construct elements one by one, with their types. Pointers, structs, `string_view` and `std::string` are caught at `-O0`, `-O2` and `-O3`.
   `std::optional<long *>` is not: it is a union, and so part of [an open bug](bug-local-pointers-in-space.md).
 
+## The port
+`examples/port/local.cpp` was written first, but with the port in mind, and with its jobs in hand kept in the shared data. It has 285 lines that are not blank. The port takes out 34 and puts in 39,
+or 20 and 25 if indentation is ignored. It compiled and passed its audit at the first attempt.
+
+That first port only replaced each lock, and so copied the fleet inside the section that takes a job. With 400 orders and four threads, on one node that shared four cores with the solver, in alternate runs:
+
+| the fleet is copied | seconds | round trips | sections | tries |
+|---|---|---|---|---|
+| in the writing section | 35, 45, 37 | 163,000 to 200,000 | 3,300 to 3,500 | 6,200 to 6,800 |
+| **in a read-only section** | 10, 18, 14 | 67,000 to 75,000 | 5,000 to 5,400 | 8,200 to 8,900 |
+
+The local solver takes 0.33 s. Its searches are well under a millisecond, and each is paid for with two commits at one busy queue and a copy of the fleet. So this port gains survival, and no speed.
+
 ## Left out
 - **A placement hint.** Allocating `near` the container would put a map, and all that it leads to, on one home.
 - **A conversion to `std::vector`.** `const std::vector<int> &route = truck.route` would compile, and go stale without a word. `string` has one all the same, since `stoi`, exceptions and most functions take a `std::string`.

@@ -61,6 +61,13 @@ fn the_rust_guide() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn the_guides_to_containers_and_collections() {
+    follow("docs/guides/containers.md", &[]);
+    follow("docs/guides/collections.md", &[]);
+}
+
+#[test]
 fn the_c_guide() {
     follow("docs/guides/c.md", &[]);
 }

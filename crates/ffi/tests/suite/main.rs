@@ -13,4 +13,6 @@ mod guides;
 mod linked;
 #[cfg(target_arch = "x86_64")]
 mod plain;
+#[cfg(target_arch = "x86_64")]
+mod port;
 mod tools;
