@@ -40,8 +40,13 @@ One round trip to the root for each commit that follows a read. The commits of a
 | One-way trips until a transfer returns, in `one_commit.trace` | 8 | 10 |
 | Crossings of a grid of cells | 6 | 8; the median on the simulator's cube is 100 ms, where the test allowed 84 |
 | `rewrite` on four busy cores, with the first sketch | | 4 to 38% less in eight noisy pairs, median 9% |
+| `rewrite` on BOX, thousands a second | 38.6, 36.5, 39.4, 31.2, 41.3 | 41.1, 33.7, 31.6, 35.7, 37.3; the median is 7% lower |
+| Its CPU for a section, median | 404 us | 422 us |
+| A lone thread's median section, ms | 3.12, 2.99, 3.31, 3.14, 3.34 | 3.23, 3.28, 3.50, 3.73, 3.25 |
+| One counter under 64 threads, a second | 543, 559, 478, 569, 564 | 587, 559, 548, 516, 591 |
 
-A section keeps its claims during that round trip, so a busy line serves fewer sections too.
+The last four rows are `ee9808d7` and `307c47d1` in turn, on a quiet machine of 32 cores, all verified. The loss of rate is within the spread of the runs.
+A section keeps its claims during that round trip, so we expected a busy line to serve fewer sections. The counter does not show that.
 
 ## What it did to the tests
 Tests of copies had a copy send its prepares into dead connections. It now needs the root first, so they let it have its stamp and hold back its beats and prepares.
