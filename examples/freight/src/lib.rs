@@ -29,6 +29,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, bail};
 
+/// Prints a line. Unlike `println!` it drops one that cannot be written, so that a closed pipe or a full disk stops no work.
+#[macro_export]
+macro_rules! say {
+    ($($words:tt)*) => {{
+        use std::io::Write;
+        let _ = writeln!(std::io::stdout(), $($words)*);
+    }};
+}
+
 /// Runs `work` on `count` threads. One that fails sets `stop`, so that the others end too.
 fn in_threads<T: Send>(
     count: usize,

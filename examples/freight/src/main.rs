@@ -1,5 +1,6 @@
 //! The `freight` command.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use clap::Parser;
 use freight::cvrp::{Instance, Plan};
 use freight::model::World;
 use freight::verify::Snapshot;
-use freight::{bench, demo, feed, load, paths, worker};
+use freight::{bench, demo, feed, load, paths, say, worker};
 use holdfast::Space;
 
 /// A freight solver whose roads, trucks and queues live in a Holdfast space.
@@ -92,7 +93,7 @@ fn main() -> ExitCode {
     match run(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("freight: {error:#}");
+            let _ = writeln!(std::io::stderr(), "freight: {error:#}");
             ExitCode::FAILURE
         }
     }
@@ -105,7 +106,7 @@ fn run(Arguments { cluster, command }: Arguments) -> Result<()> {
         Command::Load(recipe) => {
             let World { roads, trucks, shipments, .. } = load::load(&attach()?, &recipe)?;
             let (nodes, arcs) = (roads.junctions.len(), roads.arcs.len());
-            println!(
+            say!(
                 "loaded {nodes} nodes, {arcs} arcs, {} trucks and {} shipments",
                 trucks.len(),
                 shipments.len()
@@ -123,7 +124,7 @@ fn run(Arguments { cluster, command }: Arguments) -> Result<()> {
         }
         Command::Feed { rate, seconds } => {
             let space = attach()?;
-            println!(
+            say!(
                 "changed {} edges",
                 feed::feed(&space, &World::open(&space)?, rate, &*stop_after(seconds)?)?
             );
@@ -132,10 +133,10 @@ fn run(Arguments { cluster, command }: Arguments) -> Result<()> {
             let snapshot = Snapshot::take(&attach()?)?;
             let problems = snapshot.problems();
             ensure!(problems.is_empty(), "NOT verified:\n{}", problems.join("\n"));
-            println!("{snapshot}\nverified");
+            say!("{snapshot}\nverified");
         }
         Command::Paths { pairs, column } => {
-            println!("all {} pairs are right", paths::check(&attach()?, &pairs, &column)?)
+            say!("all {} pairs are right", paths::check(&attach()?, &pairs, &column)?)
         }
         Command::Bench(options) => bench::run(&attach()?, &options)?.conclude(options.json)?,
         Command::Cvrp { instance, shift, out } => {
@@ -151,7 +152,7 @@ fn solve(space: &Space, instance: &Instance, shift: &Shift, out: Option<PathBuf>
     let (stop, started) = (stop_after(shift.seconds)?, Instant::now());
     let report = || {
         let routes = plan.routes(space, instance)?;
-        println!(
+        say!(
             "{:5.0} s: cost {} with {} routes",
             started.elapsed().as_secs_f64(),
             instance.cost(&routes),

@@ -4,7 +4,6 @@
 //! that starts carries on from what is in the space. The search runs in a read-only section beside the writing
 //! one: it crosses thousands of edges, and as part of the update every change to one would abort it.
 
-use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::calls::{Dispatched, Dispatcher, Findings};
 use crate::dispatch::{dispatch, find_offers, sign_on};
 use crate::model::World;
+use crate::say;
 use crate::search::Searcher;
 
 /// What a worker prints, one to a line.
@@ -47,7 +47,8 @@ pub fn work(
         let (dispatched, slowest_ms) =
             (dispatched.load(Ordering::Relaxed), slowest_ms.load(Ordering::Relaxed));
         let line = serde_json::to_string(&Progress { crew, dispatched, slowest_ms })?;
-        anyhow::Ok(writeln!(std::io::stdout(), "{line}")?)
+        say!("{line}");
+        anyhow::Ok(())
     };
     crate::in_threads(threads + 1, stop, |thread| {
         if thread == threads {

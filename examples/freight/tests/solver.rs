@@ -224,3 +224,18 @@ fn routes_improve_while_workers_and_nodes_are_killed() {
         cluster.wait_healthy();
     }
 }
+
+#[test]
+fn the_solvers_work_on_when_their_log_cannot_be_written() {
+    let cluster = Cluster::start(1, 2);
+    load_grid(&cluster, 4);
+    let exit_code = |line, paths: &[&Path]| {
+        let full = || std::fs::File::options().write(true).open("/dev/full").unwrap();
+        command(cluster.cluster_file(), line, paths).stdout(full()).stderr(full()).status().unwrap().code()
+    };
+    assert_eq!(exit_code("work --seconds 1 --report-ms 10", &[]), Some(0));
+    let out = cluster.folder().join("best.sol");
+    assert_eq!(exit_code("cvrp {} --seconds 1 --out {}", &[&data("cvrp/X-n101-k25.vrp"), &out]), Some(0));
+    assert!(std::fs::read_to_string(out).unwrap().starts_with("Route #1: "));
+    assert_eq!(exit_code("cvrp missing.vrp", &[]), Some(1));
+}

@@ -18,6 +18,7 @@ use holdfast_bench::runner::look;
 
 use crate::feed::feed;
 use crate::load::{Recipe, load};
+use crate::say;
 use crate::verify::Snapshot;
 use stage::{Record, Stage};
 
@@ -77,12 +78,13 @@ pub fn run(options: &Options, interrupted: &AtomicBool) -> Result<()> {
     };
     let world = load(&space, &recipe)?;
     let (nodes, arcs) = (world.roads.junctions.len(), world.roads.arcs.len());
-    println!(
+    say!(
         "Loaded New York: {nodes} junctions, {arcs} roads, {} trucks, {} shipments.",
-        recipe.trucks, recipe.shipments
+        recipe.trucks,
+        recipe.shipments
     );
     let pairs = crate::paths::check(&space, &options.roads.join("NY.paths.tsv"), "time")?;
-    println!(
+    say!(
         "All {pairs} known shortest paths are right. Travel times now change {EDGES_PER_S} times a second.\n"
     );
 
@@ -97,21 +99,21 @@ pub fn run(options: &Options, interrupted: &AtomicBool) -> Result<()> {
     let snapshot = Snapshot::take(&space)?;
     let problems = [snapshot.problems(), record.problems(&snapshot)].concat();
     ensure!(problems.is_empty(), "NOT verified:\n{}", problems.join("\n"));
-    println!("\nVerified:\n  {}", snapshot.to_string().replace('\n', "\n  "));
-    println!("  every dispatch that a worker reported is there, the killed worker's too");
-    println!(
+    say!("\nVerified:\n  {}", snapshot.to_string().replace('\n', "\n  "));
+    say!("  every dispatch that a worker reported is there, the killed worker's too");
+    say!(
         "Longest stall of the whole job: {} ms, give or take {}.",
         record.longest_stall_ms(),
         stage::REPORT_MS
     );
-    println!("Slowest section of a worker that was not paused: {} ms.", record.slowest_ms());
+    say!("Slowest section of a worker that was not paused: {} ms.", record.slowest_ms());
 
     let (graph, points) =
         look(&space, |section| Ok((world.roads.copy(section)?, world.roads.points.to_vec(section)?)))?;
     let svg = picture::draw(&map::Map { graph: &graph, points: &points, snapshot: &snapshot }, &record)?;
     std::fs::write(&options.picture, svg)
         .with_context(|| format!("cannot write {}", options.picture.display()))?;
-    println!("The routes, and throughput through the faults: {}", options.picture.display());
+    say!("The routes, and throughput through the faults: {}", options.picture.display());
     Ok(())
 }
 

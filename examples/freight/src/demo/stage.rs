@@ -15,6 +15,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::Options;
+use crate::say;
 use crate::verify::Snapshot;
 use crate::worker::Progress;
 
@@ -149,7 +150,7 @@ impl Stage {
         };
         (0..NODES).try_for_each(|node| stage.nodes.start(node))?;
         stage.await_health()?;
-        println!("Started {NODES} nodes with {HOMES} homes, each home replicated on all three.");
+        say!("Started {NODES} nodes with {HOMES} homes, each home replicated on all three.");
         stage.open_live_page()?;
         Ok(stage)
     }
@@ -160,7 +161,7 @@ impl Stage {
         let watch = local::tie_to_starter(&mut watch).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let output = self.live_page.insert(Process(watch)).0.stdout.as_mut().expect("it is piped");
         let address = BufReader::new(output).lines().next().context("holdfast watch did not start")??;
-        println!("{address}");
+        say!("{address}");
         Ok(())
     }
 
@@ -326,6 +327,6 @@ impl Stage {
     }
 
     fn say(&self, words: &str) {
-        println!("{:5.1} s  {words}", self.started.elapsed().as_secs_f64());
+        say!("{:5.1} s  {words}", self.started.elapsed().as_secs_f64());
     }
 }
