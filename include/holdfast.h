@@ -163,21 +163,27 @@ hf_status hf_observe(hf_section *section, hf_observer observer, void *arg, uint6
  * no part of that one, so interfaces whose sections nest refuse to begin. */
 int hf_is_in_body(void);
 
-/* A procedure is a body that can run in any process that has defined the same function under the
- * same name, with the same output_len and floating-point mode, and had the same builds of the
- * executable and of all libraries loaded then. A call from a thread in another mode runs in that
- * thread. Code that was made at run time runs only in its own process, as does any beside a library
- * with no build id. A procedure must get all that it needs from `input` and the space, and have no
- * effect but through `section` and `output`: it may run many times, also on a thread of the library's,
- * until hf_detach returns. It sees that process's `arg` and variables. Whoever holds the cluster file
- * can send it any input. It returns as hf_run's body does. Input and output may each have 64 KiB, and
- * are aligned to 16 bytes; output starts as zeroes.
+/* A procedure is the body of a call. It must have no effect but through `section` and `output`: it may
+ * run many times, also on a thread of the library's, until hf_detach returns. So it must read no
+ * thread-local variable. A call from a thread in another floating-point mode than the definition's runs
+ * in that thread. Whoever holds the cluster file can send it any input. It returns as hf_run's body
+ * does. Input and output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
  * If it returns an HF_CONFLICT of its own on the library's thread, the call runs in its caller's. */
 typedef hf_status (*hf_procedure)(hf_section *section, const void *input, size_t input_len,
                                   void *output, void *arg);
-/* A name has 1 to 1,024 bytes. Defining one again is HF_INVALID, unless nothing differs. */
+/* Defines a procedure whose calls run only in this process, so processes take turns at a busy address.
+ * A name has 1 to 1,024 bytes. Defining one again is HF_INVALID, unless nothing differs. */
 hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, size_t output_len,
                     void *arg);
+/* Like hf_define, for a procedure whose calls may run in other processes, where it sees their `arg` and
+ * variables. `state` declares the values of all of those that it depends on, and is NULL, 0 if there
+ * are none. They must not change afterwards. The bytes are read only now, and should hold no address.
+ * Processes run each other's calls if they have declared the same bytes for the same function, name,
+ * output_len and floating-point mode, and had the same builds of the executable and of all libraries
+ * loaded then. Code that was made at run time runs only in its own process, as does any beside a
+ * library with no build id. */
+hf_status hf_define_shared(hf_space *space, const char *name, hf_procedure procedure,
+                           size_t output_len, void *arg, const void *state, size_t state_len);
 /* Like hf_run, for data that many threads fight over. `about` is the address at which the caller
  * expects them to meet, and only a hint. Calls about a busy address gather in one process, which
  * runs many of them in turn as one section. So a procedure may see, in one consistent state, the

@@ -1,4 +1,4 @@
-// How a lambda becomes a procedure. This is the machinery behind Space::call and plain::call; programs use none of it.
+// How a lambda becomes a procedure. This is the machinery behind Space::call and plain::call; programs use only depends_on.
 //
 // Each type of lambda gets a procedure of its own, whose input is the closure's bytes. Only a plain result can come back
 // from another process. Whenever a run there ends in another way, such as by an exception, the procedure declines the
@@ -18,9 +18,12 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
+#include <iterator>
 #include <memory>
 #include <new>
 #include <optional>
+#include <string>
+#include <string_view>
 #include <type_traits>
 #include <utility>
 
@@ -174,6 +177,22 @@ inline bool has_address(const unsigned char *bytes, std::size_t len, bool (*is_a
   return false;
 }
 
+template <class T>
+void clear_padding([[maybe_unused]] T *value) {
+#if __has_builtin(__builtin_clear_padding)
+  __builtin_clear_padding(value);
+#endif
+}
+
+// Padding often holds a pointer that was on the stack before. It is zero here, where the compiler can clear it.
+template <class T>
+Room<T> without_padding(const T &value) {
+  Room<T> copy;
+  std::memcpy(copy.bytes, static_cast<const void *>(&reinterpret_cast<const char &>(value)), sizeof(T));
+  if constexpr (std::is_trivially_copyable_v<T>) detail::clear_padding(&copy.value());
+  return copy;
+}
+
 // Whether `value` would mean something else in another process. The unused bytes of these two may hold anything.
 template <class T>
 bool may_point_into_process(const std::optional<T> &value);
@@ -185,12 +204,7 @@ bool may_point_into_process([[maybe_unused]] const T &value) {
   if constexpr (is_pointer_free<T>) {
     return false;
   } else {
-    Room<T> copy;
-    std::memcpy(copy.bytes, static_cast<const void *>(&reinterpret_cast<const char &>(value)), sizeof(T));
-#if __has_builtin(__builtin_clear_padding)
-    // Padding often holds a pointer that was on the stack before.
-    if constexpr (std::is_trivially_copyable_v<T>) __builtin_clear_padding(&copy.value());
-#endif
+    const Room<T> copy = without_padding(value);
     return has_address(copy.bytes, sizeof(T), can_point_only_to_code(value) ? is_address_in_module : is_address_in_process);
   }
 }
@@ -251,13 +265,60 @@ hf_status reply_with(Room<Result<Value>> &result, void *output) {
   return HF_OK;
 }
 
+// ---- Declared state ----
+
+// The values of the process's own that its lambdas depend on. None, if its program has not said.
+struct Declaration {
+  std::optional<std::string> state;
+};
+
+template <class T, class = void>
+inline constexpr bool is_iterable = false;
+template <class T>
+inline constexpr bool is_iterable<T, std::void_t<decltype(std::begin(std::declval<const T &>()))>> = true;
+
+// Appends bytes that differ for different values of one type, and do not depend on where the value lies.
+template <class T>
+void append_value(const std::optional<T> &value, std::string &state);
+template <class First, class Second>
+void append_value(const std::pair<First, Second> &value, std::string &state);
+
+template <class T>
+void append_value(const T &value, std::string &state) {
+  if constexpr (is_iterable<T>) {
+    detail::append_value(std::distance(std::begin(value), std::end(value)), state);
+    for (const auto &element : value) {
+      static_assert(!std::is_same_v<decltype(element), const T &>, "depends_on cannot take a path apart: name its string()");
+      detail::append_value(element, state);
+    }
+  } else {
+    static_assert(shows_no_pointer<T> || std::is_arithmetic_v<T>,
+                  "depends_on takes numbers, strings, containers, and plain structs with no pointer or union: name what a "
+                  "pointer leads to, or a class's fields");
+    state.append(reinterpret_cast<const char *>(without_padding(value).bytes), sizeof(T));
+  }
+}
+
+template <class T>
+void append_value(const std::optional<T> &value, std::string &state) {
+  detail::append_value(value.has_value(), state);
+  if (value) detail::append_value(*value, state);
+}
+
+template <class First, class Second>
+void append_value(const std::pair<First, Second> &value, std::string &state) {
+  detail::append_value(value.first, state);
+  detail::append_value(value.second, state);
+}
+
 // ---- Names and definitions ----
 
 // One type of lambda. It is a static variable, made as the program starts, so that a process can execute calls that it
 // has not made itself.
 class Procedure {
  public:
-  Procedure(hf_procedure serve, std::size_t output_len) noexcept : serve_(serve), output_len_(output_len) {
+  Procedure(hf_procedure serve, std::size_t output_len, bool is_watched) noexcept
+      : serve_(serve), output_len_(output_len), is_watched_(is_watched) {
     take_name();
     next_ = newest_.load();
     while (!newest_.compare_exchange_weak(next_, this)) {}
@@ -265,28 +326,32 @@ class Procedure {
   Procedure(const Procedure &) = delete;
 
   // A failure is reported to whoever makes that call.
-  static void define_all(hf_space *space) {
-    for (const Procedure *procedure = newest_.load(); procedure; procedure = procedure->next_) procedure->define(space);
+  static void define_all(hf_space *space, const Declaration &declared) {
+    for (const Procedure *procedure = newest_.load(); procedure; procedure = procedure->next_) procedure->define(space, declared);
   }
 
   // A closure that cannot leave this process is not sent. The call still goes to the executor, which declines it for
   // its empty input. So it keeps a call's promise never to end in doubt.
   template <class Body>
-  hf_status call(hf_space *space, hf_addr about, const Body &body, void *output) const {
+  hf_status call(hf_space *space, hf_addr about, const Body &body, void *output, const Declaration &declared = {}) const {
     const void *const input = &reinterpret_cast<const char &>(body);
     const std::size_t input_len = may_point_into_process(body) ? 0 : sizeof(Body);
     const hf_status status = hf_call(space, name_, about, input, input_len, output);
     if (status != HF_INVALID) return status;
     // It may be from a library that was loaded after the space was attached. A call that failed has had no effect.
-    const hf_status defined = define(space);
+    const hf_status defined = define(space, declared);
     return defined == HF_OK ? hf_call(space, name_, about, input, input_len, output) : defined;
   }
 
  private:
-  hf_status define(hf_space *space) const { return hf_define(space, name_, serve_, output_len_, nullptr); }
+  hf_status define(hf_space *space, const Declaration &declared) const {
+    if (is_watched_) return hf_define_shared(space, name_, serve_, output_len_, nullptr, nullptr, 0);
+    if (!declared.state) return hf_define(space, name_, serve_, output_len_, nullptr);
+    return hf_define_shared(space, name_, serve_, output_len_, nullptr, declared.state->data(), declared.state->size());
+  }
 
   // The compiler's names for lambdas repeat between files. This variable's place in its executable or library does not,
-  // and is the same in every process of one build. hf_define tells builds apart.
+  // and is the same in every process of one build. hf_define_shared tells builds apart.
   void take_name() {
     Dl_info unused;
     void *found = nullptr;
@@ -324,6 +389,8 @@ class Procedure {
 
   const hf_procedure serve_;
   const std::size_t output_len_;
+  // It declines a call before it would read any of an executor's variables, so it needs no declaration.
+  const bool is_watched_;
   const Procedure *next_;
   char name_[longest_file_name + 48];
 };
@@ -333,7 +400,7 @@ template <class Server>
 struct ProcedureOf {
   // A function, since another static variable's initialiser may make the call before `at_start` is made.
   static const Procedure &get() {
-    static const Procedure procedure(Server::serve, sizeof(Reply<typename Server::Value>));
+    static const Procedure procedure(Server::serve, sizeof(Reply<typename Server::Value>), Server::is_watched);
     static_cast<void>(&at_start);
     return procedure;
   }
@@ -341,5 +408,18 @@ struct ProcedureOf {
 };
 
 }  // namespace holdfast::detail
+
+namespace holdfast {
+
+// For Space's constructor: the variables that the lambdas of Space::call read and do not capture, which may be none. They
+// must not change afterwards. Only processes in which they are equal run each other's calls.
+template <class... Values>
+detail::Declaration depends_on(const Values &...values) {
+  std::string state;
+  (detail::append_value(values, state), ...);
+  return {std::move(state)};
+}
+
+}  // namespace holdfast
 
 #endif

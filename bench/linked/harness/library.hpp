@@ -15,6 +15,8 @@ using Procedure = hf_status (*)(hf_section *section, const void *input, size_t i
 namespace library {
 [[gnu::weak]] hf_status stats(hf_space *space, u64 *into, size_t len) asm("hf_stats");
 [[gnu::weak]] hf_status define(hf_space *space, const char *name, Procedure procedure, size_t output_len, void *arg) asm("hf_define");
+[[gnu::weak]] hf_status define_shared(hf_space *space, const char *name, Procedure procedure, size_t output_len, void *arg,
+                                      const void *state, size_t state_len) asm("hf_define_shared");
 [[gnu::weak]] hf_status call(hf_space *space, const char *name, hf_addr about, const void *input, size_t input_len,
                              void *output) asm("hf_call");
 }  // namespace library

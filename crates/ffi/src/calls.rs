@@ -1,4 +1,4 @@
-//! `hf_define` and `hf_call`.
+//! `hf_define`, `hf_define_shared` and `hf_call`.
 
 use std::ffi::{c_char, c_void};
 
@@ -21,6 +21,29 @@ fn aligned_copy(bytes: &[u8]) -> Aligned {
     copy
 }
 
+fn raw_procedure(
+    procedure: Option<Procedure>,
+    output_len: usize,
+    arg: *mut c_void,
+) -> holdfast::Result<RawProcedure> {
+    let procedure = procedure.ok_or_else(|| null("procedure"))?;
+    let arg = arg.expose_provenance();
+    let body = move |section: &mut Section, input: &[u8], output: &mut [u8]| {
+        let its_input = aligned_copy(input);
+        let mut its_output = aligned_copy(output);
+        let (from, into) = (its_input.as_ptr().cast(), its_output.as_mut_ptr().cast());
+        let arg = std::ptr::with_exposed_provenance_mut(arg);
+        // SAFETY: the header allows a procedure to be called on any thread until its space is detached.
+        let status = lend(section, |handle| unsafe { procedure(handle, from, input.len(), into, arg) });
+        output.copy_from_slice(&holdfast::bytemuck::cast_slice(&its_output)[..output.len()]);
+        result_of_body(section, status)
+    };
+    let code = procedure as usize;
+    // An executor's thread would go on running it while exit handlers destroy what it uses.
+    let stays_in_caller = hf_hears_of_exit() == 0;
+    Ok(RawProcedure { body: Box::new(body), output_len, code, stays_in_caller, state: Some(arg) })
+}
+
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_define(
     space: *const SpaceHandle,
@@ -32,25 +55,26 @@ pub unsafe extern "C" fn hf_define(
     report(|| {
         // SAFETY: see the crate's rule.
         let (space, name) = unsafe { (Handle::open(space, "space")?, string(name, "name")?) };
-        let procedure = procedure.ok_or_else(|| null("procedure"))?;
-        let arg = arg.expose_provenance();
-        let body = move |section: &mut Section, input: &[u8], output: &mut [u8]| {
-            let its_input = aligned_copy(input);
-            let mut its_output = aligned_copy(output);
-            let (from, into) = (its_input.as_ptr().cast(), its_output.as_mut_ptr().cast());
-            let arg = std::ptr::with_exposed_provenance_mut(arg);
-            // SAFETY: the header allows a procedure to be called on any thread until its space is detached.
-            let status = lend(section, |handle| unsafe { procedure(handle, from, input.len(), into, arg) });
-            output.copy_from_slice(&holdfast::bytemuck::cast_slice(&its_output)[..output.len()]);
-            result_of_body(section, status)
+        space.define_raw(name, raw_procedure(procedure, output_len, arg)?)
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_define_shared(
+    space: *const SpaceHandle,
+    name: *const c_char,
+    procedure: Option<Procedure>,
+    output_len: usize,
+    arg: *mut c_void,
+    state: *const u8,
+    state_len: usize,
+) -> Status {
+    report(|| {
+        // SAFETY: see the crate's rule.
+        let (space, name, state) = unsafe {
+            (Handle::open(space, "space")?, string(name, "name")?, array(state, state_len, "state")?)
         };
-        let code = procedure as usize;
-        // An executor's thread would go on running it while exit handlers destroy what it uses.
-        let stays_in_caller = hf_hears_of_exit() == 0;
-        space.define_raw(
-            name,
-            RawProcedure { body: Box::new(body), output_len, code, stays_in_caller, state: Some(arg) },
-        )
+        space.define_raw_shared(name, state, raw_procedure(procedure, output_len, arg)?)
     })
 }
 

@@ -45,7 +45,8 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// Defines the procedure. It may keep the world's handles, since those are the same in every process.
     pub fn new(space: &Space, world: World) -> holdfast::Result<Dispatcher> {
-        let procedure = space.define("dispatch", move |section, request| serve(section, &world, request))?;
+        let procedure =
+            space.define_shared("dispatch", (), move |section, request| serve(section, &world, request))?;
         // Calls meet at no one address of a sharded queue.
         let about = if world.due.shard_count() == 1 { world.due.addr() } else { Addr::NULL };
         Ok(Dispatcher { procedure, about })

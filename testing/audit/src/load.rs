@@ -158,7 +158,7 @@ impl Load {
 /// Works until it is killed. Each line `crash` or `hang` on standard input makes one poisoned call, and is echoed after it.
 pub fn work(space: Space, seed: u64, seat: u64) -> Result<()> {
     let (world, _) = space.run_read_only(World::find)?;
-    let load = &Load { count: space.define("count", count)?, space, world };
+    let load = &Load { count: space.define_shared("count", (), count)?, space, world };
     let mut seeds = StdRng::seed_from_u64(seed);
     scope(|threads| {
         let mut repeat = |longest_rest_ms: u64, step: Step| {

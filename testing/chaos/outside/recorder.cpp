@@ -395,7 +395,7 @@ int main(int argc, char **argv) {
   }
   next_tag = process * TAGS_PER_PROCESS;
   record("process", process, argv[2], now_us());
-  if (wide && hf_define(space, "transfer", procedure, sizeof(int64_t), nullptr) != HF_OK) {
+  if (wide && hf_define_shared(space, "transfer", procedure, sizeof(int64_t), nullptr, nullptr, 0) != HF_OK) {
     std::cerr << "recorder: " << hf_last_error() << '\n';
     return 1;
   }

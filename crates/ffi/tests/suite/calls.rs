@@ -172,9 +172,24 @@ fn nor_do_two_libraries_with_no_build_id_whose_files_were_replaced_by_one() {
 
 #[test]
 fn a_c_procedure_sees_its_callers_variables() {
-    known_issue("procedure-reads-globals", "got.where.build == BUILD", || {
-        run_other_bodies("-Wl,--build-id", "variables");
-    });
+    run_other_bodies("-Wl,--build-id", "variables");
+}
+
+#[test]
+fn so_does_one_that_declares_them() {
+    run_other_bodies("-Wl,--build-id", "declared_variables");
+}
+
+#[test]
+fn a_lambda_leaves_its_process_only_for_one_that_has_declared_the_same_state() {
+    let cluster = Cluster::start(1, 2);
+    for compiler in ["g++ -std=c++17 -O2", "clang++ -std=c++20 -O1"] {
+        let compiler = format!("{compiler} -Wextra -pedantic");
+        let binary = compile(&cluster, &compiler, &program("cpp/calls/declared.cpp"), "holdfast");
+        for case in ["undeclared", "declared", "values"] {
+            run(&cluster, &binary, &[case]);
+        }
+    }
 }
 
 #[test]
@@ -305,6 +320,7 @@ fn a_lambda_that_cannot_be_sent_does_not_compile() {
         "result is sent as bytes",
         "cannot be mutable",
         "may each have 64 KiB",
+        "name what a pointer leads to",
     ];
     for compiler in ["g++", "clang++"] {
         for (case, complaint) in complaints.into_iter().enumerate() {

@@ -42,7 +42,7 @@ fn define_next(
         also(section, input)?;
         Ok([number, is_executor().into()])
     };
-    space.define("next", next).unwrap()
+    space.define_shared("next", (), next).unwrap()
 }
 
 /// The numbers that were handed out.
@@ -324,7 +324,7 @@ fn calls_allocate_and_free_without_leaking_or_sharing_a_block() {
         }
         Ok(u64::from(is_executor()))
     };
-    let procedures = spaces.each_ref().map(|space| space.define("step", step).unwrap());
+    let procedures = spaces.each_ref().map(|space| space.define_shared("step", (), step).unwrap());
     let (executed, turn) = (AtomicU64::new(0), AtomicU64::new(0));
     crowd(
         &procedures,
@@ -364,7 +364,7 @@ fn unknown_names_and_oversized_inputs_are_invalid_with_a_message() {
         other => panic!("{other:?}"),
     };
     assert!(message(call(b"absent", &[])).contains("`absent`"));
-    let define = || space.define("nothing", |_, _: &u64| Ok([0_u8; 0])).map(drop);
+    let define = || space.define_shared("nothing", (), |_, _: &u64| Ok([0_u8; 0])).map(drop);
     assert_eq!(define(), Ok(()));
     assert!(message(define()).contains("already defined"));
     assert!(message(call(b"nothing", &vec![0; holdfast::MAX_CALL_BYTES + 1])).contains("65536"));
@@ -451,12 +451,15 @@ fn two_bodies_under_one_name_never_run_each_others_calls() {
         }
     };
     let pairs = [
-        [one.define("captures", capturing(0)), two.define("captures", capturing(1))],
-        [one.define("items", next_as::<0>), two.define("items", next_as::<1>)],
-        [one.define("pointers", next_as::<0> as Pointer), two.define("pointers", next_as::<1> as Pointer)],
+        [one.define_shared("captures", (), capturing(0)), two.define_shared("captures", (), capturing(1))],
+        [one.define_shared("items", (), next_as::<0>), two.define_shared("items", (), next_as::<1>)],
         [
-            one.define("boxes", Box::new(next_as::<0>) as Boxed),
-            two.define("boxes", Box::new(next_as::<1>) as Boxed),
+            one.define_shared("pointers", (), next_as::<0> as Pointer),
+            two.define_shared("pointers", (), next_as::<1> as Pointer),
+        ],
+        [
+            one.define_shared("boxes", (), Box::new(next_as::<0>) as Boxed),
+            two.define_shared("boxes", (), Box::new(next_as::<1>) as Boxed),
         ],
     ];
     for pair in pairs {
@@ -467,6 +470,34 @@ fn two_bodies_under_one_name_never_run_each_others_calls() {
             let [body, was_executed] = procedure.call(at(COUNTER), &0).unwrap();
             executed[*own].fetch_add(was_executed as u64, Ordering::Relaxed);
             assert_eq!(body, *own as i64, "a call ran another's body");
+        });
+    }
+}
+
+/// Each attachment's timeout stands in for a process's own variables, and tells the body where it runs.
+#[test]
+fn a_procedure_leaves_its_process_only_for_one_that_has_declared_the_same_state() {
+    fn whose(section: &mut Section, _: &i64) -> Result<[i64; 2]> {
+        let runner = section.space().timeout().as_secs() as i64 - 100;
+        bump(section, at(COUNTER), 1).map(|()| [runner, is_executor().into()])
+    }
+    let (_cluster, spaces) = start_three();
+    (100..).zip(&spaces).for_each(|(mark, space)| space.set_timeout(Duration::from_secs(mark)));
+    let undeclared = spaces.each_ref().map(|space| space.define("undeclared", whose));
+    let states = ["north", "north", "south"].map(String::from);
+    let declared = [0, 1, 2].map(|nth| spaces[nth].define_shared("declared", &states[nth], whose));
+    for (procedures, kinds) in [(undeclared, [0, 1, 2]), (declared, [0, 0, 2])] {
+        let procedures: Vec<_> = procedures.into_iter().map(Result::unwrap).enumerate().collect();
+        let (executed, moved) = ([0; 3].map(AtomicU64::new), AtomicU64::new(0));
+        let is_enough = || {
+            executed.iter().all(|count| count.load(Ordering::Relaxed) >= 200)
+                && (kinds[0] != kinds[1] || moved.load(Ordering::Relaxed) > 0)
+        };
+        crowd(&procedures, is_enough, |(own, procedure)| {
+            let [runner, was_executed] = procedure.call(at(COUNTER), &0).unwrap();
+            executed[*own].fetch_add(was_executed as u64, Ordering::Relaxed);
+            moved.fetch_add(u64::from(runner != *own as i64), Ordering::Relaxed);
+            assert_eq!(kinds[runner as usize], kinds[*own], "a call ran on another's state");
         });
     }
 }
@@ -530,7 +561,7 @@ mod floats {
                 Ok(answer)
             };
             set_mode(defined_in[nth]);
-            let procedure = spaces[nth].define("divide", body).unwrap();
+            let procedure = spaces[nth].define_shared("divide", (), body).unwrap();
             set_mode(USUAL);
             (procedure, called_in[nth])
         });

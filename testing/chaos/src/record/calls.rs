@@ -59,7 +59,7 @@ pub fn define(recorder: &Recorder) -> Result<()> {
         stays_in_caller: false,
         state: None,
     };
-    Ok(recorder.space.define_raw(PROCEDURE, raw)?)
+    Ok(recorder.space.define_raw_shared(PROCEDURE, &[], raw)?)
 }
 
 impl Procedure {

@@ -52,18 +52,20 @@ static void begin_work(void) {
   hf_procedure procedure = own_build == 1 ? first : second;
   if (strcmp(kind, "trampoline") == 0) procedure = trampoline_to(procedure);
   if (strcmp(kind, "library") == 0 || strcmp(kind, "replaced") == 0) procedure = by_library;
-  if (strcmp(kind, "variable") == 0) procedure = by_variable;
+  if (strcmp(kind, "variable") == 0 || strcmp(kind, "declared") == 0) procedure = by_variable;
   if (strcmp(kind, "replaced") == 0) {
     hf_status library_procedure(hf_section *, const void *, size_t, void *, void *);
     static hf_status (*body)(hf_section *, const order *, ticket *, int) = next;
     /* An upgrade, between the loading and the definition. */
     CHECK(unlink(getenv("LD_PRELOAD")) == 0 && link("libbuild0.so", getenv("LD_PRELOAD")) == 0);
     OK(hf_attach(cluster_file, &space));
-    OK(hf_define(space, "next", library_procedure, sizeof(ticket), &body));
+    OK(hf_define_shared(space, "next", library_procedure, sizeof(ticket), &body, NULL, 0));
     return;
   }
   OK(hf_attach(cluster_file, &space));
-  OK(hf_define(space, "next", procedure, sizeof(ticket), NULL));
+  const size_t state_len = strcmp(kind, "declared") == 0 ? sizeof own_build : 0;
+  if (strcmp(kind, "variable") == 0) OK(hf_define(space, "next", procedure, sizeof(ticket), NULL));
+  else OK(hf_define_shared(space, "next", procedure, sizeof(ticket), NULL, &own_build, state_len));
 }
 
 static void end_work(void) { hf_detach(space); }
@@ -86,5 +88,7 @@ static void trampolines(void) { differ_in("trampoline"); }
 static void libraries(void) { differ_in("library"); }
 static void replaced_libraries(void) { differ_in("replaced"); }
 static void variables(void) { differ_in("variable"); }
+static void declared_variables(void) { differ_in("declared"); }
 
-CROWD_MAIN(CASE(functions), CASE(trampolines), CASE(libraries), CASE(replaced_libraries), CASE(variables))
+CROWD_MAIN(CASE(functions), CASE(trampolines), CASE(libraries), CASE(replaced_libraries), CASE(variables),
+           CASE(declared_variables))

@@ -93,8 +93,8 @@ static ticket take_with(int seat, twist with) {
 
 static void begin_work(void) {
   OK(hf_attach(cluster_file, &space));
-  OK(hf_define(space, "next", next, sizeof(ticket), &is_detached));
-  OK(hf_define(space, "look", look, LARGEST, NULL));
+  OK(hf_define_shared(space, "next", next, sizeof(ticket), &is_detached, NULL, 0));
+  OK(hf_define_shared(space, "look", look, LARGEST, NULL, NULL, 0));
 }
 
 /* It lingers, so that a procedure that still ran would be caught. */
@@ -111,11 +111,11 @@ static void call_in_a_child(int seat) {
   if (child == 0) {
     own_pid = getpid();
     IS(HF_INVALID, call_next(seat_at(seat), NOTHING, &got));
-    IS(HF_INVALID, hf_define(space, "another", next, 8, NULL));
+    IS(HF_INVALID, hf_define_shared(space, "another", next, 8, NULL, NULL, 0));
     hf_detach(space);
     OK(hf_attach(cluster_file, &space));
     IS(HF_INVALID, call_next(seat_at(seat), NOTHING, &got));
-    OK(hf_define(space, "next", next, sizeof(ticket), &is_detached));
+    OK(hf_define_shared(space, "next", next, sizeof(ticket), &is_detached, NULL, 0));
     AWAIT(take_and_note(seat).where.is_executor);
     end_work();
     exit(0);
@@ -141,12 +141,18 @@ static void bad_calls_are_invalid(void) {
   IS(HF_INVALID, hf_call(space, "look", 0, NULL, 8, bytes));
   IS(HF_INVALID, hf_call(space, "look", 0, NULL, 0, NULL));
   IS(HF_INVALID, hf_call(NULL, "look", 0, NULL, 0, bytes));
+  IS(HF_INVALID, hf_define_shared(space, "", look, 8, NULL, NULL, 0));
+  IS(HF_INVALID, hf_define_shared(space, "new", NULL, 8, NULL, NULL, 0));
+  IS(HF_INVALID, hf_define_shared(space, "new", look, LARGEST + 1, NULL, NULL, 0));
+  IS(HF_INVALID, hf_define_shared(space, "look", next, LARGEST, NULL, NULL, 0));
+  IS(HF_INVALID, hf_define_shared(space, "look", look, 8, NULL, NULL, 0));
+  IS(HF_INVALID, hf_define_shared(space, "look", look, LARGEST, NULL, "state", 5));
+  IS(HF_INVALID, hf_define_shared(space, "new", look, 8, NULL, NULL, 5));
+  IS(HF_INVALID, hf_define(space, "look", look, LARGEST, NULL));
   IS(HF_INVALID, hf_define(space, "", look, 8, NULL));
   IS(HF_INVALID, hf_define(space, "new", NULL, 8, NULL));
-  IS(HF_INVALID, hf_define(space, "new", look, LARGEST + 1, NULL));
-  IS(HF_INVALID, hf_define(space, "look", next, LARGEST, NULL));
-  IS(HF_INVALID, hf_define(space, "look", look, 8, NULL));
-  OK(hf_define(space, "look", look, LARGEST, NULL));
+  for (int again = 0; again < 2; ++again) OK(hf_define(space, "own", look, 8, NULL));
+  OK(hf_define_shared(space, "look", look, LARGEST, NULL, NULL, 0));
   /* Any address will do as a hint. */
   OK(hf_call(space, "look", 8, NULL, 0, bytes));
   OK(hf_call(space, "look", UINT64_MAX, NULL, 0, bytes));

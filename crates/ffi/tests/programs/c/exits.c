@@ -38,7 +38,7 @@ static ticket take_ticket(hf_addr seat) {
 
 static void begin_work(void) {
   OK(hf_attach(cluster_file, &space));
-  OK(hf_define(space, "next", next, sizeof(ticket), NULL));
+  OK(hf_define_shared(space, "next", next, sizeof(ticket), NULL, NULL, 0));
 }
 
 static void do_errand(int errand) { (void)errand; }

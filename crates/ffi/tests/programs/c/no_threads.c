@@ -64,7 +64,7 @@ static void *call_in_a_crowd(void *nth) {
 static void be_a_crowd(const char *file) {
   for (size_t nth = 0; nth < CROWD; ++nth) {
     OK(hf_attach(file, &crowd[nth]));
-    OK(hf_define(crowd[nth], "count", count, 8, NULL));
+    OK(hf_define_shared(crowd[nth], "count", count, 8, NULL, NULL, 0));
   }
   in_threads(CROWD, call_in_a_crowd);
   for (size_t nth = 0; nth < CROWD; ++nth) hf_detach(crowd[nth]);
@@ -83,7 +83,7 @@ int main(int argc, char **argv) {
   CHECK(argc == 3 || argc == 4);
   barren = argv[2];
   OK(hf_attach(argv[1], &space));
-  OK(hf_define(space, "count", count, 8, NULL));
+  OK(hf_define_shared(space, "count", count, 8, NULL, NULL, 0));
   counter = fresh(4 * KIB);
   if (argc == 4) be_a_crowd(argv[1]);
   else in_threads(CALLERS, keep_calling);

@@ -30,7 +30,7 @@ static ticket take_ticket(hf_addr seat) {
 static void begin_work(void) {
   static hf_status (*body)(hf_section *, const void *, void *, int) = next;
   OK(hf_attach(cluster_file, &space));
-  OK(hf_define(space, "next", library_procedure, sizeof(ticket), &body));
+  OK(hf_define_shared(space, "next", library_procedure, sizeof(ticket), &body, NULL, 0));
 }
 
 static void end_work(void) { hf_detach(space); }

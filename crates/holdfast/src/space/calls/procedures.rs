@@ -1,6 +1,7 @@
 //! The procedures that a process has defined, and what their runs return.
 
 use std::cell::Cell;
+use std::hash::Hash;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
@@ -27,7 +28,7 @@ pub struct RawProcedure {
     /// The length of the output.
     pub output_len: usize,
     /// The address of its code. Only processes with the same code there, and the same builds of the executable and of all libraries,
-    /// run each other's calls. If it lies in none of those, no other process does.
+    /// share it. If it lies in none of those, no other process does.
     pub code: usize,
     /// Its calls run only in their own threads, as plain sections.
     pub stays_in_caller: bool,
@@ -35,9 +36,27 @@ pub struct RawProcedure {
     pub state: Option<usize>,
 }
 
+/// Which processes may run a procedure's calls. The library cannot see which of a process's variables a body reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sharing {
+    /// Its program has declared nothing.
+    OwnProcess,
+    /// Those that have declared the state with this digest.
+    SameState(u128),
+}
+
+impl Sharing {
+    pub fn with_state(state: impl Hash) -> Sharing {
+        let mut hash = Xxh3::new();
+        state.hash(&mut hash);
+        Sharing::SameState(hash.digest128())
+    }
+}
+
 pub(super) struct Defined {
     pub id: ProcedureId,
     pub raw: RawProcedure,
+    sharing: Sharing,
     /// That of the thread which defined it. It counts in the id.
     float_mode: FloatMode,
 }
@@ -102,27 +121,22 @@ impl Registry {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn define(&self, name: &[u8], raw: RawProcedure, captures: &[u8]) -> Result<Arc<Defined>> {
+    pub fn define(&self, name: &[u8], raw: RawProcedure, sharing: Sharing) -> Result<Arc<Defined>> {
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
             return Err(Error::Invalid(format!("a procedure's name must have 1 to {MAX_NAME_BYTES} bytes")));
         }
         check_len("output", raw.output_len)?;
-        let mut hash = Xxh3::new();
-        hash.update(&identify(raw.code).map_or_else(unique_id, Ok)?.to_le_bytes());
-        hash.update(&(raw.output_len as u64).to_le_bytes());
         let float_mode = FloatMode::of_this_thread();
-        hash.update(&float_mode.0.to_le_bytes());
-        hash.update(&captures.len().to_le_bytes());
-        hash.update(captures);
-        hash.update(name);
-        let defined = Arc::new(Defined { id: ProcedureId(hash.digest128()), raw, float_mode });
+        let id = ProcedureId(shared_id(name, &raw, sharing, float_mode).map_or_else(unique_id, Ok)?);
+        let defined = Arc::new(Defined { id, raw, sharing, float_mode });
         let mut definitions = self.0.write().unwrap_or_else(PoisonError::into_inner);
         let Some(former) = definitions.by_name.get(name) else {
             definitions.by_name.insert(name.into(), defined.clone());
             definitions.all.push(defined.clone());
             return Ok(defined);
         };
-        let essence = |it: &Defined| it.raw.state.map(|state| (it.raw.output_len, it.raw.code, state));
+        let essence =
+            |it: &Defined| it.raw.state.map(|state| (it.raw.output_len, it.raw.code, it.sharing, state));
         if essence(former).is_some() && essence(former) == essence(&defined) {
             return Ok(former.clone());
         }
@@ -138,7 +152,15 @@ impl Registry {
     }
 }
 
-/// For code that cannot be shown to be any other process's.
+/// The same in all processes that would compute the same, if that can be told.
+fn shared_id(name: &[u8], raw: &RawProcedure, sharing: Sharing, float_mode: FloatMode) -> Option<u128> {
+    let Sharing::SameState(state) = sharing else { return None };
+    let mut hash = Xxh3::new();
+    (identify(raw.code)?, raw.output_len, float_mode.0, state, name).hash(&mut hash);
+    Some(hash.digest128())
+}
+
+/// For a procedure that cannot be shown to be any other process's.
 fn unique_id() -> Result<u128> {
     let mut id = [0; 16];
     let drawn = OsRng.try_fill_bytes(&mut id);

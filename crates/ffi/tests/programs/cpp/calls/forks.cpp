@@ -34,7 +34,7 @@ static void a_child_can_define_after_a_fork_during(Work work) {
   if (child == 0) {
     alarm(60);
     const holdfast::Space own(cluster_file);
-    _exit(hf_define(own.handle(), "the child's", do_nothing, 0, nullptr));
+    _exit(hf_define_shared(own.handle(), "the child's", do_nothing, 0, nullptr, nullptr, 0));
   }
   int status;
   CHECK(waitpid(child, &status, 0) == child && status == 0);
@@ -53,7 +53,7 @@ static void a_run_that_reads_a_constant() {
 }
 
 static void a_definition() {
-  a_child_can_define_after_a_fork_during([] { OK(hf_define(space, "the parent's", do_nothing, 0, nullptr)); });
+  a_child_can_define_after_a_fork_during([] { OK(hf_define_shared(space, "the parent's", do_nothing, 0, nullptr, nullptr, 0)); });
 }
 
 MAIN(CASE(a_run_that_reads_a_constant), CASE(a_definition))

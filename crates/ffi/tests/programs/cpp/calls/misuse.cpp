@@ -17,5 +17,7 @@ void misuse(const holdfast::Space &space, hf_addr about, [[maybe_unused]] int nu
   space.call(about, [=](Section &) mutable { return ++number; });
 #elif CASE == 5
   space.call(about, [](Section &) { return std::array<char, 70000>(); });
+#elif CASE == 6
+  holdfast::depends_on(&number);
 #endif
 }

@@ -17,7 +17,7 @@ static std::optional<holdfast::Space> attached;
 
 static void unload_a_library();
 static void begin_work() {
-  space = attached.emplace(cluster_file).handle();
+  space = attached.emplace(cluster_file, holdfast::depends_on()).handle();
   unload_a_library();
 }
 static void do_errand(int) {}
@@ -263,7 +263,7 @@ static void each_lambda_is_a_procedure_of_its_own() {
   const Answer got = late_answer(*attached, board->counter);
   CHECK(got.number == 3 && got.pid == own_pid);
   dlclose(library);
-  const holdfast::Space another(cluster_file);
+  const holdfast::Space another(cluster_file, holdfast::depends_on());
 }
 
 // Their lambdas lie at the same offset, too.

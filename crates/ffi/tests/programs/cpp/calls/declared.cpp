@@ -1,0 +1,71 @@
+// Processes of one build whose lambda reads a variable in which they differ. Every ticket has the value that its run read, and
+// note_ticket checks that.
+#include <map>
+#include <string>
+#include <vector>
+
+static std::map<std::string, std::vector<int>> settings;
+#define BUILD settings.at("builds").back()
+
+#include "../../c/crowd.h"
+#include "../check.hpp"
+
+using holdfast::depends_on;
+using Word = holdfast::Ptr<std::int64_t>;
+
+static std::optional<holdfast::Space> attached;
+
+static std::int64_t &calls_run_elsewhere() { return board->marks[0]; }
+
+static void begin_work() {
+  settings["builds"] = {0, getenv("BUILD") ? atoi(getenv("BUILD")) : 1};
+  attached = getenv("DECLARES") ? holdfast::Space(cluster_file, depends_on(settings)) : holdfast::Space(cluster_file);
+  space = attached->handle();
+}
+static void do_errand(int) {}
+static void end_work() { attached.reset(); }
+
+static ticket take_ticket(hf_addr seat_addr) {
+  const Word counter(board->counter), seat(seat_addr);
+  const ticket got = attached->call(counter, [=](holdfast::Section &) {
+    const ticket next{*counter, *seat, here()};
+    *counter = next.number + 1;
+    *seat = next.earlier_calls + 1;
+    return next;
+  });
+  if (got.where.pid != own_pid) BUMP(calls_run_elsewhere());
+  return got;
+}
+
+static void start_two_of_each() {
+  for (const char *build : {"1", "2"}) {
+    CHECK(setenv("BUILD", build, true) == 0);
+    start_crowd(2);
+  }
+  await_progress();
+}
+
+static void undeclared() {
+  start_two_of_each();
+  CHECK(LOAD(calls_run_elsewhere()) == 0);
+}
+
+static void declared() {
+  CHECK(setenv("DECLARES", "1", true) == 0);
+  start_two_of_each();
+  AWAIT(LOAD(calls_run_elsewhere()) > 0);
+}
+
+static void values() {
+  using std::string;
+  struct Rate {
+    int cents, zones[3];
+  };
+  CHECK(depends_on(string(99, 'a'), 1.5).state == depends_on(string(99, 'a'), 1.5).state);
+  CHECK(depends_on(string("ab"), string("c")).state != depends_on(string("a"), string("bc")).state);
+  CHECK(depends_on(Rate{1, {2, 3, 4}}).state != depends_on(Rate{1, {2, 3, 5}}).state);
+  CHECK(depends_on(std::optional<int>()).state != depends_on(std::optional<int>(0)).state);
+  CHECK(depends_on(std::vector<bool>{true}, "text").state != depends_on(std::vector<bool>{false}, "text").state);
+}
+
+CROWD_MAIN(CASE(undeclared), CASE(declared), CASE(values))
