@@ -33,6 +33,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [cells](cells.md): batching and control traffic at a thousand nodes
 
 ## Disk, network and speed
+- [locked-directory](locked-directory.md): a volume that was mounted late lost its log's end, so files are reached by the handle
 - [log](log.md): one log for a node, and its checkpoint files
 - [build](build.md): thin LTO, and the test tools out of the server
 - [solver-input](solver-input.md): values that are understood whole, or refused

@@ -127,7 +127,7 @@ pub enum Error {
 pub enum Ending {
     /// It was told to stop, as by SIGTERM or SIGINT.
     Stopped,
-    /// The operator asked for a restart, or the machine was put back to a snapshot, and the caller should start the node again.
+    /// The operator asked for a restart, the machine was put back to a snapshot, or the path leads to another directory. The caller should start the node again.
     Restart,
 }
 

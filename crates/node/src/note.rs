@@ -2,21 +2,25 @@
 //!
 //! It has a copy. A damaged note cannot be mended before the root has a leader, and that election may depend on it.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_storage::DirHandle;
 use holdfast_wire::note::Note;
 use holdfast_wire::{Now, message};
+use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Each attempt makes the round wait for the disk.
 pub const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Written in this order, so the first is never the older.
+const NAMES: [&str; 2] = ["note", "note.copy"];
 
 pub struct NoteFile {
-    /// Written in this order, so the first is never the older.
-    paths: [PathBuf; 2],
+    dir: Arc<DirHandle>,
     /// What the disk is known to hold.
     written: Note,
     /// Set while the last attempt has failed.
@@ -25,15 +29,19 @@ pub struct NoteFile {
 
 impl NoteFile {
     /// A note of which both files are damaged is like one that is lost: the node learns it again from the others.
-    pub fn recall(dir: &Path) -> (NoteFile, Note) {
-        let paths = ["note", "note.copy"].map(|name| dir.join(name));
-        let [first, copy] = paths.each_ref().map(|path| read(path));
+    pub fn recall(dir: Arc<DirHandle>) -> (NoteFile, Note) {
+        let [first, copy] = NAMES.map(|name| read_from(dir.open_file(name, OFlags::RDONLY), Path::new(name)));
         // The last process may have got no further than a rename.
-        let is_written = first == copy && flush_name(&paths[0]).is_ok();
+        let is_written = first == copy && dir.flush_names().is_ok();
         // The last start is not kept up here, and may be of a future that was given up.
         let note = Note { last_start: 0, ..first.or(copy).unwrap_or_default() };
         let written = if is_written { note.clone() } else { Note::default() };
-        (NoteFile { paths, written, retry_at: None }, note)
+        (NoteFile { dir, written, retry_at: None }, note)
+    }
+
+    /// The note of a directory that is not locked yet, and need not exist.
+    pub fn peek(dir: &Path) -> Note {
+        DirHandle::open(dir).map(|dir| NoteFile::recall(dir.into()).1).unwrap_or_default()
     }
 
     pub fn is_behind(&self) -> bool {
@@ -52,8 +60,8 @@ impl NoteFile {
         if self.retry_at.is_some_and(|due| now < due) {
             return false;
         }
-        let path = self.paths[0].display();
-        let result = self.paths.iter().try_for_each(|path| write(path, note));
+        let path = NAMES[0];
+        let result = NAMES.iter().try_for_each(|name| write_in(&self.dir, Path::new(name), note));
         match (&result, self.is_behind()) {
             (Err(error), false) => tracing::warn!(%error, %path, "cannot write, and will keep trying"),
             (Ok(()), true) => tracing::info!(%path, "written at last"),
@@ -68,7 +76,12 @@ impl NoteFile {
 }
 
 pub fn read(path: &Path) -> Option<Note> {
-    match fs::read(path).map(|bytes| parse(&bytes)) {
+    read_from(File::open(path), path)
+}
+
+fn read_from(file: io::Result<File>, path: &Path) -> Option<Note> {
+    let mut bytes = Vec::new();
+    match file.and_then(|mut file| file.read_to_end(&mut bytes)).map(|_| parse(&bytes)) {
         Ok(Some(note)) => Some(note),
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         _ => {
@@ -79,15 +92,20 @@ pub fn read(path: &Path) -> Option<Note> {
 }
 
 pub fn write(path: &Path, note: &Note) -> io::Result<()> {
+    let name = path.file_name().ok_or(io::ErrorKind::InvalidFilename)?;
+    write_in(&DirHandle::open(&path.with_file_name("."))?, Path::new(name), note)
+}
+
+fn write_in(dir: &DirHandle, name: &Path, note: &Note) -> io::Result<()> {
     let mut bytes = Vec::new();
     message::encode(note, &mut bytes);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    let new = path.with_extension("new");
-    let mut file = File::create(&new)?;
+    let new = name.with_extension("new");
+    let mut file = dir.create_file(&new, OFlags::WRONLY | OFlags::TRUNC, 0o666)?;
     file.write_all(&bytes)?;
     file.sync_all()?;
-    fs::rename(new, path)?;
-    flush_name(path)
+    dir.rename(new, name)?;
+    dir.flush_names()
 }
 
 fn parse(bytes: &[u8]) -> Option<Note> {
@@ -97,14 +115,15 @@ fn parse(bytes: &[u8]) -> Option<Note> {
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Some(message::decode(&padded).ok()?.0))?
 }
 
-/// Makes a file's entry in its directory durable.
-fn flush_name(path: &Path) -> io::Result<()> {
-    File::open(path.with_file_name("."))?.sync_all()
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
+
+    fn recall(dir: &Path) -> (NoteFile, Note) {
+        NoteFile::recall(DirHandle::open(dir).unwrap().into())
+    }
 
     fn note(root_members: &[u32]) -> Note {
         Note { root_members: root_members.to_vec(), ..Note::default() }
@@ -113,13 +132,13 @@ mod tests {
     #[test]
     fn the_last_note_is_recalled_and_a_damaged_one_is_not() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut file, none) = NoteFile::recall(dir.path());
+        let (mut file, none) = recall(dir.path());
         assert_eq!(none, Note::default());
         for note in [note(&[3, 14, 15]), note(&[2])] {
             assert!(file.follow(&note, Now::ZERO));
-            assert_eq!(NoteFile::recall(dir.path()).1, note);
+            assert_eq!(recall(dir.path()).1, note);
         }
-        let bytes = fs::read(&file.paths[0]).unwrap();
+        let bytes = fs::read(dir.path().join("note")).unwrap();
         for at in 0..bytes.len() {
             let mut damaged = bytes.clone();
             damaged[at] ^= 1;
@@ -143,24 +162,33 @@ mod tests {
     #[test]
     fn a_note_outlasts_damage_to_each_of_its_files_in_turn() {
         let dir = tempfile::tempdir().unwrap();
-        assert!(NoteFile::recall(dir.path()).0.follow(&note(&[3]), Now::ZERO));
+        assert!(recall(dir.path()).0.follow(&note(&[3]), Now::ZERO));
         for name in ["note", "note.copy", "note"] {
             fs::write(dir.path().join(name), "rotten").unwrap();
-            let (mut file, recalled) = NoteFile::recall(dir.path());
+            let (mut file, recalled) = recall(dir.path());
             assert_eq!(recalled, note(&[3]));
             assert!(file.follow(&recalled, Now::ZERO));
         }
     }
 
     #[test]
+    fn it_is_written_to_the_directory_that_it_was_recalled_from() {
+        let (dir, moved) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (mut file, _) = recall(dir.path());
+        fs::rename(&dir, &moved).and_then(|()| fs::create_dir(&dir)).unwrap();
+        assert!(file.follow(&note(&[3]), Now::ZERO));
+        assert_eq!([&dir, &moved].map(|it| NoteFile::peek(it.path())), [Note::default(), note(&[3])]);
+    }
+
+    #[test]
     fn a_write_that_fails_is_tried_again_until_it_succeeds() {
         let dir = tempfile::tempdir().unwrap();
         let obstacle = dir.path().join("note.new");
-        let (mut file, _) = NoteFile::recall(dir.path());
+        let (mut file, _) = recall(dir.path());
         let mut follow = |now| {
             let is_written = file.follow(&note(&[3]), now);
             assert_eq!(is_written, !file.is_behind());
-            (NoteFile::recall(dir.path()).1, file.is_behind())
+            (recall(dir.path()).1, file.is_behind())
         };
         fs::create_dir(&obstacle).unwrap();
         (0..3).for_each(|nth| assert_eq!(follow(RETRY_AFTER * nth), (Note::default(), true)));

@@ -8,9 +8,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 
-use holdfast_storage::{Identity, RealDisk};
+use holdfast_storage::{DirHandle, Identity, RealDisk};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::NodeId;
+use rustix::fs::OFlags;
 
 const MARK: &str = "this-is-a-salvage";
 const CHUNK_BYTES: usize = 1 << 20;
@@ -100,7 +101,8 @@ fn copy_once(original: &Path, copy: &Path) -> io::Result<bool> {
     // Its lock keeps the real node from running meanwhile.
     let disk = original.try_exists()?.then(|| RealDisk::open_read_only(original));
     let disk = disk.transpose().map_err(io::Error::other)?;
-    let files = if disk.is_some() { files_in(original)? } else { Vec::new() };
+    let locked = disk.as_ref().map(RealDisk::handle);
+    let files = locked.as_deref().map(files_in).transpose()?.unwrap_or_default();
     let describe = |(name, it): &(PathBuf, Metadata)| {
         format!("{} {} {}.{:09}\n", name.display(), it.len(), it.mtime(), it.mtime_nsec())
     };
@@ -120,7 +122,7 @@ fn copy_once(original: &Path, copy: &Path) -> io::Result<bool> {
     mark.sync_all()?;
     for (name, metadata) in &files {
         // No links: a node writes over its files in place.
-        let from = File::open(original.join(name));
+        let from = locked.as_ref().expect("it has files").open_file(name, OFlags::RDONLY);
         let from = from
             .map_or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) }, |it| Ok(Some(it)))?;
         let read = |bytes: &mut [u8], at| from.as_ref().is_some_and(|it| it.read_exact_at(bytes, at).is_ok());
@@ -144,13 +146,12 @@ fn is_damage(error: &io::Error) -> bool {
 }
 
 /// The plain files, by name.
-fn files_in(dir: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
+fn files_in(dir: &DirHandle) -> io::Result<Vec<(PathBuf, Metadata)>> {
     let mut files = Vec::new();
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        let metadata = fs::metadata(entry.path())?;
+    for name in dir.names()? {
+        let metadata = dir.open_file(&name, OFlags::PATH)?.metadata()?;
         if metadata.is_file() {
-            files.push((PathBuf::from(entry.file_name()), metadata));
+            files.push((PathBuf::from(name), metadata));
         }
     }
     files.sort_by(|a, b| a.0.cmp(&b.0));

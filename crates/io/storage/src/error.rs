@@ -13,6 +13,11 @@ pub enum Error {
     /// Another process holds the directory's lock.
     #[error("another process is using the directory: stop it, or give each node a directory of its own")]
     InUse,
+    /// The path no longer leads to the directory that was locked. Nothing in the other one was touched.
+    #[error(
+        "another directory has taken this one's place, as when a volume is mounted late: start the node again"
+    )]
+    Displaced,
     /// The directory was made under another cluster file.
     #[error(
         "the directory belongs to another cluster ({:032x}, not {:032x}): start the node with that \

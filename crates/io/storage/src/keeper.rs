@@ -99,6 +99,9 @@ impl Keeper {
 
     /// Does all that is due. Batches that were waiting may be able to go on afterwards.
     pub fn tend(&mut self, now: Now) -> Result<Vec<DiskEvent>> {
+        if self.directory.disk.is_displaced() {
+            return Err(Error::Displaced);
+        }
         let mut full = false;
         loop {
             let free_bytes = self.measure(now)?;

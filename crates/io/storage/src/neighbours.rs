@@ -4,15 +4,19 @@
 //! others'. When there is room for only one checkpoint at a time, the turn is a lock on the folder. The kernel frees both
 //! locks when a node dies. All this only shares out room: a note that is wrong or missing can lose nothing.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
 
 use holdfast_wire::room::Footprint;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, FileType, FlockOperation, OFlags, StatxFlags, flock, makedev, statx};
+use rustix::fs::{AtFlags, FileType, FlockOperation, OFlags, Stat, StatxFlags, flock, fstat, makedev, statx};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::DirHandle;
 
 const FILE_NAME: &str = "room";
 const FILE_BYTES: usize = 128;
@@ -62,8 +66,8 @@ impl Note {
 
 /// This node's note for the others on its disk, and its way to read theirs.
 pub struct Neighbours {
-    own: PathBuf,
-    folder: File,
+    own: Arc<DirHandle>,
+    folder: DirHandle,
     /// Differs between the directories of one file system.
     pub(crate) rank: u64,
     /// The locked file, once there was room for it, and what it holds.
@@ -72,12 +76,11 @@ pub struct Neighbours {
 
 impl Neighbours {
     /// `None` if the directory is a disk of its own, or the folder cannot be read.
-    pub(crate) fn of(directory: &Path) -> Option<Neighbours> {
-        let own = directory.canonicalize().ok()?;
-        let folder = File::open(own.parent()?).ok()?;
-        let metadata = own.metadata().ok()?;
-        let is_shared = folder.metadata().ok()?.dev() == metadata.dev();
-        is_shared.then(|| Neighbours { own, folder, rank: metadata.ino(), posted: Mutex::new(None) })
+    pub(crate) fn of(own: Arc<DirHandle>) -> Option<Neighbours> {
+        let folder = own.parent().ok()?;
+        let (inner, outer) = (fstat(&own).ok()?, fstat(&folder).ok()?);
+        let is_shared = inner.st_dev == outer.st_dev && inner.st_ino != outer.st_ino;
+        is_shared.then(|| Neighbours { own, folder, rank: inner.st_ino, posted: Mutex::new(None) })
     }
 
     /// It is never flushed, and if it fails, the next call tries again.
@@ -87,8 +90,7 @@ impl Neighbours {
             return;
         }
         let create = || {
-            let mut options = File::options();
-            let file = options.write(true).create(true).mode(0o600).open(self.own.join(FILE_NAME)).ok()?;
+            let file = self.own.create_file(FILE_NAME, OFlags::WRONLY, 0o600).ok()?;
             flock(&file, FlockOperation::NonBlockingLockExclusive).ok().map(|()| file)
         };
         let file = posted.take().map(|(file, _)| file).or_else(create);
@@ -97,22 +99,27 @@ impl Neighbours {
 
     /// The running neighbours' notes, and how many names had to be looked at.
     pub(crate) fn read(&self) -> (Vec<Note>, u32) {
-        let Some((entries, own)) =
-            self.own.parent().and_then(|folder| fs::read_dir(folder).ok()).zip(self.own.metadata().ok())
-        else {
-            return (Vec::new(), 0);
-        };
-        let paths: Vec<PathBuf> = entries.flatten().map(|entry| entry.path()).collect();
-        let note_in = |path: &PathBuf| {
+        let (Ok(names), Ok(own)) = (self.folder.names(), fstat(&self.own)) else { return (Vec::new(), 0) };
+        let note_in = |name: &OsString| {
             // In a folder that anybody can write to, it might be a pipe, or a stranger's lie.
-            let flags = (OFlags::NONBLOCK | OFlags::NOFOLLOW).bits() as i32;
-            let file = File::options().read(true).custom_flags(flags).open(path.join(FILE_NAME)).ok()?;
-            file.metadata().ok().filter(|it| (it.dev(), it.uid()) == (own.dev(), own.uid()))?;
+            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW;
+            let file = self.folder.open_file(Path::new(name).join(FILE_NAME), flags).ok()?;
+            fstat(&file).ok().filter(|it| (it.st_dev, it.st_uid) == (own.st_dev, own.st_uid))?;
             flock(&file, FlockOperation::NonBlockingLockShared).err()?;
             (0..READS_PER_NOTE).find_map(|_| Note::read(&file))
         };
-        let others = paths.iter().filter(|path| **path != self.own && is_directory_on(path, own.dev()));
-        (others.filter_map(note_in).collect(), paths.len() as u32)
+        let others = names.iter().filter(|name| self.is_directory_beside(name, &own));
+        (others.filter_map(note_in).collect(), names.len() as u32)
+    }
+
+    /// Asks only the kernel's cache, since the name may be another file system's mount, whose server is down.
+    fn is_directory_beside(&self, name: &OsString, own: &Stat) -> bool {
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT | AtFlags::SYMLINK_NOFOLLOW;
+        statx(&self.folder, name, flags, StatxFlags::TYPE | StatxFlags::INO).is_ok_and(|it| {
+            FileType::from_raw_mode(it.stx_mode.into()) == FileType::Directory
+                && makedev(it.stx_dev_major, it.stx_dev_minor) == own.st_dev
+                && it.stx_ino != own.st_ino
+        })
     }
 
     pub(crate) fn take_turn(&self) -> bool {
@@ -125,17 +132,10 @@ impl Neighbours {
     }
 }
 
-/// Asks only the kernel's cache, since the path may be another file system's mount, whose server is down.
-fn is_directory_on(path: &Path, device: u64) -> bool {
-    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT | AtFlags::SYMLINK_NOFOLLOW;
-    statx(CWD, path, flags, StatxFlags::TYPE).is_ok_and(|it| {
-        FileType::from_raw_mode(it.stx_mode.into()) == FileType::Directory
-            && makedev(it.stx_dev_major, it.stx_dev_minor) == device
-    })
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -143,7 +143,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [first, second, third] = ["a", "b", "c"].map(|name| {
             fs::create_dir(folder.path().join(name)).unwrap();
-            Neighbours::of(&folder.path().join(name)).unwrap()
+            Neighbours::of(DirHandle::open(&folder.path().join(name)).unwrap().into()).unwrap()
         });
         let note = |held_bytes| Note { held_bytes, ..Note::default() };
         [&first, &second, &third].into_iter().zip(1..).for_each(|(node, bytes)| node.post(note(bytes)));
@@ -155,5 +155,17 @@ mod tests {
         assert!(first.read().0.is_empty() && first.take_turn() && !third.take_turn());
         first.end_turn();
         assert!(third.take_turn());
+    }
+
+    #[test]
+    fn a_note_is_posted_in_the_directory_that_was_opened() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, moved] = ["node", "moved"].map(|name| folder.path().join(name));
+        fs::create_dir(&path).unwrap();
+        let node = Neighbours::of(DirHandle::open(&path).unwrap().into()).unwrap();
+        fs::rename(&path, &moved).and_then(|()| fs::create_dir(&path)).unwrap();
+        node.post(Note::default());
+        assert!(moved.join(FILE_NAME).exists() && !path.join(FILE_NAME).exists());
+        assert_eq!(node.read().0, [], "it is its own neighbour");
     }
 }

@@ -10,7 +10,7 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::directories::node_command;
 use crate::load::Load;
-use crate::{NODES, cluster, files, wait_until};
+use crate::{NODES, cluster, files, running_cluster, wait_until};
 
 /// Gives this thread and its children mounts of their own, which go away with them.
 fn may_mount() -> bool {
@@ -126,6 +126,31 @@ fn nodes_that_share_a_disk_of_twice_their_data_never_run_short() {
             whole = (0..NODES).flat_map(|node| files(&cluster.dir(node), "checkpoint")).collect();
         }
     }
+}
+
+/// After a power loss the nodes start on their empty mount points, and wait there.
+#[test]
+fn volumes_that_are_mounted_after_the_nodes_have_started_are_served_whole() {
+    if !may_mount() {
+        return;
+    }
+    let mut cluster = running_cluster();
+    let load = Load::start(&cluster);
+    load.progress(100);
+    cluster.kill_all();
+    let dirs = Vec::from_iter((0..NODES).map(|node| cluster.dir(node)));
+    for dir in &dirs {
+        shell(r#"mv "$0" "$0.volume"; mkdir "$0""#, dir);
+    }
+    cluster.start_all();
+    wait_until("the nodes have begun empty logs", || dirs.iter().all(|dir| !files(dir, "log").is_empty()));
+    let _mounts = Vec::from_iter(dirs.into_iter().map(|dir| {
+        shell(r#"mount --bind "$0.volume" "$0""#, &dir);
+        Mount(dir)
+    }));
+    cluster.wait_healthy();
+    load.progress(100);
+    load.finish(&mut cluster);
 }
 
 #[test]

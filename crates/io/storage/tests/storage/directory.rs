@@ -84,3 +84,23 @@ fn a_real_directory_is_locked_and_gives_back_what_it_was_given() {
     assert!(*Driver::open(RealDisk::open(&path).unwrap(), config, 0).unwrap().contents() == expected);
     assert!(path.join("notes.txt").exists());
 }
+
+#[test]
+fn a_directory_that_takes_the_place_of_the_locked_one_is_not_touched() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, moved] = ["node", "moved"].map(|name| folder.path().join(name));
+    let disk = RealDisk::open(&path).unwrap();
+    std::fs::rename(&path, &moved).unwrap();
+    assert!(!disk.is_displaced());
+    std::fs::create_dir(&path).unwrap();
+    std::fs::write(path.join("one"), "another's").unwrap();
+
+    assert_eq!(disk.list().unwrap(), []);
+    assert!(disk.open("one").is_err() && disk.rename("one", "two").is_err() && disk.remove("one").is_err());
+    disk.create("one").unwrap();
+    let mut storage = Storage::open(disk, IDENTITY, Config::default(), &mut Collected::default()).unwrap();
+    assert!(matches!(storage.run(Default::default()), Err(Error::Displaced)));
+    assert!(IDENTITY.has_claimed(&moved));
+    assert_eq!(std::fs::read_dir(&path).unwrap().count(), 1);
+    assert_eq!(std::fs::read(path.join("one")).unwrap(), b"another's");
+}

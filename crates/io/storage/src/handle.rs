@@ -1,0 +1,79 @@
+//! An open directory, whose files are reached through its descriptor and never by a path.
+//!
+//! A path may come to name another directory, as when a volume is mounted on it. A node that followed it would write over files
+//! which it has neither locked nor read.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, fstat, openat, renameat, stat, unlinkat};
+
+/// One directory, wherever it is moved and whatever is mounted over it.
+pub struct DirHandle(File);
+
+impl DirHandle {
+    /// Opens the directory that the path names now.
+    pub fn open(path: &Path) -> io::Result<DirHandle> {
+        DirHandle::open_in(CWD, path)
+    }
+
+    /// The directory in which this one stands now.
+    pub fn parent(&self) -> io::Result<DirHandle> {
+        DirHandle::open_in(self, Path::new(".."))
+    }
+
+    fn open_in(base: impl AsFd, path: &Path) -> io::Result<DirHandle> {
+        Ok(DirHandle(openat(base, path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into()))
+    }
+
+    /// Whether the path now leads to something else. One that leads nowhere does not.
+    pub fn is_displaced_at(&self, path: &Path) -> bool {
+        let (Ok(own), Ok(named)) = (fstat(self), stat(path)) else { return false };
+        (own.st_dev, own.st_ino) != (named.st_dev, named.st_ino)
+    }
+
+    /// The names of all that it holds, in no order.
+    pub fn names(&self) -> io::Result<Vec<OsString>> {
+        let mut names = Vec::new();
+        for entry in Dir::read_from(self)? {
+            names.push(OsStr::from_bytes(entry?.file_name().to_bytes()).to_owned());
+        }
+        names.retain(|name| name != "." && name != "..");
+        Ok(names)
+    }
+
+    /// Opens a file that exists.
+    pub fn open_file(&self, name: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
+        Ok(openat(self, name.as_ref(), flags | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
+
+    /// Opens a file, which is made with these permissions if it is missing.
+    pub fn create_file(&self, name: impl AsRef<Path>, flags: OFlags, mode: u32) -> io::Result<File> {
+        Ok(openat(self, name.as_ref(), flags | OFlags::CREATE | OFlags::CLOEXEC, mode.into())?.into())
+    }
+
+    /// Replaces any file called `to`.
+    pub fn rename(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
+        Ok(renameat(self, from.as_ref(), self, to.as_ref())?)
+    }
+
+    /// Deletes a file.
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        Ok(unlinkat(self, name, AtFlags::empty())?)
+    }
+
+    /// Makes every change of a name so far durable.
+    pub fn flush_names(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
+
+impl AsFd for DirHandle {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
