@@ -99,6 +99,10 @@ impl Storage {
                 directory.flush_names()?;
             } else if log < ledger.log {
                 ledger.kept.insert(Name::End { log, slot }, bytes);
+            } else if let Err(error) = directory.disk.make_overwritable(&Name::End { log, slot }.to_string())
+            {
+                // The directory may have been copied here, and a slot lasts as long as its log.
+                tracing::warn!(%error, "the log's end cannot be recorded while the disk is full");
             }
         }
 

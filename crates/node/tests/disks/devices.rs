@@ -4,7 +4,9 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
+use holdfast::{Addr, Error, Space};
 use holdfast_testbed::{Cluster, skip};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
@@ -41,6 +43,14 @@ impl Mount {
     fn on_loop_device(dir: PathBuf) -> Mount {
         shell(
             r#"mkdir -p "$0"; truncate -s 128M "$0.img"; mkfs.ext4 -q "$0.img"; mount -o loop "$0.img" "$0""#,
+            &dir,
+        );
+        Mount(dir)
+    }
+
+    fn with_btrfs(dir: PathBuf) -> Mount {
+        shell(
+            r#"mkdir -p "$0"; truncate -s 192M "$0.img"; mkfs.btrfs -q "$0.img"; mount -o loop "$0.img" "$0""#,
             &dir,
         );
         Mount(dir)
@@ -96,6 +106,94 @@ fn full_disks_refuse_writes_and_recover_by_themselves() {
     cluster.kill_all();
     cluster.start_all();
     load.finish(&mut cluster);
+}
+
+/// A new program needs entries in the root's log, and its reads in the homes'.
+fn assert_only_writes_are_refused(cluster: &mut Cluster, mounts: &[Mount], fill: &str) {
+    let mut load = Load::start(cluster);
+    load.progress(200);
+    load.pause();
+    let writer = Space::attach(cluster.cluster_file()).unwrap();
+    wait_until("every node is short of room", || {
+        mounts.iter().for_each(|mount| {
+            drop(shell(&format!(r#"mkdir -p "$0/other"; cd "$0/other"; {fill}"#), &mount.0))
+        });
+        let nodes = cluster.status().nodes;
+        nodes.iter().all(|node| node.problem.as_ref().is_some_and(|problem| problem.contains("disk")))
+    });
+    wait_until("a write is refused for space", || {
+        let result = writer.run(|section| {
+            let block = section.alloc(1 << 20, Addr::NULL)?;
+            section.write(block, &vec![1; 1 << 20])
+        });
+        matches!(result, Err(Error::NoSpace(_)))
+    });
+    for _ in 0..3 {
+        load.check(cluster, Duration::from_secs(30)).unwrap();
+    }
+    mounts.iter().for_each(|mount| fs::remove_dir_all(mount.0.join("other")).unwrap());
+    load.resume();
+    load.progress(200);
+    load.finish(cluster);
+}
+
+#[test]
+fn disks_without_a_free_inode_refuse_writes_and_serve_reads() {
+    if !may_mount() {
+        return;
+    }
+    let mut cluster = cluster();
+    let mounts: Vec<_> = (0..NODES).map(|node| Mount::in_memory(cluster.dir(node), 96)).collect();
+    mounts.iter().for_each(|mount| drop(shell(r#"mount -o remount,nr_inodes=200 "$0""#, &mount.0)));
+    cluster.start_all();
+    cluster.wait_healthy();
+    assert_only_writes_are_refused(&mut cluster, &mounts, "seq 200 | xargs touch || true");
+}
+
+/// Some room comes back with each of the first few transactions.
+const FILL_BTRFS: &str = "for size in 1M 64k 4k 4k; do dd if=/dev/zero bs=$size >> filler || sync -f .; done";
+
+fn may_mount_btrfs() -> bool {
+    let _ = Command::new("modprobe").arg("btrfs").output();
+    let is_known = fs::read_to_string("/proc/filesystems").unwrap().contains("btrfs");
+    if !is_known {
+        skip("a kernel with btrfs");
+    }
+    is_known && may_mount()
+}
+
+#[test]
+fn full_disks_that_copy_on_write_refuse_writes_and_serve_reads() {
+    if !may_mount_btrfs() {
+        return;
+    }
+    let mut cluster = cluster();
+    let mounts: Vec<_> = (0..NODES).map(|node| Mount::with_btrfs(cluster.dir(node))).collect();
+    cluster.start_all();
+    cluster.wait_healthy();
+    assert_only_writes_are_refused(&mut cluster, &mounts, FILL_BTRFS);
+}
+
+#[test]
+fn so_do_they_if_the_directories_were_copied_there() {
+    if !may_mount_btrfs() {
+        return;
+    }
+    let mut cluster = running_cluster();
+    let mut earlier = Load::start(&cluster);
+    earlier.progress(20);
+    earlier.pause();
+    cluster.kill_all();
+    let mounts = Vec::from_iter((0..NODES).map(|node| {
+        shell(r#"mv "$0" "$0.old""#, &cluster.dir(node));
+        let mount = Mount::with_btrfs(cluster.dir(node));
+        shell(r#"cp "$0.old"/* "$0""#, &mount.0);
+        mount
+    }));
+    cluster.start_all();
+    cluster.wait_healthy();
+    assert_only_writes_are_refused(&mut cluster, &mounts, FILL_BTRFS);
+    earlier.finish(&mut cluster);
 }
 
 /// Each node holds one home of a sixth of the disk, so their three checkpoints do not fit at once.
