@@ -1,0 +1,110 @@
+//! A replica whose files are damaged, and those that lend to it. See [`repair`](crate::replica::repair).
+
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::message::{RepairMessage, ReplicaBody, ReplicaMessage};
+
+use crate::host::Host;
+use crate::machine::StateMachine;
+use crate::replica::Replica;
+use crate::replica::stored::Stored;
+
+impl<M: StateMachine> Replica<M> {
+    /// Whether it is catching up without its files. A vote alone does not count: it promises no more than that of a node without a
+    /// replica, and the election may come to nothing.
+    pub(in crate::replica) fn has_gone_on(&self) -> bool {
+        self.core.admission.has_rejoined() && (self.core.last().index > 0 || self.receiver.is_receiving())
+    }
+
+    pub(in crate::replica) fn handle_while_repairing(
+        &mut self,
+        from: NodeId,
+        message: ReplicaMessage,
+        cx: &mut Host<M::Shared>,
+    ) {
+        if matches!(message.body, ReplicaBody::Repair(_) | ReplicaBody::Halted(_))
+            || !self.repair.is_withdrawn(&self.core, cx)
+        {
+            self.handle_as_member(from, message, cx);
+        }
+    }
+
+    pub(in crate::replica) fn handle_repair(
+        &mut self,
+        from: NodeId,
+        mut message: RepairMessage,
+        cx: &mut Host<M::Shared>,
+    ) {
+        if let RepairMessage::Inventory(inventory) = &mut message {
+            self.loose.prefer_own(&mut inventory.entries);
+        }
+        match message {
+            RepairMessage::AskLoose { after } => {
+                let entries = self.loose.run_from(after.next(), cx.settings.chunk_bytes);
+                self.send_loose(from, RepairMessage::Loose(entries), cx);
+            }
+            RepairMessage::Loose(entries) => self.take_loose_entries(entries, cx),
+            _ => self.repair.handle_message(&self.core, &mut self.machine, from, message, cx),
+        }
+    }
+
+    /// It may catch up from a leader meanwhile, as a blank replica would. It never leads.
+    pub(in crate::replica) fn advance_repairing(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
+        self.advance_repair(tick, cx);
+        if !self.repair.is_withdrawn(&self.core, cx) {
+            self.advance_recovery(cx);
+        }
+        self.advance_election(tick, cx);
+        self.advance_log(tick, cx);
+    }
+
+    pub(in crate::replica) fn advance_repair(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
+        if tick {
+            self.repair.end_idle_loans(&mut self.machine, cx);
+        }
+        if !self.repair.has_damage() {
+            return;
+        }
+        self.repair.forget_draft_from_before_a_force(&self.core, &mut self.machine);
+        if self.repair.has_lost_its_order(&self.core, cx) {
+            self.stop(cx);
+            let zeroed = std::mem::replace(&mut self.machine, M::empty(self.core.group, cx));
+            let stored = self.repair.mend_again(&self.core, zeroed, cx);
+            self.start_over(stored, cx);
+        }
+        if !self.has_gone_on() {
+            let keeps_draft = self.halt.is_some();
+            let mended = self.repair.mend(&self.core, &mut self.machine, keeps_draft, cx);
+            self.start_over_if_any(mended, cx);
+        }
+        // A replica that is kept after its group has left is sent nothing more.
+        if self.core.policy.is_kept_after_leaving
+            && cx.identity.is_registered()
+            && !cx.hosts(self.core.group).contains(&cx.me())
+        {
+            let has_gone_on = self.has_gone_on();
+            let remains = self.repair.settle_for_remains(&self.core, &mut self.machine, has_gone_on, cx);
+            self.start_over_if_any(remains, cx);
+        }
+        if tick && self.repair.is_worth_saving(&self.core) && !cx.is_disk_low_for(self.core.group, true) {
+            self.checkpointer.begin(self.core.group, &mut self.machine, true, cx);
+        }
+    }
+
+    pub(in crate::replica) fn start_over_if_any(
+        &mut self,
+        stored: Option<Stored<M>>,
+        cx: &mut Host<M::Shared>,
+    ) {
+        if let Some(stored) = stored {
+            self.start_over(stored, cx);
+        }
+    }
+
+    fn start_over(&mut self, stored: Stored<M>, cx: &mut Host<M::Shared>) {
+        // The operator's word was about an earlier loss.
+        cx.identity.is_written_off &= self.durability.is_blank();
+        self.stop(cx);
+        let loose = self.loose.take();
+        *self = Replica::start(Stored { loose, divergence: self.divergence(), ..stored }, cx);
+    }
+}
