@@ -9,7 +9,8 @@ use holdfast_wire::space::Extent;
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
-use super::state::{Command, State};
+use super::command::Command;
+use super::state::State;
 use super::warming::{MAX_WARMED_BYTES, warm, written};
 
 /// Enough to overlap their misses.
@@ -97,7 +98,7 @@ mod tests {
     use holdfast_wire::ops::{Op, OpsBuilder};
 
     use super::*;
-    use crate::home::state::Yes;
+    use crate::home::command::Yes;
 
     #[test]
     fn a_run_of_entries_leaves_what_each_command_in_turn_would() {

@@ -10,14 +10,14 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::Evidence;
 use holdfast_wire::ids::{Epoch, HomeId, Salt, Tag, TryKey};
 use holdfast_wire::kept::Kept;
-use holdfast_wire::message::{Acks, Mark, Participant, Participants, Settled, Witness, decode, encode};
+use holdfast_wire::message::{
+    Acks, Mark, Participant, Participants, Settled, Witness, decode, encode, hash_of,
+};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-
-use super::salvage::hash_of;
 
 /// A day, and an hour of slack.
 pub const STEPS_TO_FORGET: u32 = 150;

@@ -4,10 +4,10 @@
 //! can go on applying the log, and all the rest of it stays right.
 
 use holdfast_wire::comparison::Digest;
-use holdfast_wire::message::{Decision, encode};
+use holdfast_wire::message::{Decision, hash_of};
 use holdfast_wire::ops::Op;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ranges::PageRanges;
 use super::state::State;
@@ -108,12 +108,6 @@ impl State {
     }
 }
 
-pub(super) fn hash_of(value: &impl serde::Serialize) -> u64 {
-    let mut bytes = Vec::new();
-    encode(value, &mut bytes);
-    xxh3_64(&bytes)
-}
-
 #[cfg(test)]
 mod tests {
     use holdfast_wire::ids::TryKey;
@@ -122,7 +116,8 @@ mod tests {
     use holdfast_wire::time::Time;
 
     use super::*;
-    use crate::home::state::{Command, Enacted, Step, Yes};
+    use crate::home::command::{Command, Step, Yes};
+    use crate::home::state::Enacted;
 
     const KEY: TryKey = TryKey { epoch: 1, order: 1, tag: 0 };
     const DECISION: Decision = Decision::Commit(Time(5));

@@ -149,3 +149,10 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
         Ok(())
     }
 }
+
+/// A hash of the value's encoding.
+pub fn hash_of(value: &impl Serialize) -> u64 {
+    let mut bytes = Vec::new();
+    encode(value, &mut bytes);
+    xxhash_rust::xxh3::xxh3_64(&bytes)
+}

@@ -35,7 +35,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::dispatch::Dispatch;
 use super::busy::BusyLines;
 use super::call_ledger::{CallLedger, Closure, Known, Record};
-use super::state::{Command, State};
+use super::command::Command;
+use super::state::State;
 use crate::host::Host;
 
 /// However small its share of the budget, a home lets this much of calls wait.

@@ -8,7 +8,7 @@ use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
 
-use crate::home::state::Command;
+use crate::home::command::Command;
 use crate::host::Host;
 
 #[derive(Default)]

@@ -8,7 +8,8 @@ use holdfast_wire::ceiling::Promised;
 use holdfast_wire::time::Time;
 
 use super::unapplied::Unapplied;
-use crate::home::state::{Command, State};
+use crate::home::command::Command;
+use crate::home::state::State;
 use crate::host::Host;
 
 pub(super) struct Clock {

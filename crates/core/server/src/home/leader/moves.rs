@@ -25,10 +25,11 @@ use holdfast_wire::view::{Move, Moved};
 use super::clock::Clock;
 use super::interests::Interests;
 use super::unapplied::Unapplied;
+use crate::home::command::Command;
 use crate::home::locks::Locks;
 use crate::home::ownership::Ownership;
 use crate::home::ranges::PageRanges;
-use crate::home::state::{Books, Command, State};
+use crate::home::state::{Books, State};
 use crate::host::Host;
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;

@@ -16,7 +16,8 @@ use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::unapplied::Unapplied;
 use crate::home::calendar::{Calendar, Progress};
-use crate::home::state::{Command, State};
+use crate::home::command::Command;
+use crate::home::state::State;
 use crate::home::versions::Versions;
 use crate::host::Host;
 

@@ -17,7 +17,8 @@ use holdfast_wire::time::Time;
 use super::orders::Orders;
 use super::tries::{Open, Settling, Tries};
 use super::unapplied::Unapplied;
-use crate::home::state::{Command, State};
+use crate::home::command::Command;
+use crate::home::state::State;
 use crate::host::Host;
 
 /// Who is asking or answering. The progress of each inquiry is kept with its try, and goes with it.

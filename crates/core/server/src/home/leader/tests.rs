@@ -15,8 +15,8 @@ use holdfast_wire::view::{Move, Moved};
 use super::*;
 use crate::config::Config;
 use crate::home::Home;
+use crate::home::command::Yes;
 use crate::home::ownership::Ownership;
-use crate::home::state::Yes;
 use crate::host::new_host;
 
 const FORCED_TERM: Term = 1 << 32;

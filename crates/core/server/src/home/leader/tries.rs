@@ -14,9 +14,10 @@ use holdfast_wire::ops::Ops;
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
+use crate::home::command::Yes;
 use crate::home::locks::{Access, Locks, accesses};
 use crate::home::ranges::PageRanges;
-use crate::home::state::{State, Yes};
+use crate::home::state::State;
 
 /// A try of more steps than this keeps its line locks in a list of its own.
 const STEPS_OF_A_VERY_WIDE_TRY: usize = 4;

@@ -20,7 +20,8 @@ use super::strangers::Strangers;
 use super::tries::Tries;
 use super::unapplied::Unapplied;
 use crate::home::claims::Waiter;
-use crate::home::state::{Command, State, Yes};
+use crate::home::command::{Command, Yes};
+use crate::home::state::State;
 use crate::host::Host;
 
 const MAX_ASKERS_OF_ONE_TRY: usize = 16;
