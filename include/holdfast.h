@@ -109,6 +109,22 @@ hf_status hf_root_set(hf_section *section, const char *name, hf_addr addr);
 /* The same with a tag, by which typed interfaces name the type at addr. hf_root_set stores 0. */
 hf_status hf_root_get_tagged(hf_section *section, const char *name, hf_addr *addr, uint64_t *tag);
 hf_status hf_root_set_tagged(hf_section *section, const char *name, hf_addr addr, uint64_t tag);
+/* The same with a layout too: JSON that describes the type and all that it leads to, as in
+ * docs/reference/layouts.md. A root whose tag or layout differs is HF_INVALID. But if `differs` is
+ * not NULL, such a root reads as 0 and sets *differs, and hf_last_error says how it differs.
+ * A root that is set already and has no layout gets none here, and the two setters above drop one. */
+hf_status hf_root_get_typed(hf_section *section, const char *name, uint64_t tag, const char *layout,
+                            hf_addr *addr, int *differs);
+hf_status hf_root_set_typed(hf_section *section, const char *name, uint64_t tag, const char *layout,
+                            hf_addr addr);
+/* For a migration: a root of another type reads as 0, and one that has no layout is HF_INVALID. */
+hf_status hf_root_get_if(hf_section *section, const char *name, uint64_t tag, const char *layout,
+                         hf_addr *addr);
+/* Copies a root's layout as snprintf would. *len is its whole length, or 0 if it has none. */
+hf_status hf_root_get_layout(hf_section *section, const char *name, char *into, size_t capacity,
+                             size_t *len);
+/* Replaces the layout of a root that is set, with no comparison. NULL removes it. */
+hf_status hf_root_set_layout(hf_section *section, const char *name, const char *layout);
 /* For leak checks, best in a read-only section: visit every live block in address order, with
  * its length rounded up, or every root that is not 0. visit may use the section. */
 hf_status hf_each_allocation(hf_section *section, void (*visit)(hf_addr addr, size_t len, void *arg),

@@ -61,6 +61,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [line-cache](line-cache.md): a cache of lines for writing tries
 - [heap](heap.md): allocating inside sections
 - [plain-pointers](plain-pointers.md): ordinary C++ in a section (the first attempt, on `-fgnu-tm`)
+- [layouts](layouts.md): a root remembers every type that it leads to, and how much of a struct C++ shows
 - [compiler-pass](compiler-pass.md): a pass of our own in its place, and why the tests had missed its wrong answers
 - [library-calls](library-calls.md): clocks, `snprintf` and their kin in a plain section, and warnings for the rest
 - [lambdas](lambdas.md): sending a C++ lambda as a call: its name, its captures and its exceptions

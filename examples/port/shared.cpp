@@ -259,6 +259,7 @@ class Dispatcher {
   }
 
   Plan plan_;
+  HOLDFAST_FIELDS(Dispatcher, plan_);
 };
 
 // ---- Solving, and checking the result ----

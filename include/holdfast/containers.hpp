@@ -225,6 +225,16 @@ HOLDFAST_COMPARE(>)
 HOLDFAST_COMPARE(>=)
 #undef HOLDFAST_COMPARE
 
+// In a root's layout, each is the standard container that it derives from.
+template <class Base, class Local>
+struct Describe<detail::Placed<Base, Local>> : Describe<Base> {};
+template <class Base, class... More>
+struct Describe<detail::Keyed<Base, More...>> : Describe<Base> {};
+template <class Base, class Local>
+struct Describe<detail::Linked<Base, Local>> : Describe<Base> {};
+template <>
+struct Describe<string> : Describe<detail::BasicString> {};
+
 }  // namespace holdfast
 
 template <>

@@ -36,8 +36,9 @@ void holdfast_plain_deallocate(void *block) noexcept;
 void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept;
 void holdfast_plain_prefetch(const void *start, std::size_t len) noexcept;
 void holdfast_plain_restart_on_change() noexcept;
-void *holdfast_plain_root(const char *name, std::uint64_t tag) noexcept;
-void holdfast_plain_set_root(const char *name, const void *to, std::uint64_t tag) noexcept;
+// These two run the original of the function that they are given, and not its twin.
+void *holdfast_plain_root(const char *name, holdfast::detail::GetRoot get) noexcept;
+void holdfast_plain_set_root(const char *name, const void *to, holdfast::detail::ChangeRoot change) noexcept;
 }
 }  // namespace detail
 
@@ -63,14 +64,24 @@ inline void prefetch(const void *start, std::size_t len) noexcept { detail::hold
 // Sleeps until something that the section has read changes, and then starts the section again.
 inline void restart_on_change() noexcept { detail::holdfast_plain_restart_on_change(); }
 
+// Each of these does what holdfast::Section's function of the same name does.
 template <class T>
 T *root(const char *name) {
-  return static_cast<T *>(detail::holdfast_plain_root(name, holdfast::detail::tag_of<T>));
+  return static_cast<T *>(detail::holdfast_plain_root(name, holdfast::detail::Root<T>::get));
+}
+template <class T>
+T *root_if(const char *name) {
+  return static_cast<T *>(detail::holdfast_plain_root(name, holdfast::detail::Root<T>::get_if));
 }
 template <class T>
 void set_root(const char *name, T *to) {
-  detail::holdfast_plain_set_root(name, to, holdfast::detail::tag_of<T>);
+  detail::holdfast_plain_set_root(name, to, holdfast::detail::Root<T>::set);
 }
+template <class T>
+void record_layout(const char *name) {
+  detail::holdfast_plain_set_root(name, nullptr, holdfast::detail::Root<T>::record_layout);
+}
+inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(name, nullptr, holdfast::detail::forget_layout); }
 
 // Runs `body()` as a section, exactly once, and returns its value. If that cannot be done, it undoes the body's
 // effects on this process and throws Unavailable, Unknown, NoSpace, Invalid or std::bad_alloc. An exception from the

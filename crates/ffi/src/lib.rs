@@ -22,3 +22,4 @@ mod plain;
 mod section;
 mod space;
 mod status;
+mod typed_roots;

@@ -43,7 +43,7 @@ pub use id::SectionId;
 pub use lane::has_started_lane;
 pub use options::{ClaimBound, Direct, Options};
 pub use space::Space;
-pub use typed::{Plain, Ptr, fingerprint, is_gapless};
+pub use typed::{Plain, Ptr, RootType, fingerprint, is_gapless, layout};
 pub use wait::block_on;
 
 /// Makes the thread-local variables that sections use. The C library takes from `malloc` for each that has a destructor.

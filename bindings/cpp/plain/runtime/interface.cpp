@@ -40,8 +40,8 @@ hf_status holdfast_plain_execute(hf_section *section, Body body, void *call, std
 }
 
 void *holdfast_plain_allocate(std::size_t, const void *) noexcept { stop_outside(); }
-void *holdfast_plain_root(const char *, std::uint64_t) noexcept { stop_outside(); }
-void holdfast_plain_set_root(const char *, const void *, std::uint64_t) noexcept { stop_outside(); }
+void *holdfast_plain_root(const char *, GetRoot) noexcept { stop_outside(); }
+void holdfast_plain_set_root(const char *, const void *, ChangeRoot) noexcept { stop_outside(); }
 void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
 void holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
 bool holdfast_plain_is_temporary(const void *) noexcept { stop_outside(); }
@@ -70,8 +70,8 @@ namespace inside {
 static void run(Body body, void *argument, Mode) { Block::current().run_nested(twin_of(body), argument); }
 static void call(Body body, void *argument, Block::Send, const bool *) { run(body, argument, Mode::writing); }
 static void *allocate(std::size_t len, const void *near) { return Block::current().allocate(len, near); }
-static void *root(const char *name, std::uint64_t tag) { return Block::current().root(name, tag); }
-static void set_root(const char *name, const void *to, std::uint64_t tag) { Block::current().set_root(name, to, tag); }
+static void *root(const char *name, GetRoot get) { return Block::current().root(name, get); }
+static void set_root(const char *name, const void *to, ChangeRoot change) { Block::current().set_root(name, to, change); }
 static void restart_on_change() { Block::current().restart_on_change(); }
 static void add(std::int64_t *counter, std::int64_t delta) { Block::current().add(counter, delta); }
 static void borrow(const void *allocator, int change) { Block::current().count_borrower(allocator, change); }

@@ -91,6 +91,17 @@ fn a_backup_under_load_comes_up_whole_on_clusters_of_other_shapes() {
     }
 }
 
+#[test]
+fn a_root_keeps_its_layout_through_a_backup() {
+    type Links = [holdfast::Ptr<u32>; 2];
+    let (source, target) = (Cluster::start(1, 2), Cluster::start(1, 5));
+    attach(source.folder()).run(|section| section.root_or_create("links", |_| Ok(Links::default()))).unwrap();
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    succeeds(target.folder(), &restore_words(&source.folder().join("a.backup")));
+    let layout = attach(target.folder()).run_read_only(|section| section.root_layout("links"));
+    assert_eq!(layout, Ok(Some(holdfast::layout::Layout::of::<Links>())));
+}
+
 /// A file that has something done each time that another few MiB have been written to it.
 struct Eventful<F>(Vec<u8>, F);
 

@@ -68,6 +68,11 @@ fn the_guides_to_containers_and_collections() {
 }
 
 #[test]
+fn the_guide_to_changing_types() {
+    follow("docs/guides/changing-types.md", &["migrate"]);
+}
+
+#[test]
 fn the_c_guide() {
     follow("docs/guides/c.md", &[]);
 }

@@ -9,6 +9,7 @@ mod collections;
 mod containers;
 mod cpp;
 mod guides;
+mod layouts;
 #[cfg(target_arch = "x86_64")]
 mod linked;
 #[cfg(target_arch = "x86_64")]

@@ -14,7 +14,9 @@ use super::{BackupError, Summary};
 use crate::heap::{Contents, RootValue};
 
 const MAGIC: &[u8; 16] = b"holdfast backup\n";
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
+/// It has no [`ROOT`] record.
+const FORMAT_WITHOUT_LAYOUTS: u32 = 3;
 /// It has no [`SALVAGED`] record, and its first checksum is seeded with 0. Data comes from the former disk format this way.
 pub const FORMER_FORMAT: u32 = 2;
 
@@ -23,13 +25,15 @@ pub const FORMER_FORMAT: u32 = 2;
 const PAGES: u8 = 1;
 /// Some of the heap's blocks, each its start (8) and end (8).
 const BLOCKS: u8 = 2;
-/// A root's address (8), its type's tag (8), and its name.
-const ROOT: u8 = 3;
+/// Before format 4: a root's address (8), its type's tag (8), and its name.
+const ROOT_WITHOUT_LAYOUT: u8 = 3;
 const END: u8 = 4;
 /// Another pass begins: what follows is laid over what came before. Within a pass no page comes twice.
 const PASS: u8 = 5;
 /// The backup was taken from a salvage.
 const SALVAGED: u8 = 6;
+/// A root's address (8), its type's tag (8), its layout's address, length and hash (8 each), and its name.
+const ROOT: u8 = 7;
 
 const HEAD_BYTES: usize = 5;
 const PAGE_HEAD_BYTES: usize = 16;
@@ -103,8 +107,7 @@ impl<W: Write> Writer<W> {
             self.record(BLOCKS, |body| body.extend(words.flat_map(u64::to_le_bytes)))?;
         }
         for (name, value) in &contents.roots {
-            let words = [value.addr, value.tag].map(u64::to_le_bytes);
-            self.record(ROOT, |body| body.extend(words.as_flattened().iter().chain(name)))?;
+            self.record(ROOT, |body| body.extend(value.to_bytes().iter().chain(name)))?;
         }
         self.record(END, |_| {})?;
         self.out.flush()?;
@@ -162,7 +165,7 @@ pub fn read(
     require(magic == *MAGIC, "it does not start as one")?;
     fill(&mut format)?;
     let checksum = match u32::from_le_bytes(format) {
-        FORMAT => FORMAT.into(),
+        format @ (FORMAT | FORMAT_WITHOUT_LAYOUTS) => format.into(),
         FORMER_FORMAT => 0,
         other => return Err(BackupError::OtherFormat(other)),
     };
@@ -181,6 +184,7 @@ pub fn read(
         summary.checksum = xxh3_64_with_seed(&record, summary.checksum);
         require(summary.checksum.to_le_bytes() == stored, "a checksum is wrong")?;
         let body = &record[HEAD_BYTES..];
+        let has_name_after = |head| len.checked_sub(head).is_some_and(|name| (1..=255).contains(&name));
         match kind {
             PAGES => {
                 let pages = Pages { pass: summary.later_passes, record };
@@ -201,10 +205,12 @@ pub fn read(
             BLOCKS if len.is_multiple_of(16) && body.chunks(16).all(|it| word(it, 0) < word(it, 1)) => {
                 contents.blocks.extend(body.chunks(16).map(|block| word(block, 0)..word(block, 1)));
             }
-            ROOT if len.checked_sub(16).is_some_and(|name| (1..=255).contains(&name)) => {
-                contents
-                    .roots
-                    .push((body[16..].into(), RootValue { addr: word(body, 0), tag: word(body, 1) }));
+            ROOT_WITHOUT_LAYOUT if has_name_after(16) => {
+                let value = RootValue { addr: word(body, 0), tag: word(body, 1), layout: None };
+                contents.roots.push((body[16..].into(), value));
+            }
+            ROOT if has_name_after(RootValue::BYTES) => {
+                contents.roots.push((body[RootValue::BYTES..].into(), RootValue::parse(body)));
             }
             END => {
                 require(fill(&mut [0]).is_err(), "it goes on after its end")?;
@@ -232,7 +238,8 @@ mod tests {
             .pages(0, [(whole(3), &[7; PAGE_BYTES][..]), (whole(4), &[0; PAGE_BYTES])].into_iter())
             .unwrap();
         writer.pages(1, [(Lines { page: 3, mask: 5 }, &[0; 128][..])].into_iter()).unwrap();
-        let roots = vec![(b"name".to_vec(), RootValue { addr: 1, tag: 2 })];
+        let layout = Some(crate::heap::roots::StoredLayout { addr: 3, len: 4, hash: 5 });
+        let roots = vec![(b"name".to_vec(), RootValue { addr: 1, tag: 2, layout })];
         writer.end(&Contents { blocks: vec![0..16, 32..64], roots: roots.clone() }).unwrap();
 
         let check = |bytes: &[u8]| read(bytes, |_| Ok(()));

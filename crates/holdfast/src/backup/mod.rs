@@ -52,7 +52,7 @@ pub enum BackupError {
     Damaged(&'static str),
     /// The file is of this format, which this release does not read.
     #[error(
-        "it has format {0}, and this program reads formats {former} and {known}. Use the release that wrote it",
+        "it has format {0}, and this program reads formats {former} to {known}. Use the release that wrote it",
         former = file::FORMER_FORMAT,
         known = file::FORMAT
     )]

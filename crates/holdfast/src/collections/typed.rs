@@ -8,6 +8,7 @@ use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 use super::cursor::{Cursor, scan};
 use super::handle::{Contents, Handle, STRING_KEYS, whole};
 use super::{array, key, map, queue};
+use crate::layout::{Builder, Kind, Type};
 use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on, fingerprint};
 
 /// Declares a handle type that can itself be stored in the space.
@@ -25,6 +26,16 @@ macro_rules! handle {
 
         impl<$($item: Plain),+> Plain for $name<$($item),+> {
             const NAME: u64 = fingerprint(stringify!($name), &[$($item::NAME),+]);
+
+            fn describe(layout: &mut Builder) -> Type {
+                let [key @ .., value] = [$(layout.of::<$item>()),+];
+                // In C++ it is a `Map` too.
+                let (name, key) = match stringify!($name) {
+                    "StringMap" => ("Map", Some(layout.text())),
+                    name => (name, key.first().copied()),
+                };
+                Type::of::<Self>(name, Kind::Collection { key, value })
+            }
         }
 
         impl<$($item: Plain),+> $name<$($item),+> {

@@ -3,6 +3,8 @@
 //! A name's hash picks a slot and a path. A new name takes the first place on its path that is vacant, or whose root has been removed.
 //! No place becomes vacant again, so a lookup may stop at a vacant place. The eight places below a place make up one page.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -14,7 +16,7 @@ pub(crate) const MAX_NAME_BYTES: usize = 255;
 /// A place starts with the name's length, 0 if it is vacant, and the name. Its value has a line of its own, so
 /// setting a root does not disturb lookups that pass by.
 const NAME_BYTES: u64 = 4 * LINE_BYTES as u64;
-const VALUE_BYTES: u64 = 16;
+const VALUE_BYTES: u64 = RootValue::BYTES as u64;
 const PLACE_BYTES: u64 = 512;
 const PLACES_PER_PAGE: u64 = PAGE / PLACE_BYTES;
 /// How many places of a path are fetched at once. Two are enough for tens of names in every slot.
@@ -25,12 +27,58 @@ pub(crate) struct RootValue {
     pub addr: u64,
     /// Names the type that the root points to; 0 if it has none.
     pub tag: u64,
+    pub layout: Option<StoredLayout>,
+}
+
+/// The block that holds the JSON of a root's layout. It belongs to that root alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct StoredLayout {
+    pub addr: u64,
+    pub len: u64,
+    /// The XXH3 of the JSON.
+    pub hash: u64,
 }
 
 impl RootValue {
-    fn parse(bytes: &[u8]) -> RootValue {
-        RootValue { addr: word(bytes), tag: word(&bytes[8..]) }
+    pub const BYTES: usize = 40;
+
+    /// Release 0.1.0 left the last three words zero.
+    pub fn parse(bytes: &[u8]) -> RootValue {
+        let [addr, tag, block, len, hash] = std::array::from_fn(|nth| word(&bytes[8 * nth..]));
+        RootValue { addr, tag, layout: (block != 0).then_some(StoredLayout { addr: block, len, hash }) }
     }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        let layout = self.layout.unwrap_or_default();
+        [self.addr, self.tag, layout.addr, layout.len, layout.hash].map(u64::to_le_bytes).concat()
+    }
+}
+
+/// Hashes of pairs of layouts that differ as text and yet agree, as those of two languages do.
+#[derive(Default)]
+pub(crate) struct Agreements {
+    pairs: [AtomicU64; 32],
+    count: AtomicU64,
+}
+
+impl Agreements {
+    pub fn contains(&self, pair: u64) -> bool {
+        self.pairs.iter().any(|known| known.load(Relaxed) == pair)
+    }
+
+    /// Takes the place of the oldest.
+    pub fn insert(&self, pair: u64) {
+        self.pairs[self.count.fetch_add(1, Relaxed) as usize % self.pairs.len()].store(pair, Relaxed);
+    }
+}
+
+/// An offset in the programs' data that has the same home as the name.
+pub(crate) fn neighbour(books: &Books, name: &[u8]) -> u64 {
+    slot_of(books, xxh3_128(name)) * RUN_BYTES
+}
+
+fn slot_of(books: &Books, hash: u128) -> u64 {
+    (hash >> 64) as u64 % books.slots
 }
 
 /// Place `p` of a slot has the places of page `p + 1` below it. None past the end of the shelf.
@@ -42,7 +90,7 @@ fn place_offset(books: &Books, slot: u64, place: u64) -> Option<u64> {
 /// The offsets of the places where a name may be, in order.
 fn path(books: &Books, name: &[u8]) -> Vec<u64> {
     let hash = xxh3_128(name);
-    let slot = (hash >> 64) as u64 % books.slots;
+    let slot = slot_of(books, hash);
     let mut digits = hash as u64;
     let mut page = 0;
     std::iter::from_fn(|| {
@@ -113,7 +161,7 @@ pub(crate) async fn set(
         place = removed_before(books, memory, name, place).await?.unwrap_or(place);
         memory.write(place, &[&[name.len() as u8], name].concat())?;
     }
-    memory.write(place + NAME_BYTES, [value.addr, value.tag].map(u64::to_le_bytes).as_flattened())?;
+    memory.write(place + NAME_BYTES, &value.to_bytes())?;
     Ok(true)
 }
 

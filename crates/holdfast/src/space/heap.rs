@@ -2,11 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
+use rustc_hash::FxHashSet;
+
 use super::OneCall;
 use crate::heap::allocator::{Allocator, Heap};
 use crate::heap::books::{Books, GRANULE, PAGE};
 use crate::heap::memory::{Bytes, Memory, len_of};
-use crate::heap::roots::{self, MAX_NAME_BYTES, RootValue};
+use crate::heap::roots::{self, Agreements, MAX_NAME_BYTES, RootValue};
 use crate::heap::survey;
 use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, block_on};
 
@@ -15,6 +17,7 @@ pub(crate) struct SpaceState {
     heap: OnceLock<Arc<Heap>>,
     /// Set once the process has freed a block.
     books_if_freeing: OnceLock<Books>,
+    agreements: Agreements,
 }
 
 #[derive(Default)]
@@ -147,9 +150,12 @@ impl AsyncSection {
         Memory::prefetch(self, &ranges).await
     }
 
-    /// Every live block, in address order. This reads all the books, so use a read-only section.
+    /// Every live block that a program allocated, in address order. This reads all the books, so use a read-only section.
     pub async fn allocations(&mut self) -> Result<Vec<Allocation>> {
-        Ok(survey::blocks(self.books(), self).await?.into_iter().map(Allocation::from).collect())
+        let roots = roots::list(&self.books(), self).await?;
+        let layouts: FxHashSet<u64> = roots.iter().filter_map(|(_, root)| Some(root.layout?.addr)).collect();
+        let blocks = survey::blocks(self.books(), self).await?.into_iter().map(Allocation::from);
+        Ok(blocks.filter(|block| !layouts.contains(&block.addr.0)).collect())
     }
 
     /// The live block that holds the byte at `addr`.
@@ -171,24 +177,53 @@ impl AsyncSection {
     /// A root's address, and the tag that names the type there: 0 if it was set without one.
     pub async fn root_get_tagged(&mut self, name: impl AsRef<[u8]>) -> Result<(Addr, u64)> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        section.check_root_name(name.as_ref())?;
-        let RootValue { addr, tag } = roots::get(&section.books(), *section, name.as_ref()).await?;
+        let RootValue { addr, tag, .. } = section.root_value(name.as_ref()).await?;
         Ok((Addr(addr), tag))
     }
 
     /// Sets a root together with the tag that names the type there, for [`AsyncSection::root_get_tagged`] to
-    /// return.
+    /// return. The root loses any layout.
     pub async fn root_set_tagged(&mut self, name: impl AsRef<[u8]>, addr: Addr, tag: u64) -> Result<()> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        section.check_root_name(name.as_ref())?;
-        section.require(!section.is_read_only(), || "a read-only section cannot set a root".into())?;
-        match roots::set(&section.books(), *section, name.as_ref(), RootValue { addr: addr.0, tag }).await? {
-            true => Ok(()),
-            false => {
-                let error = Error::NoSpace("there are too many roots; keep names in a hash map".into());
-                Err(section.refuse_by_reads(error).await)
-            }
+        let old = section.root_value(name.as_ref()).await?;
+        section.replace_root(name.as_ref(), old, RootValue { addr: addr.0, tag, layout: None }).await
+    }
+
+    pub(crate) async fn root_value(&mut self, name: &[u8]) -> Result<RootValue> {
+        self.check_root_name(name)?;
+        roots::get(&self.books(), self, name).await
+    }
+
+    /// Frees the old value's layout, unless the new one has it too.
+    pub(crate) async fn replace_root(&mut self, name: &[u8], old: RootValue, new: RootValue) -> Result<()> {
+        self.check_may_set_root()?;
+        // After a salvage the block may be free already, or hold something else.
+        if let Some(layout) = old.layout.filter(|_| old.layout != new.layout)
+            && self.read_layout(layout).await?.is_some()
+        {
+            let mut allocator = self.take_allocator()?;
+            let freed = allocator.free(self, offset_of(Addr(layout.addr))).await;
+            self.heap.0 = Some(allocator);
+            freed?;
         }
+        if roots::set(&self.books(), self, name, new).await? {
+            return Ok(());
+        }
+        let error = Error::NoSpace("there are too many roots; keep names in a hash map".into());
+        Err(self.refuse_by_reads(error).await)
+    }
+
+    pub(crate) fn check_may_set_root(&mut self) -> Result<()> {
+        self.require(!self.is_read_only(), || "a read-only section cannot set a root".into())
+    }
+
+    /// An address on the home of a root's name.
+    pub(crate) fn near_root(&self, name: &[u8]) -> Addr {
+        Addr::at_offset(roots::neighbour(&self.books(), name))
+    }
+
+    pub(crate) fn agreements(&self) -> &Agreements {
+        &self.space().0.heap.agreements
     }
 
     /// Every root that is not null, sorted by name. This asks every home.

@@ -3,14 +3,17 @@
 //! A value is copied out of the section and back in, and a pointer cannot be followed without a section. So
 //! no write can escape the section's buffer, and no reference can outlive it.
 
+pub mod layout;
 mod plain;
 mod ptr;
+mod roots;
 
 use holdfast_wire::space::LINE_BYTES;
 
-use crate::{Addr, AsyncSection, Error, Result, Section, block_on};
+use crate::{Addr, AsyncSection, Result, Section, block_on};
 pub use plain::{Plain, fingerprint, is_gapless};
 pub use ptr::Ptr;
+pub use roots::RootType;
 
 impl Section {
     /// A copy of the value.
@@ -68,32 +71,6 @@ impl Section {
     pub fn destroy<T: Plain>(&mut self, ptr: Ptr<T>) -> Result<()> {
         self.free(ptr.addr())
     }
-
-    /// The named root, if it is set. It is an error if it was set as another type. A root that was set with
-    /// no type, as C does, passes for any.
-    pub fn root<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
-        block_on(self.as_async().root(name))
-    }
-
-    /// Sets the named root, and records its type. Null unsets it, but the name keeps that type and its 512 bytes.
-    /// [`Section::root_set`] with null removes both.
-    pub fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
-        block_on(self.as_async().set_root(name, ptr))
-    }
-
-    /// The named root. If it is not set, it is set to a new value that `make` gives.
-    pub fn root_or_create<T: Plain>(
-        &mut self,
-        name: &str,
-        make: impl FnOnce(&mut Section) -> Result<T>,
-    ) -> Result<Ptr<T>> {
-        if let Some(ptr) = self.root(name)? {
-            return Ok(ptr);
-        }
-        let value = make(self)?;
-        let ptr = self.create(&value)?;
-        self.set_root(name, ptr).map(|()| ptr)
-    }
 }
 
 /// Each of these does what [`Section`]'s method of the same name does.
@@ -140,47 +117,11 @@ impl AsyncSection {
         self.free(ptr.addr()).await
     }
 
-    /// None if the name is not set. Fails if it was set as another type.
-    pub async fn root<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
-        let (addr, tag) = self.root_get_tagged(name.as_bytes()).await?;
-        if !addr.is_null() && tag != UNTYPED && tag != T::SHAPE {
-            return Err(self.fail(Error::Invalid(format!(
-                "the root \"{name}\" was set as another type than {}, or as one with other fields: \
-                 ask for the type that set it, or use another name",
-                std::any::type_name::<T>()
-            ))));
-        }
-        Ok(Ptr::at(addr).non_null())
-    }
-
-    /// Stores the pointer under a name, with `T`'s shape, so that asking for another type fails.
-    pub async fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
-        self.root_set_tagged(name.as_bytes(), ptr.addr(), T::SHAPE).await
-    }
-
-    /// The root of this name. If there is none, `make` gives the value, which is allocated and named in this
-    /// same try.
-    pub async fn root_or_create<T: Plain>(
-        &mut self,
-        name: &str,
-        make: impl AsyncFnOnce(&mut AsyncSection) -> Result<T>,
-    ) -> Result<Ptr<T>> {
-        if let Some(ptr) = self.root(name).await? {
-            return Ok(ptr);
-        }
-        let value = make(self).await?;
-        let ptr = self.create(&value).await?;
-        self.set_root(name, ptr).await.map(|()| ptr)
-    }
-
     /// Turns `old`, which the section sees at `addr`, into `new`, leaving unchanged lines unwritten.
     pub(crate) fn write_changes(&mut self, addr: Addr, old: &[u8], new: &[u8]) -> Result<()> {
         changes(addr, old, new).into_iter().try_for_each(|run| self.write(addr + run.start as u64, &new[run]))
     }
 }
-
-/// The tag of a root that was set without a type.
-const UNTYPED: u64 = 0;
 
 /// Runs that cover every byte that differs, and touch only lines in which one does.
 fn changes(addr: Addr, old: &[u8], new: &[u8]) -> Vec<std::ops::Range<usize>> {

@@ -3,13 +3,20 @@
 //! Another process, perhaps written in another language, reads what this one stores. So a type qualifies
 //! only if it is nothing but its bytes: no references, no padding, and every bit pattern valid.
 
+use crate::layout::{Builder, Kind, Type};
+
 /// A type that can live in the space. Declare your own with [`plain!`](crate::plain).
 pub trait Plain: bytemuck::Pod + Send + Sync {
     /// A hash of the type's name alone. A pointer's shape uses it, so that a type can point to itself.
     const NAME: u64;
     /// A hash of the type's name and its fields' names and shapes. It is the same in every build and every
-    /// program that declares the type alike, and typed roots are checked against it.
+    /// program that declares the type alike. It is a typed root's tag, and all that one without a layout is checked by.
     const SHAPE: u64 = Self::NAME;
+
+    /// Its entry in a [`Layout`](crate::layout::Layout). By default that has only its size, and its shape as a tag.
+    fn describe(_layout: &mut Builder) -> Type {
+        Type { tag: Some(Self::SHAPE), ..Type::of::<Self>("opaque", Kind::Opaque { holds: Vec::new() }) }
+    }
 }
 
 /// FNV-1a over `name` and `parts`. It is stored with typed roots, so it must never change.
@@ -44,17 +51,27 @@ pub const fn is_gapless(size: usize, mut fields: &[(usize, usize)]) -> bool {
 }
 
 macro_rules! plain_numbers {
-    ($($number:ty),*) => {$(
+    ($kind:ident: $($number:ty),*) => {$(
         impl Plain for $number {
             const NAME: u64 = fingerprint(stringify!($number), &[]);
+
+            fn describe(_: &mut Builder) -> Type {
+                Type::of::<Self>("", Kind::$kind)
+            }
         }
     )*};
 }
-plain_numbers!(u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f32, f64);
+plain_numbers!(Unsigned: u8, u16, u32, u64, u128);
+plain_numbers!(Signed: i8, i16, i32, i64, i128);
+plain_numbers!(Float: f32, f64);
 
 impl<T: Plain, const N: usize> Plain for [T; N] {
     const NAME: u64 = fingerprint("array", &[T::NAME, N as u64]);
     const SHAPE: u64 = fingerprint("array", &[T::SHAPE, N as u64]);
+
+    fn describe(layout: &mut Builder) -> Type {
+        Type::of::<Self>("", Kind::Array { of: layout.of::<T>(), count: N as u64 })
+    }
 }
 
 /// Declares structs that can live in the space, laid out as C would lay them out.
@@ -163,6 +180,13 @@ macro_rules! plain {
                 ::core::concat!(::core::stringify!($name) $(, " ", ::core::stringify!($field))+),
                 &[$(<$type as $crate::Plain>::SHAPE),+],
             );
+
+            fn describe(layout: &mut $crate::layout::Builder) -> $crate::layout::Type {
+                let fields = ::std::vec![$(
+                    layout.field::<$type>(::core::stringify!($field), ::core::mem::offset_of!($name, $field))
+                ),+];
+                $crate::layout::Type::of::<Self>(::core::stringify!($name), $crate::layout::Kind::Struct { fields })
+            }
         }
     )*};
 }

@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 
 use super::plain::{Plain, fingerprint};
 use crate::Addr;
+use crate::layout::{Builder, Kind, Type};
 
 /// A larger value is kept off the stack, which it might overflow.
 const MAX_STACK_BYTES: usize = 64 << 10;
@@ -134,6 +135,10 @@ unsafe impl<T: 'static> bytemuck::Pod for Ptr<T> {}
 
 impl<T: Plain> Plain for Ptr<T> {
     const NAME: u64 = fingerprint("Ptr", &[T::NAME]);
+
+    fn describe(layout: &mut Builder) -> Type {
+        Type::of::<Self>("", Kind::Pointer { to: Some(layout.of::<T>()) })
+    }
 }
 
 #[cfg(test)]

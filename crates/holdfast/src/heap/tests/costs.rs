@@ -150,7 +150,7 @@ fn a_space_whose_last_room_is_at_a_home_that_is_down_is_not_called_full() {
 }
 
 fn set_root(cluster: &Cluster, attempt: &mut Try, name: &str, addr: u64) {
-    let value = RootValue { addr, tag: 0 };
+    let value = RootValue { addr, tag: 0, layout: None };
     assert!(block_on(roots::set(&cluster.books, &mut attempt.memory, name.as_bytes(), value)).unwrap());
 }
 
@@ -187,7 +187,10 @@ fn a_root_that_is_set_again_while_another_name_takes_its_place_is_not_lost() {
             cluster.run(&process, |attempt| set_root(&cluster, attempt, name, *addr));
         }
         let listed = block_on(roots::list(&cluster.books, &mut cluster.begin(&process).memory)).unwrap();
-        assert_eq!(listed, roots.map(|(name, addr)| (name.into_bytes(), RootValue { addr, tag: 0 })));
+        assert_eq!(
+            listed,
+            roots.map(|(name, addr)| (name.into_bytes(), RootValue { addr, tag: 0, layout: None }))
+        );
     }
     assert!(conflicts > 0, "no name wanted that place");
 }

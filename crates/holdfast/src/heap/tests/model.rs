@@ -138,7 +138,7 @@ proptest! {
         for (number, len, addr) in sets {
             let len = if number % 2 == 0 { len } else { 4 };
             let name: Vec<u8> = number.to_le_bytes().into_iter().cycle().take(len).collect();
-            let value = RootValue { addr, tag: number.into() };
+            let value = RootValue { addr, tag: number.into(), layout: None };
             let before = expected.insert(name.clone(), value).unwrap_or_default();
             prop_assert_eq!(block_on(roots::get(&books, &mut memory, &name))?, before);
             prop_assert!(block_on(roots::set(&books, &mut memory, &name, value))?);
@@ -155,7 +155,7 @@ proptest! {
         let mut expected = BTreeMap::new();
         for (number, addr) in sets {
             let name = number.to_string().repeat(1 + number % 80).into_bytes();
-            let value = RootValue { addr, tag: 0 };
+            let value = RootValue { addr, tag: 0, layout: None };
             let before = expected.insert(name.clone(), value).unwrap_or_default();
             prop_assert_eq!(block_on(roots::get(&books, &mut memory, &name))?, before);
             prop_assert!(block_on(roots::set(&books, &mut memory, &name, value))?);

@@ -1,0 +1,162 @@
+// Roots whose types have changed. It is built for Ptr, and with -DPLAIN for plain pointers. Each namespace is one release.
+#include <holdfast/collections.hpp>
+#ifdef PLAIN
+#include <holdfast/containers.hpp>
+#include <holdfast/plain.hpp>
+#endif
+
+#include "../check.hpp"
+
+#ifdef PLAIN
+namespace plain = holdfast::plain;
+template <class T>
+using Link = T *;
+#define IN_SECTION(...) (plain::use(ours()), plain::atomically([&] { return plain::__VA_ARGS__; }))
+#else
+template <class T>
+using Link = holdfast::Ptr<T>;
+#define IN_SECTION(...) ours().run([&](holdfast::Section &section) { return section.__VA_ARGS__; })
+#endif
+
+constexpr bool shows_names = __cplusplus >= 202002L;
+
+#define RELEASE(name, ...) \
+  namespace name {         \
+  struct Job {             \
+    __VA_ARGS__;           \
+  };                       \
+  }
+RELEASE(first, long id, amount; int zone)
+RELEASE(same, long id, amount; int zone)
+RELEASE(grown, long id, customer, amount; int zone)
+RELEASE(grown_into_padding, long id, amount; int zone, customer)
+RELEASE(retyped, long id; double amount; int zone)
+RELEASE(swapped, long amount, id; int zone)
+RELEASE(swapped_and_listed, long amount, id; int zone; HOLDFAST_FIELDS(Job, id, amount, zone))
+RELEASE(listed, long id, amount; int zone; Job(int); HOLDFAST_FIELDS(Job, id, amount, zone))
+RELEASE(spread, long id; alignas(16) long amount; int zone)
+RELEASE(narrow_bits, unsigned late : 1, axles : 3)
+RELEASE(wide_bits, unsigned late : 1, axles : 4)
+RELEASE(in_cents, long amount; static constexpr auto holdfast_tag = holdfast::tag("cents"))
+RELEASE(in_dollars, long amount; static constexpr auto holdfast_tag = holdfast::tag("dollars"))
+RELEASE(in_seconds, std::chrono::seconds wait)
+RELEASE(in_minutes, std::chrono::minutes wait)
+
+struct Kilos {
+  double value;
+};
+struct Metres {
+  double value;
+};
+RELEASE(weight_first, Kilos a; Metres b)
+RELEASE(length_first, Metres a; Kilos b)
+
+template <class Jobs>
+struct Shop {
+  Link<Shop> next;
+  Jobs jobs;
+};
+
+template <class T>
+static void store() {
+  const auto shop = Link<T>(fresh(sizeof(T)));
+  IN_SECTION(set_root("shop", shop));
+}
+
+// Empty if the root opens.
+template <class T>
+static std::string refusal() try {
+  CHECK(IN_SECTION(template root<T>("shop")) != nullptr);
+  return "";
+} catch (const holdfast::Invalid &error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return error.what();
+}
+
+static bool has(const std::string &text, const char *words) { return text.find(words) != std::string::npos; }
+
+template <class Stored, class Changed>
+static std::string refusal_of() {
+  store<Shop<Link<Stored>>>();
+  CHECK(refusal<Shop<Link<Stored>>>().empty());
+  return refusal<Shop<Link<Changed>>>();
+}
+
+static void each_change_is_refused_by_name() {
+  using first::Job;
+  CHECK((refusal_of<Job, same::Job>().empty() && refusal_of<Job, listed::Job>().empty()));
+  CHECK(has(refusal_of<Job, grown::Job>(), shows_names ? "Job has a field `customer`" : "Job has the fields (i64, i64, i64, i32)"));
+  CHECK(has(refusal_of<Job, grown_into_padding::Job>(), shows_names ? "Job has a field `customer`" : "Job has the fields (i64, i64, i32, i32)"));
+  CHECK(has(refusal_of<Job, retyped::Job>(), shows_names ? "`amount` of Job is f64" : "field 2 of Job is f64"));
+  CHECK(has(refusal_of<Job, spread::Job>(), "of Job is at byte 16 in this program, but at byte 8"));
+  if (shows_names) CHECK(has(refusal_of<Job, swapped::Job>(), "Job has the fields `amount`, `id`, `zone`"));
+  CHECK(has(refusal_of<narrow_bits::Job, wide_bits::Job>(), "field 2 of Job is 4 bits from bit 1"));
+  CHECK(has(refusal_of<listed::Job, swapped_and_listed::Job>(), "Job has the fields `amount`, `id`, `zone`"));
+  CHECK(has(refusal_of<in_cents::Job, in_dollars::Job>(), "Job has another holdfast_tag"));
+  CHECK(has(refusal_of<in_seconds::Job, in_minutes::Job>(), "of Job is std::duration(60/1 s)"));
+  CHECK(has(refusal_of<weight_first::Job, length_first::Job>(), "of Job is Metres in this program, but Kilos"));
+}
+
+template <template <class> class... Links>
+static void check_behind() {
+  const std::string refusals[] = {refusal_of<Links<first::Job>, Links<retyped::Job>>()...};
+  for (const std::string &words : refusals) CHECK(has(words, "of Job is f64 in this program, but i64"));
+}
+
+template <class T> using InArray = Link<T[2]>;
+template <class T> using InMap = holdfast::Map<int, T>;
+template <class T> using InVector = std::vector<T>;
+template <class T> using InOrderedMap = std::map<int, std::optional<T>>;
+template <class T> using InVariant = std::variant<int, std::tuple<std::unique_ptr<T>>>;
+#ifdef PLAIN
+template <class T> using InContainers = holdfast::unordered_map<holdfast::string, holdfast::list<holdfast::vector<T>>>;
+#endif
+
+static void a_change_is_found_behind_every_kind_of_link() {
+  check_behind<Link, InArray, holdfast::Array, InMap, holdfast::Queue, holdfast::ShardedQueue, InVector, InOrderedMap, InVariant>();
+#ifdef PLAIN
+  check_behind<InContainers>();
+#endif
+}
+
+using Old = Shop<Link<first::Job>>;
+using New = Shop<Link<grown::Job>>;
+
+static void a_root_without_a_layout_gets_one_only_when_asked() {
+  const hf_addr shop = fresh(sizeof(Old));
+  ours().run([&](holdfast::Section &section) { holdfast::check(hf_root_set(section.handle(), "shop", shop)); });
+  store<New>();
+  CHECK(refusal<New>().empty() && refusal<Old>().empty());
+  THROWS(holdfast::Invalid, IN_SECTION(root_if<Old>("shop")));
+  IN_SECTION(record_layout<New>("shop"));
+  CHECK(refusal<New>().empty() && !refusal<Old>().empty());
+  THROWS(holdfast::Invalid, IN_SECTION(record_layout<Old>("shop")));
+  IN_SECTION(forget_layout("shop"));
+  IN_SECTION(record_layout<Old>("shop"));
+  CHECK(IN_SECTION(root_if<Old>("shop")) && !IN_SECTION(root_if<New>("shop")));
+}
+
+static void a_caught_exception_leaves_the_root_as_it_was() {
+  store<Old>();
+  const auto before = IN_SECTION(root<Old>("shop"));
+#ifdef PLAIN
+  plain::atomically([] {
+    try {
+      plain::atomically([] {
+        plain::set_root("shop", new (plain::shared) New{});
+        throw 1;
+      });
+    } catch (int) {
+    }
+  });
+#else
+  ours().run([&](holdfast::Section &section) {
+    THROWS(holdfast::Invalid, section.root<New>("shop"));
+    CHECK(section.root<Old>("shop") == before);
+  });
+#endif
+  CHECK(IN_SECTION(root<Old>("shop")) == before && !refusal<New>().empty());
+}
+
+MAIN(CASE(each_change_is_refused_by_name), CASE(a_change_is_found_behind_every_kind_of_link),
+     CASE(a_root_without_a_layout_gets_one_only_when_asked), CASE(a_caught_exception_leaves_the_root_as_it_was))

@@ -1,0 +1,115 @@
+//! The layouts of C++ types, and the roots that keep them.
+
+use std::fs;
+
+use holdfast::layout::{Field, Kind, Layout};
+use holdfast_testbed::Cluster;
+
+use crate::tools::{compile, program, run, shell};
+
+const COMPILERS: [&str; 4] =
+    ["g++ -std=c++17 -O2", "g++ -std=c++20 -O0", "clang++ -std=c++17 -O0", "clang++ -std=c++20 -O2"];
+
+/// Each struct of kinds.cpp: its size, and its fields' offsets and types. A name with a `?` shows only from C++20 on.
+const STRUCTS: &str = "\
+All 80: numbers? 0 Numbers; node? 32 Node; standard? 56 Ptr<Standard>; collections? 64 Ptr<Collections>; route? 72 Ptr<Route>
+Numbers 32: is_on? 0 bool; letter? 1 char; colour? 2 u8; fixed? 4 i32; level? 8 f64; wide? 16 i128
+Node 24: value? 0 i16; next? 8 Ptr<Node>; any? 16 Ptr<void>
+Standard 216: maybe? 0 std::optional<Marked>; both? 16 pair; tuple? 32 std::tuple<i32, f32>; \
+variant? 40 std::variant<i32, Packed>; wait? 64 std::duration(1/1000 s)<i64>; count? 72 std::atomic<i32>; set? 80 std::bitset; \
+owned? 96 Ptr<Flags>; name? 104 std::basic_string<char>; children? 136 std::vector<Standard>; map? 160 std::unordered_map<pair>
+Marked 8: count? 0 i32; nothing? 4 Marker
+Marker 1:
+pair 16: first 0 char; second 8 i64
+Packed 17: 0 char; 1 i64; 9 f64
+Flags 24: 0.0+1 u32; 0.3+7 u32; 1.2+1 bool; 8 i64; 16.0+40 i64
+pair 24: first 0 i32; second 8 Either
+Either 16: which 0 i32; real 8 f32; whole 8 i64
+Collections 128: array? 0 Array<Marked>; map? 32 Map<i32, Ptr<Arrays>>; queue? 64 Queue<Ptr<Price>>; \
+sharded? 96 ShardedQueue<Ptr<Foreign<f64>>>
+Arrays 1074266144: text? 0 [char; 5]; grid? 6 [[i16; 3]; 2]; pair? 20 [f32; 2]; many? 32 [Ptr<Numbers>; 134217728]; \
+links? 1073741856 [Ptr<Numbers>; 65536]
+Price 16: cents_ 0 i64; tax 8.0+5 i32
+Route 8: count 0 i32; stops 8 [i64; 0]";
+
+fn list_structs(layout: &Layout) -> String {
+    let lines = layout.types().iter().filter_map(|each| {
+        let Kind::Struct { fields } = &each.kind else { return None };
+        let describe = |field: &Field| {
+            // Only Clang names packed fields.
+            let name = field.name.as_ref().filter(|_| each.name != "Packed");
+            let name = name.map_or(String::new(), |name| format!(" {name}"));
+            let bits = field.bits.map_or(String::new(), |bits| format!(".{}+{}", bits.first, bits.count));
+            format!("{name} {}{bits} {}", field.offset, layout.spell(field.of))
+        };
+        Some(format!(
+            "{} {}:{}",
+            each.name,
+            each.size,
+            fields.iter().map(describe).collect::<Vec<_>>().join(";")
+        ))
+    });
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+#[test]
+fn every_compiler_finds_the_same_layouts() {
+    let cluster = Cluster::start(1, 1);
+    for compiler in COMPILERS {
+        let strictly = format!("{compiler} -Wextra -pedantic");
+        let json =
+            run(&cluster, &compile(&cluster, &strictly, &program("cpp/layouts/kinds.cpp"), "holdfast"), &[]);
+        let words = STRUCTS.split(' ').filter(|word| compiler.contains("c++20") || !word.ends_with('?'));
+        let expected = words.collect::<Vec<_>>().join(" ").replace('?', "");
+        assert_eq!(list_structs(&Layout::from_json(json.as_bytes()).unwrap()), expected, "{compiler}");
+    }
+}
+
+fn run_changes(compiler: &str, package: &str) {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile(&cluster, compiler, &program("cpp/layouts/changes.cpp"), package), &[]);
+}
+
+#[test]
+fn changed_types_are_refused_through_ptr() {
+    run_changes("g++ -std=c++17", "holdfast");
+    run_changes("clang++ -std=c++20", "holdfast");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn changed_types_are_refused_through_plain_pointers() {
+    run_changes("g++ -std=c++20 -O1 -DPLAIN", "holdfast-plain");
+}
+
+/// What GCC and Clang say of a program that has these declarations, and this in the body of a section.
+fn complaints(cluster: &Cluster, declarations: &str, body: &str) -> [String; 2] {
+    let source = format!(
+        "#include <holdfast/collections.hpp>\nusing namespace holdfast;\n{declarations}\nvoid run(Section &section) {{ {body}; }}"
+    );
+    fs::write(cluster.folder().join("program.cpp"), source).unwrap();
+    ["g++", "clang++"].map(|compiler| {
+        let flags = "-std=c++17 -fsyntax-only $(pkg-config --cflags holdfast)";
+        shell(cluster, &format!("{compiler} {flags} program.cpp 2>&1 || true"))
+    })
+}
+
+#[test]
+fn a_type_whose_layout_cannot_be_seen_stops_the_build() {
+    let cluster = Cluster::start(1, 1);
+    for (job, words) in [
+        ("class Job { long id; };", "HOLDFAST_FIELDS(Job, id, amount)"),
+        (
+            "struct Id { long id; HOLDFAST_FIELDS(Id, id); }; struct Job : Id { long amount; };",
+            "HOLDFAST_FIELDS(Job",
+        ),
+        ("union Job { long id; double weight; };", "HOLDFAST_FIELDS(Job"),
+        ("struct Job { int kind; union { long id; double weight; }; };", "use_HOLDFAST_FIELDS_if_this_fails"),
+        ("struct Job;", "include its definition"),
+    ] {
+        let declarations = format!("{job} struct Shop {{ Ptr<Job> job; }};");
+        for complaint in complaints(&cluster, &declarations, "section.root<Shop>(\"shop\")") {
+            assert!(complaint.contains(words), "{job}: {complaint}");
+        }
+    }
+}

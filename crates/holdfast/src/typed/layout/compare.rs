@@ -1,0 +1,166 @@
+//! Whether a program's layout is the stored one, and if not, where they part. Every language's roots are checked here.
+//!
+//! The two are walked side by side from their roots, so neither the order of their types matters, nor whether one
+//! lists a type twice.
+
+use std::collections::VecDeque;
+use std::mem::discriminant;
+
+use rustc_hash::FxHashSet;
+
+use super::{Field, Kind, Layout, Type, TypeIndex};
+
+impl Layout {
+    /// The first difference between this program's layout and a stored one, in words. None if they agree.
+    pub fn difference_from(&self, stored: &Layout) -> Option<String> {
+        let comparison = Comparison { ours: self, stored };
+        let mut seen = FxHashSet::default();
+        let root = Pair { ours: Layout::ROOT, stored: Layout::ROOT };
+        let mut unchecked = VecDeque::from([(root, Place { what: "its type".into(), types: root })]);
+        // A struct that has grown moves all that follows it. So a move is reported only if no cause is found.
+        let mut moved = None;
+        while let Some((pair, place)) = unchecked.pop_front() {
+            if !seen.insert(pair) {
+                continue;
+            }
+            let (ours, theirs) = (&self[pair.ours], &stored[pair.stored]);
+            if !comparison.are_of_one_sort(ours, theirs) {
+                return Some(contrast(
+                    &format!("{} is", place.what),
+                    self.spell(place.types.ours),
+                    stored.spell(place.types.stored),
+                ));
+            }
+            if ours.tag.zip(theirs.tag).is_some_and(|(ours, theirs)| ours != theirs) {
+                return Some(format!("{} has another holdfast_tag in the space", self.spell(pair.ours)));
+            }
+            if let (Kind::Struct { fields }, Kind::Struct { fields: stored_fields }) =
+                (&ours.kind, &theirs.kind)
+            {
+                let difference = comparison.between_lists(&ours.name, fields, stored_fields);
+                if difference.is_some() {
+                    return difference;
+                }
+                for (nth, (field, stored_field)) in fields.iter().zip(stored_fields).enumerate() {
+                    let what =
+                        name_field(&ours.name, nth, field.name.as_ref().or(stored_field.name.as_ref()));
+                    if (field.offset, field.bits) != (stored_field.offset, stored_field.bits) {
+                        moved.get_or_insert(contrast(
+                            &format!("{what} is"),
+                            locate(field),
+                            locate(stored_field),
+                        ));
+                    }
+                    let types = Pair { ours: field.of, stored: stored_field.of };
+                    unchecked.push_back((types, Place { what, types }));
+                }
+            } else {
+                let inner = |of: &Type| [of.kind.parts(), of.kind.targets()].concat();
+                let pairs = inner(ours).into_iter().zip(inner(theirs));
+                unchecked.extend(pairs.map(|(ours, stored)| (Pair { ours, stored }, place.clone())));
+            }
+            if ours.size != theirs.size {
+                let what = format!("{} has", self.spell(pair.ours));
+                moved.get_or_insert(contrast(&what, format!("{} bytes", ours.size), theirs.size.to_string()));
+            }
+        }
+        moved
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Pair {
+    ours: TypeIndex,
+    stored: TypeIndex,
+}
+
+/// The nearest field on the way to a type, or else the root, with the types that it is declared as.
+#[derive(Clone)]
+struct Place {
+    what: String,
+    types: Pair,
+}
+
+struct Comparison<'a> {
+    ours: &'a Layout,
+    stored: &'a Layout,
+}
+
+impl Comparison<'_> {
+    /// Whether they agree in all but their sizes, their fields and the types that they refer to.
+    fn are_of_one_sort(&self, ours: &Type, stored: &Type) -> bool {
+        let is_byte =
+            |of: &Type| of.size == 1 && matches!(of.kind, Kind::Char | Kind::Signed | Kind::Unsigned);
+        match (&ours.kind, &stored.kind) {
+            // Rust has no such type, and its sign differs between machines.
+            (Kind::Char, _) | (_, Kind::Char) => is_byte(ours) && is_byte(stored),
+            (a, b) if discriminant(a) != discriminant(b) => false,
+            (Kind::Signed | Kind::Unsigned | Kind::Float, _) => ours.size == stored.size,
+            (Kind::Array { count, .. }, Kind::Array { count: stored_count, .. }) => count == stored_count,
+            // A struct may get a new name. But if both sides know both names, two structs have changed places.
+            (Kind::Struct { .. }, _) => {
+                let knows = |layout: &Layout, name| layout.types.iter().any(|each| each.name == name);
+                ours.name == stored.name
+                    || !(knows(self.stored, ours.name.as_str()) && knows(self.ours, stored.name.as_str()))
+            }
+            (a, b) => ours.name == stored.name && a.targets().len() == b.targets().len(),
+        }
+    }
+
+    /// Finds a field that was added, removed, renamed or put in another place.
+    fn between_lists(&self, owner: &str, ours: &[Field], stored: &[Field]) -> Option<String> {
+        if let (Some(ours), Some(stored)) = (names_of(ours), names_of(stored))
+            && ours != stored
+        {
+            let added = ours.iter().find(|name| !stored.contains(name));
+            let removed = stored.iter().find(|name| !ours.contains(name));
+            return Some(match (added, removed) {
+                (Some(added), None) => {
+                    format!("{owner} has a field `{added}` in this program, but not in the space")
+                }
+                (None, Some(removed)) => {
+                    format!("{owner} has a field `{removed}` in the space, but not in this program")
+                }
+                (Some(added), Some(removed)) => {
+                    contrast(&format!("{owner} has a field"), format!("`{added}`"), format!("`{removed}`"))
+                }
+                (None, None) => {
+                    let list = |names: Vec<&str>| format!("`{}`", names.join("`, `"));
+                    contrast(&format!("{owner} has the fields"), list(ours), list(stored))
+                }
+            });
+        }
+        let list = |layout: &Layout, fields: &[Field]| {
+            let spell = |field: &Field| match &field.name {
+                Some(name) => format!("{name}: {}", layout.spell(field.of)),
+                None => layout.spell(field.of),
+            };
+            format!("({})", fields.iter().map(spell).collect::<Vec<_>>().join(", "))
+        };
+        (ours.len() != stored.len()).then(|| {
+            contrast(&format!("{owner} has the fields"), list(self.ours, ours), list(self.stored, stored))
+        })
+    }
+}
+
+fn names_of(fields: &[Field]) -> Option<Vec<&str>> {
+    fields.iter().map(|field| field.name.as_deref()).collect()
+}
+
+fn name_field(owner: &str, nth: usize, name: Option<&String>) -> String {
+    match name {
+        Some(name) => format!("the field `{name}` of {owner}"),
+        None => format!("field {} of {owner}", nth + 1),
+    }
+}
+
+fn locate(field: &Field) -> String {
+    match field.bits {
+        Some(bits) => format!("{} bits from bit {} of byte {}", bits.count, bits.first, field.offset),
+        None => format!("at byte {}", field.offset),
+    }
+}
+
+fn contrast(what: &str, ours: String, stored: String) -> String {
+    format!("{what} {ours} in this program, but {stored} in the space")
+}

@@ -1,0 +1,122 @@
+use super::*;
+use crate::Ptr;
+use crate::collections::{Array, Map, Queue, ShardedQueue};
+
+/// The layout of a `Shop` that reaches a `Job` with these fields by a link of this type.
+macro_rules! shop {
+    ($link:ty { $($fields:tt)* }) => {{
+        crate::plain! {
+            struct Job { $($fields)* }
+            struct Shop { next: Ptr<Shop>, jobs: $link, total: i64 }
+        }
+        Layout::of::<Shop>()
+    }};
+}
+
+#[test]
+fn a_change_is_found_behind_every_kind_of_link() {
+    macro_rules! check {
+        ($($link:ty),*) => {$(
+            let stored = shop!($link { amount: i64 });
+            assert_eq!(shop!($link { amount: i64 }).difference_from(&stored), None);
+            assert_eq!(
+                shop!($link { customer: i64, amount: i64 }).difference_from(&stored).unwrap(),
+                "Job has a field `customer` in this program, but not in the space"
+            );
+        )*};
+    }
+    check!(Job, [Job; 3], Ptr<Job>, Ptr<Ptr<[Job; 2]>>, Array<Job>, Queue<Ptr<Job>>, ShardedQueue<Job>);
+    check!(Map<Job, u8>, Map<u8, Array<Ptr<Job>>>);
+}
+
+#[test]
+fn each_kind_of_change_is_named() {
+    let stored = shop!(Ptr<Job> { id: u32, zone: u32, stops: [u8; 8] });
+    for (changed, words) in [
+        (
+            shop!(Ptr<Job> { id: u32, stops: [u8; 8] }),
+            "Job has a field `zone` in the space, but not in this program",
+        ),
+        (
+            shop!(Ptr<Job> { id: u32, area: u32, stops: [u8; 8] }),
+            "`area` in this program, but `zone` in the space",
+        ),
+        (
+            shop!(Ptr<Job> { zone: u32, id: u32, stops: [u8; 8] }),
+            "Job has the fields `zone`, `id`, `stops` in this",
+        ),
+        (
+            shop!(Ptr<Job> { id: u32, zone: i32, stops: [u8; 8] }),
+            "`zone` of Job is i32 in this program, but u32",
+        ),
+        (shop!(Ptr<Job> { id: u32, zone: f32, stops: [u8; 8] }), "`zone` of Job is f32"),
+        (shop!(Ptr<Job> { id: u32, zone: u32, stops: [u8; 4] }), "`stops` of Job is [u8; 4] in this program"),
+        (shop!(Ptr<Job> { id: u32, zone: u32, stops: [u16; 8] }), "`stops` of Job is [u16; 8]"),
+        (
+            shop!(Queue<Job> { id: u32, zone: u32, stops: [u8; 8] }),
+            "is Queue<Job> in this program, but Ptr<Job>",
+        ),
+    ] {
+        let difference = changed.difference_from(&stored).unwrap();
+        assert!(difference.contains(words), "{difference}");
+    }
+    assert!(Layout::of::<Queue<u8>>().difference_from(&Layout::of::<Array<u8>>()).is_some());
+}
+
+fn parse(types: &str) -> Result<Layout> {
+    Layout::from_json(format!(r#"{{"version": 1, "types": [{}]}}"#, types.replace('\'', "\"")).as_bytes())
+}
+
+#[test]
+fn the_documented_example_is_what_rust_stores() {
+    crate::plain! {
+        struct Job { amount: i64, label: [u8; 8] }
+        struct Shop { jobs: Queue<Ptr<Job>> }
+    }
+    let page = include_str!("../../../../../docs/reference/layouts.md");
+    let json = page.split("```json").nth(1).unwrap().split("```").next().unwrap();
+    assert_eq!(Layout::of::<Shop>().to_json(), json.split_whitespace().collect::<String>());
+    assert_eq!(Layout::from_json(json.as_bytes()), Ok(Layout::of::<Shop>()));
+}
+
+#[test]
+fn a_layout_that_would_mislead_a_reader_is_refused() {
+    let byte = "{'kind': 'char', 'size': 1}";
+    for (types, words) in [
+        ("", "no types"),
+        (&"[".repeat(100_000), "not a valid layout"),
+        ("{'kind': 'pointer', 'size': 8, 'to': 1}", "not listed"),
+        ("{'kind': 'signed', 'size': 3}", "cannot have 3 bytes"),
+        ("{'kind': 'fraction', 'size': 8}", "unknown variant"),
+        ("{'kind': 'array', 'size': 1, 'of': 0, 'count': 1}", "contains itself"),
+        (&format!("{{'kind': 'array', 'size': 2, 'of': 1, 'count': 3}}, {byte}"), "cannot have 2"),
+        (
+            &format!("{{'kind': 'struct', 'size': 2, 'fields': [{{'offset': 2, 'type': 1}}]}}, {byte}"),
+            "cannot have 2",
+        ),
+        (&" ".repeat(MAX_LAYOUT_BYTES), "has over"),
+    ] {
+        let error = parse(types).unwrap_err().to_string();
+        assert!(error.contains(words), "{error}");
+    }
+    let error = Layout::from_json(br#"{"version": 2, "types": {}}"#).unwrap_err();
+    assert!(error.to_string().contains("it has version 2"), "{error}");
+}
+
+#[test]
+fn a_large_tag_a_name_in_any_script_and_an_unknown_key_are_read() {
+    let layout = parse(
+        "{'name': 'Größe', 'kind': 'pointer', 'to': null, 'size': 8, 'tag': 18446744073709551615, 'x': [1]}",
+    );
+    let expected = Type { tag: Some(u64::MAX), ..Type::of::<u64>("Größe", Kind::Pointer { to: None }) };
+    assert_eq!(Layout::from_json(layout.unwrap().to_json().as_bytes()).unwrap().types, [expected]);
+}
+
+#[test]
+fn a_pointer_to_itself_is_compared_and_spelt_in_finite_time() {
+    let once = parse("{'kind': 'pointer', 'size': 8, 'to': 0}").unwrap();
+    let twice =
+        parse("{'kind': 'pointer', 'size': 8, 'to': 1}, {'kind': 'pointer', 'size': 8, 'to': 0}").unwrap();
+    assert_eq!(once.difference_from(&twice), None);
+    assert!(once.difference_from(&Layout::of::<Ptr<Ptr<u8>>>()).unwrap().contains("Ptr<Ptr<...>"));
+}

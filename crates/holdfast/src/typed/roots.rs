@@ -1,0 +1,279 @@
+//! Typed roots: a name for an address, with the tag and the layout of the type that lies there.
+//!
+//! The layout's JSON lies in a block of the heap, and its hash beside the root's address. A program whose own JSON has
+//! that hash reads nothing more. Any other reads the block and compares the two, once for each attachment.
+
+use std::any::TypeId;
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::heap::roots::{RootValue, StoredLayout};
+use crate::layout::{Layout, MAX_LAYOUT_BYTES};
+use crate::space::OneCall;
+use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on};
+
+/// A type as a binding for another language names it.
+#[derive(Clone, Copy, Debug)]
+pub struct RootType<'a> {
+    /// Two types differ if both have a tag and those differ. 0 is none.
+    pub tag: u64,
+    /// Its [`Layout`], as JSON.
+    pub layout: &'a [u8],
+}
+
+/// Kept for each thread, since a lock could be held across a fork.
+fn json_of<T: Plain>() -> Arc<[u8]> {
+    thread_local! {
+        static KNOWN: RefCell<FxHashMap<TypeId, Arc<[u8]>>> = RefCell::default();
+    }
+    let make = || Arc::from(Layout::of::<T>().to_json().as_bytes());
+    let known =
+        KNOWN.try_with(|known| known.borrow_mut().entry(TypeId::of::<T>()).or_insert_with(make).clone());
+    known.unwrap_or_else(|_| make())
+}
+
+impl Section {
+    /// The named root, if it is set. It is an error if it was set as another type, or if any type that can be reached
+    /// from it has changed since. A root that was set with no type, as C does, passes for any.
+    pub fn root<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
+        block_on(self.as_async().root(name))
+    }
+
+    /// Like [`root`](Section::root), but a root of another type is `None`, and no error. This is how a migration
+    /// learns how far it has got. So it does not guess: a root that has no layout is an error.
+    pub fn root_if<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
+        block_on(self.as_async().root_if(name))
+    }
+
+    /// Sets the named root, and records its type in place of any other. A root that is set already and has no layout
+    /// gets none: see [`record_layout`](Section::record_layout).
+    ///
+    /// Null unsets it, but the name keeps its 512 bytes. [`Section::root_set`] with null removes those too.
+    pub fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
+        block_on(self.as_async().set_root(name, ptr))
+    }
+
+    /// The named root. If it is not set, it is set to a new value that `make` gives.
+    pub fn root_or_create<T: Plain>(
+        &mut self,
+        name: &str,
+        make: impl FnOnce(&mut Section) -> Result<T>,
+    ) -> Result<Ptr<T>> {
+        if let Some(ptr) = self.root(name)? {
+            return Ok(ptr);
+        }
+        let value = make(self)?;
+        let ptr = self.create(&value)?;
+        self.set_root(name, ptr).map(|()| ptr)
+    }
+
+    /// Gives `T`'s layout to a root that has none, because C or release 0.1.0 set it. The root must open as a `T`.
+    /// Beyond that, it takes the program's word that these are the types that wrote the data.
+    pub fn record_layout<T: Plain>(&mut self, name: &str) -> Result<()> {
+        block_on(self.as_async().record_layout::<T>(name))
+    }
+
+    /// Undoes [`record_layout`](Section::record_layout). The root keeps its address and its tag.
+    pub fn forget_layout(&mut self, name: impl AsRef<[u8]>) -> Result<()> {
+        block_on(self.as_async().forget_layout(name))
+    }
+
+    /// The layout that is stored with a root, if it has one.
+    pub fn root_layout(&mut self, name: impl AsRef<[u8]>) -> Result<Option<Layout>> {
+        block_on(self.as_async().root_layout(name))
+    }
+}
+
+/// Each of these does what [`Section`]'s method of the same name does.
+impl AsyncSection {
+    /// None if the name is not set. Fails if it was set as another type.
+    pub async fn root<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
+        let addr =
+            self.root_get_typed(name.as_bytes(), RootType { tag: T::SHAPE, layout: &json_of::<T>() }).await?;
+        Ok(Ptr::at(addr).non_null())
+    }
+
+    /// None if the name is not set, or was set as another type.
+    pub async fn root_if<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
+        let addr =
+            self.root_get_if(name.as_bytes(), RootType { tag: T::SHAPE, layout: &json_of::<T>() }).await?;
+        Ok(Ptr::at(addr).non_null())
+    }
+
+    /// Stores the pointer under a name, with `T`'s layout, so that asking for another type fails.
+    pub async fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
+        self.root_set_typed(name.as_bytes(), ptr.addr(), RootType { tag: T::SHAPE, layout: &json_of::<T>() })
+            .await
+    }
+
+    /// The root of this name. If there is none, `make` gives the value, which is allocated and named in this
+    /// same try.
+    pub async fn root_or_create<T: Plain>(
+        &mut self,
+        name: &str,
+        make: impl AsyncFnOnce(&mut AsyncSection) -> Result<T>,
+    ) -> Result<Ptr<T>> {
+        if let Some(ptr) = self.root(name).await? {
+            return Ok(ptr);
+        }
+        let value = make(self).await?;
+        let ptr = self.create(&value).await?;
+        self.set_root(name, ptr).await.map(|()| ptr)
+    }
+
+    /// Gives `T`'s layout to a root that opens as a `T`.
+    pub async fn record_layout<T: Plain>(&mut self, name: &str) -> Result<()> {
+        self.root::<T>(name).await?;
+        self.root_set_layout(name.as_bytes(), Some(&json_of::<T>())).await
+    }
+
+    /// Takes a root's layout away.
+    pub async fn forget_layout(&mut self, name: impl AsRef<[u8]>) -> Result<()> {
+        self.root_set_layout(name.as_ref(), None).await
+    }
+
+    /// None if the root is not set, or has no layout.
+    pub async fn root_layout(&mut self, name: impl AsRef<[u8]>) -> Result<Option<Layout>> {
+        self.root_get_layout(name.as_ref()).await?.map(|json| self.parse_layout(&json)).transpose()
+    }
+}
+
+/// The same for bindings, whose layouts are JSON.
+impl AsyncSection {
+    /// A root's address, or null. If it was set as another type, the inner error says how they differ, and the try goes on.
+    pub async fn root_match(&mut self, name: &[u8], wanted: RootType<'_>) -> Result<Result<Addr>> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let root = section.root_value(name).await?;
+        if root.addr == 0 {
+            return Ok(Ok(Addr::NULL));
+        }
+        let tags_agree = root.tag == 0 || wanted.tag == 0 || root.tag == wanted.tag;
+        let difference = match section.layout_difference(name, root, wanted.layout).await? {
+            Some(difference) => difference,
+            None if tags_agree => return Ok(Ok(Addr(root.addr))),
+            None => "its name, its fields or its holdfast_tag differ".into(),
+        };
+        Ok(Err(Error::Invalid(format!(
+            "the root \"{}\" was set as another type than {}: {difference}. Use the types that stored it, or migrate \
+             the data as docs/guides/changing-types.md shows",
+            String::from_utf8_lossy(name),
+            section.parse_layout(wanted.layout)?.spell(Layout::ROOT)
+        ))))
+    }
+
+    /// A root's address, or null. Fails if it was set as another type.
+    pub async fn root_get_typed(&mut self, name: &[u8], wanted: RootType<'_>) -> Result<Addr> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        match section.root_match(name, wanted).await? {
+            Ok(addr) => Ok(addr),
+            Err(error) => Err(section.refuse_by_reads(error).await),
+        }
+    }
+
+    /// See [`Section::root_if`].
+    pub async fn root_get_if(&mut self, name: &[u8], wanted: RootType<'_>) -> Result<Addr> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let root = section.root_value(name).await?;
+        if root.addr != 0 && root.layout.is_none() {
+            let error = Error::Invalid(format!(
+                "the root \"{}\" has no layout, so its type is not known: call record_layout from a program that has \
+                 the types that stored it",
+                String::from_utf8_lossy(name)
+            ));
+            return Err(section.refuse_by_reads(error).await);
+        }
+        Ok(section.root_match(name, wanted).await?.unwrap_or(Addr::NULL))
+    }
+
+    /// See [`Section::set_root`].
+    pub async fn root_set_typed(&mut self, name: &[u8], addr: Addr, to: RootType<'_>) -> Result<()> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let old = section.root_value(name).await?;
+        // Nothing has checked this program against a root that has no layout, and the new address may lead to the old
+        // data. So such a root stays as it is, like one whose layout agrees.
+        let layout = if addr.is_null() {
+            None
+        } else if old.addr != 0 && section.layout_difference(name, old, to.layout).await?.is_none() {
+            old.layout
+        } else {
+            Some(section.store_layout(name, to.layout).await?)
+        };
+        section.replace_root(name, old, RootValue { addr: addr.0, tag: to.tag, layout }).await
+    }
+
+    /// A root's layout as it is stored.
+    pub async fn root_get_layout(&mut self, name: &[u8]) -> Result<Option<Vec<u8>>> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let Some(stored) = section.root_value(name).await?.layout else { return Ok(None) };
+        section.require_layout(name, stored).await.map(Some)
+    }
+
+    /// Replaces or removes the layout of a root that is set, and compares it with nothing.
+    pub async fn root_set_layout(&mut self, name: &[u8], json: Option<&[u8]>) -> Result<()> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let old = section.root_value(name).await?;
+        if old.addr == 0 {
+            let error = Error::Invalid(format!("there is no root \"{}\"", String::from_utf8_lossy(name)));
+            return Err(section.refuse_by_reads(error).await);
+        }
+        let layout = match json {
+            Some(json) => Some(section.store_layout(name, json).await?),
+            None => None,
+        };
+        section.replace_root(name, old, RootValue { layout, ..old }).await
+    }
+
+    async fn layout_difference(
+        &mut self,
+        name: &[u8],
+        root: RootValue,
+        json: &[u8],
+    ) -> Result<Option<String>> {
+        let Some(stored) = root.layout.filter(|stored| stored.hash != xxh3_64(json)) else { return Ok(None) };
+        let pair = xxh3_64_with_seed(json, stored.hash);
+        if self.agreements().contains(pair) {
+            return Ok(None);
+        }
+        let stored = self.require_layout(name, stored).await?;
+        let difference = self.parse_layout(json)?.difference_from(&self.parse_layout(&stored)?);
+        if difference.is_none() {
+            self.agreements().insert(pair);
+        }
+        Ok(difference)
+    }
+
+    fn parse_layout(&mut self, json: &[u8]) -> Result<Layout> {
+        Layout::from_json(json).map_err(|error| self.fail(error))
+    }
+
+    async fn store_layout(&mut self, name: &[u8], json: &[u8]) -> Result<StoredLayout> {
+        self.check_may_set_root()?;
+        self.parse_layout(json)?;
+        let addr = self.alloc(json.len(), self.near_root(name)).await?;
+        self.write(addr, json)?;
+        Ok(StoredLayout { addr: addr.0, len: json.len() as u64, hash: xxh3_64(json) })
+    }
+
+    /// None if the block no longer holds it: a salvage lost it, or a program wrote over it.
+    pub(crate) async fn read_layout(&mut self, stored: StoredLayout) -> Result<Option<Vec<u8>>> {
+        let mut json = vec![0; MAX_LAYOUT_BYTES.min(stored.len as usize)];
+        self.read(Addr(stored.addr), &mut json).await?;
+        Ok((xxh3_64(&json) == stored.hash).then_some(json))
+    }
+
+    async fn require_layout(&mut self, name: &[u8], stored: StoredLayout) -> Result<Vec<u8>> {
+        if let Some(json) = self.read_layout(stored).await? {
+            return Ok(json);
+        }
+        let error = Error::Invalid(format!(
+            "the layout of the root \"{}\", at {}, was lost in a salvage or written over: call forget_layout, and \
+             then record_layout from a program that has the right types",
+            String::from_utf8_lossy(name),
+            Addr(stored.addr)
+        ));
+        Err(self.refuse_by_reads(error).await)
+    }
+}
