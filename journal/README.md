@@ -22,6 +22,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [narrow-programs](narrow-programs.md): who decides how long others wait for a program with a bad link, and links that stand still
 - [peer-estimator](peer-estimator.md): machines that limp, and a failover that is quick where all is punctual
 - [grey-failures](grey-failures.md): when a leader that is alive should go
+- [out-of-reach](out-of-reach.md): a node leads only while those who need it can dial it, and pass full packets
 - [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap
 - [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and the changes that did not help
 - [checkpoints](checkpoints.md): streams that end in the present

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_wire::disk::Scrub;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::links::Limp;
+use holdfast_wire::reach::{Obstacle, Unreachable};
 use holdfast_wire::room::Fullness;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Setback, Standing};
@@ -82,6 +83,8 @@ pub struct Node {
     pub problem: Option<String>,
     /// It works, but far worse than its peers. The `problem` says how.
     pub limps: bool,
+    /// It runs, and the other nodes, the programs or this command cannot reach it. The `problem` says why.
+    pub out_of_reach: bool,
     /// What the operator has ordered for it.
     pub duty: Option<&'static str>,
     /// How near its data is to what its memory and its disk can hold.
@@ -260,7 +263,10 @@ impl Status {
         let homes: Vec<Home> = homes.collect();
         let groups = || homes.iter().map(|home| &home.group).chain(Some(&root));
         let infos = survey.view.node_ids().map(|id| &survey.view.nodes[id as usize]);
-        let waits = survey.view.waits(survey.statuses());
+        let mut waits = survey.view.waits(survey.statuses());
+        for nodes in [&mut waits.awaited, &mut waits.missing, &mut waits.delaying] {
+            nodes.retain(|node| !survey.heard_by_peers.contains(node));
+        }
         let is_resolved =
             |node: &NodeId| !matches!(survey.answers.get(*node as usize), Some(Answer::Unresolved(_)));
         let is_blind = !waits.awaited.iter().all(is_resolved);
@@ -310,6 +316,10 @@ impl Node {
     fn new(id: NodeId, survey: &Survey) -> Node {
         let (state, problem) = match &survey.answers[id as usize] {
             Answer::Status(status) => (NodeState::Up, impairments(status)),
+            Answer::NotRunning | Answer::Silent if survey.heard_by_peers.contains(&id) => (
+                NodeState::Down,
+                Some("its peers hear it, but this machine cannot reach it: check the firewall".into()),
+            ),
             Answer::NotRunning => (NodeState::Down, Some("not running".into())),
             Answer::Silent => (NodeState::Down, Some("no answer: paused, cut off or powered off".into())),
             Answer::Denied(why) => (NodeState::Down, Some(why.to_string())),
@@ -322,17 +332,32 @@ impl Node {
             Duty::Serving | Duty::Removed => None,
         };
         let status = survey.status_of(id);
+        let reach = survey.verdict_on(id).filter(|_| status.is_some() || survey.heard_by_peers.contains(&id));
+        let problem = match (reach.map(unreachable_in_words), problem) {
+            (Some(reach), Some(rest)) if status.is_some() => Some(format!("{reach}; {rest}")),
+            (reach, problem) => reach.or(problem),
+        };
         Node {
             id,
             address: survey.view.nodes[id as usize].address.clone(),
             state,
             problem,
             limps: status.is_some_and(|status| status.limp.is_some()),
+            out_of_reach: reach.is_some() || survey.heard_by_peers.contains(&id),
             duty,
             fullness: status.map(|status| status.fullness),
             scrub: status.map(|status| status.scrub),
         }
     }
+}
+
+fn unreachable_in_words(verdict: Unreachable) -> String {
+    let who = if verdict.is_for_programs_only { "programs" } else { "other machines" };
+    let cause = match verdict.obstacle {
+        Obstacle::NoConnection => format!("{who} cannot connect to it: check its firewall and its address"),
+        Obstacle::NoLargePackets => format!("large packets are lost between it and {who}: check the MTU"),
+    };
+    format!("runs, and leads only in need, since {cause}")
 }
 
 /// Early enough to add nodes, and to lose one meanwhile.
@@ -422,6 +447,10 @@ impl Group {
         // A leader of an earlier term has been deposed, and has yet to hear of it.
         let leader = answers.iter().find(|(_, it)| it.standing == Standing::Leading && Some(it.term) == term);
         let (leader, leading) = leader.map(|(&node, &replica)| (node, replica)).unzip();
+        // Its followers would have gone on to a later term if they did not hear it.
+        let unseen =
+            view.leader.filter(|&(node, of)| Some(of) == term && survey.heard_by_peers.contains(&node));
+        let leader = leader.or(unseen.map(|(node, _)| node));
 
         let voters = leading.map_or(&view.members, |leading| &leading.members.voters);
         let learners = leading.iter().flat_map(|leading| &leading.members.learners);
@@ -429,7 +458,7 @@ impl Group {
         replicas.sort_unstable();
         let (caught_up, behind): (Vec<NodeId>, Vec<NodeId>) = replicas.iter().partition(|node| {
             voters.contains(node)
-                && leading.is_some_and(|leading| leading.in_step.contains(node))
+                && leading.map_or(unseen.is_some(), |leading| leading.in_step.contains(node))
                 && answers.get(node).is_some_and(|it| it.standing.is_confirmed() && it.repair.is_none())
         });
         let state = match leader {
@@ -456,6 +485,7 @@ impl Group {
                 None if !voters.contains(&node) && !view.wanted.contains(&node) => {
                     "is down, and leaves once enough replicas agree, or after `holdfast give-up`".into()
                 }
+                None if survey.heard_by_peers.contains(&node) => "is out of reach".into(),
                 None => "is down".into(),
             };
             Behind { node, progress, repair: answers.get(&node).and_then(|replica| replica.repair) }

@@ -1,7 +1,9 @@
 //! What the nodes have said about themselves.
 
 use holdfast_transport::Refusal;
+use holdfast_wire::reach::Unreachable;
 use holdfast_wire::status::NodeStatus;
+use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
 
 /// What came of asking one node for its status.
@@ -26,6 +28,8 @@ pub struct Survey {
     pub view: View,
     /// Indexed by [`NodeId`].
     pub answers: Vec<Answer>,
+    /// The nodes that have not answered for a while, and that their peers still hear. So they run, and no group waits for them.
+    pub heard_by_peers: Vec<NodeId>,
 }
 
 impl Survey {
@@ -35,6 +39,22 @@ impl Survey {
             Answer::Status(status) => Some(status),
             _ => None,
         }
+    }
+
+    /// The root's verdict, as its leader has it if that has answered.
+    pub fn verdict_on(&self, node: NodeId) -> Option<Unreachable> {
+        match self.view.root.leader.and_then(|(leader, _)| self.status_of(leader)) {
+            Some(leader) => leader.suspects.verdict_on(node),
+            None => self.statuses().find_map(|status| status.suspects.verdict_on(node)),
+        }
+    }
+
+    /// The nodes that did not answer, and that a peer had just heard. They may have died a moment ago.
+    pub(crate) fn heard_and_missed(&self) -> impl Iterator<Item = NodeId> {
+        let heard = self.statuses().flat_map(|status| &status.heard).copied();
+        let is_missed =
+            |node| matches!(self.answers.get(node as usize), Some(Answer::Silent | Answer::NotRunning));
+        heard.filter(move |&node| self.view.duty(node) != Duty::Removed && is_missed(node))
     }
 
     /// The answers that came, by node number, without those of removed nodes.

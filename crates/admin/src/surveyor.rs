@@ -1,6 +1,6 @@
 //! Asks every node about itself, all at once. It needs no root, and a silent node delays it by a second.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
@@ -62,6 +62,8 @@ pub struct Surveyor {
     pub(crate) first_logs: Vec<(NodeId, Vec<u64>)>,
     /// Until then, surveys wait for the names that have yet to be looked up.
     lookups_due: Option<Instant>,
+    /// For each node that did not answer the last survey, when the first one began that it has missed since.
+    missed_since: BTreeMap<NodeId, Instant>,
     /// Asks every node for its view, and not only a few.
     pub asks_all_for_views: bool,
     /// How much longer than usual a silent node is waited for.
@@ -81,6 +83,7 @@ impl Surveyor {
             complete: Vec::new(),
             first_logs: Vec::new(),
             lookups_due: None,
+            missed_since: BTreeMap::new(),
             asks_all_for_views: false,
             patience: Duration::ZERO,
         })
@@ -88,7 +91,16 @@ impl Surveyor {
 
     /// Asks every node. It never fails: a node that does not answer is listed as such.
     pub fn survey(&mut self) -> Survey {
-        self.survey_some(|_| true)
+        let (began, stall) = (Instant::now(), self.layout.timing.timers().stall);
+        let mut survey = self.survey_some(|_| true);
+        let missed = survey.view.node_ids().filter(|&node| survey.status_of(node).is_none());
+        self.missed_since =
+            missed.map(|node| (node, *self.missed_since.get(&node).unwrap_or(&began))).collect();
+        let is_long_missed =
+            |node: &NodeId| self.missed_since.get(node).is_some_and(|&it| began >= it + stall);
+        survey.heard_by_peers =
+            Vec::from_iter(BTreeSet::from_iter(survey.heard_and_missed().filter(is_long_missed)));
+        survey
     }
 
     /// The nodes that are not `wanted` count as silent.
@@ -163,7 +175,7 @@ impl Surveyor {
                 for node in silent {
                     answers[node as usize] = self.explain_silence(node);
                 }
-                return (Survey { view: self.view.clone(), answers }, has_view);
+                return (Survey { view: self.view.clone(), answers, heard_by_peers: Vec::new() }, has_view);
             }
             if now >= ask_at {
                 self.ask(&silent, all_with_view);
@@ -246,12 +258,18 @@ impl Surveyor {
 
     /// A survey that some node answered.
     pub fn reach(&mut self) -> Result<Survey, SurveyError> {
+        let began = Instant::now();
         let mut survey = self.survey();
         for _ in 1..SURVEYS_IN_SILENCE {
             let is_silent = |answer| matches!(answer, &Answer::Silent);
             if survey.statuses().next().is_none() && survey.answers.iter().any(is_silent) {
                 survey = self.survey();
             }
+        }
+        // Only a second look tells a node that has just stopped from one that is out of this machine's reach.
+        if survey.heard_and_missed().any(|node| !survey.heard_by_peers.contains(&node)) {
+            std::thread::sleep(self.layout.timing.timers().stall.saturating_sub(began.elapsed()));
+            survey = self.survey();
         }
         if survey.statuses().next().is_some() {
             return Ok(survey);

@@ -2,6 +2,7 @@
 
 use holdfast_wire::disk::Members;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::reach::{Obstacle, Suspects, Unreachable};
 use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Setback, Standing};
 use holdfast_wire::view::{Change, ComputeView};
 use holdfast_wire::{GroupId, Layout, NodeId, View};
@@ -58,12 +59,16 @@ impl Scene {
             }
         }
         let answers = statuses.into_iter().map(|status| Answer::Status(status.into())).collect();
-        Scene { layout, survey: Survey { view, answers } }
+        Scene { layout, survey: Survey { view, answers, heard_by_peers: Vec::new() } }
+    }
+
+    fn of_node(&mut self, node: usize) -> &mut NodeStatus {
+        let Answer::Status(status) = &mut self.survey.answers[node] else { panic!("node {node} is down") };
+        status
     }
 
     fn of_home_0(&mut self, node: usize) -> &mut ReplicaStatus {
-        let Answer::Status(status) = &mut self.survey.answers[node] else { panic!("node {node} is down") };
-        status.replicas.iter_mut().find(|replica| replica.group == GroupId::Home(0)).unwrap()
+        self.of_node(node).replicas.iter_mut().find(|replica| replica.group == GroupId::Home(0)).unwrap()
     }
 
     fn status(&self) -> Status {
@@ -100,6 +105,36 @@ fn a_replica_is_caught_up_only_if_it_and_its_leader_both_say_so() {
         );
         assert_eq!(status.verdict(), "DEGRADED: everything is served, and no more machines may fail.");
         assert!(!status.healthy);
+    }
+}
+
+#[test]
+fn a_node_that_only_this_machine_cannot_reach_is_neither_leaderless_nor_awaited() {
+    let mut scene = Scene::new(3, 3, 1);
+    scene.survey.answers[0] = Answer::Silent;
+    (scene.survey.view.root.leader, scene.survey.view.homes[0].leader) = (Some((0, 5)), Some((0, 5)));
+    [1, 2].into_iter().for_each(|node| scene.of_node(node).replicas[0].applied = 1);
+    assert!(scene.status().to_string().contains("give-up"));
+    scene.survey.heard_by_peers = vec![0];
+    let text = scene.status().to_string();
+    assert!(text.starts_with("DEGRADED: everything is served") && !text.contains("give-up"), "{text}");
+    assert!(
+        text.contains("Node 0 is out of reach.") && text.contains("this machine cannot reach it"),
+        "{text}"
+    );
+}
+
+#[test]
+fn the_roots_verdict_on_a_node_names_the_cause() {
+    for (obstacle, is_for_programs_only, words) in [
+        (Obstacle::NoConnection, false, "other machines cannot connect to it: check its firewall"),
+        (Obstacle::NoConnection, true, "programs cannot connect to it"),
+        (Obstacle::NoLargePackets, false, "check the MTU"),
+    ] {
+        let mut scene = Scene::new(3, 3, 1);
+        scene.of_node(0).suspects = Suspects(vec![(2, Some(Unreachable { obstacle, is_for_programs_only }))]);
+        let text = scene.status().to_string();
+        assert!(text.contains("Node 2 is out of reach.") && text.contains(words), "{text}");
     }
 }
 
@@ -246,7 +281,7 @@ fn an_answer_that_comes_after_a_majority_of_the_root_shows_no_earlier_order() {
     let answer = |(node, logged_tickets)| {
         Answer::Status(Box::new(NodeStatus { node, logged_tickets, ..Default::default() }))
     };
-    let survey = Survey { view, answers: logs.clone().map(answer).into() };
+    let survey = Survey { view, answers: logs.clone().map(answer).into(), heard_by_peers: Vec::new() };
     assert_eq!(crate::operator::earlier_tickets(&survey, &logs), [4, 4, 5]);
     // After a power loss none has caught up, and any log may be the only one with the last order.
     assert!(crate::operator::earlier_tickets(&survey, &[]).contains(&7));

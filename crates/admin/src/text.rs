@@ -68,11 +68,20 @@ impl Status {
         } else if self.restoring {
             "RESTORING: programs cannot attach until it ends. If it was cut short, run `holdfast restore` again.".into()
         } else if self.healthy {
-            format!("HEALTHY: {margin}{}", self.limpers())
+            format!("HEALTHY: {margin}{}{}", self.out_of_reach(), self.limpers())
         } else if self.groups().any(|(_, group)| no_majority(group)) {
             "DEGRADED: some leaders lack a caught-up majority, so commits there may wait.".into()
         } else {
-            format!("DEGRADED: everything is served, and {margin}{}", self.limpers())
+            format!("DEGRADED: everything is served, and {margin}{}{}", self.out_of_reach(), self.limpers())
+        }
+    }
+
+    /// A sentence, if any node runs and cannot be reached.
+    fn out_of_reach(&self) -> String {
+        match Vec::from_iter(self.nodes.iter().filter(|node| node.out_of_reach))[..] {
+            [] => String::new(),
+            [node] => format!(" Node {} is out of reach.", node.id),
+            ref nodes => format!(" {} nodes are out of reach.", nodes.len()),
         }
     }
 

@@ -97,6 +97,14 @@ fn the_promises_hold_while_a_machine_stays_away() {
 }
 
 #[test]
+fn the_promises_hold_while_a_leader_is_out_of_reach() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=3", "--homes=3", "--computes=2", "--threads=4", "--think-ms=2"];
+    let faults = "--faults=closed-port,closed-to-programs,large-packets-in";
+    assert!(succeed(chaos().args(cluster).arg(faults)).contains("PASSED"));
+}
+
+#[test]
 fn records_made_by_hand_pass_only_when_complete() {
     let cluster = Cluster::start(3, 3);
     let dir = tempfile::tempdir().unwrap();

@@ -216,17 +216,19 @@ impl Relay {
         for (peer, Listener { address, view_version }) in std::mem::take(&mut self.listeners) {
             let latest = pulse.latest;
             let view = self.recent.update_after(view, view_version);
+            let suspects = pulse.suspects.clone();
             let reply = match peer {
                 Peer::Compute(_) => RootReply::Beaten {
                     latest,
                     voucher: Voucher::of(latest.time()),
                     view,
                     usual_delay: pulse.usual_delay,
+                    suspects,
                 },
                 Peer::Node(_) => {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();
-                    RootReply::Pulse(Pulse { view, readers, settled, ..*pulse })
+                    RootReply::Pulse(Pulse { view, readers, settled, suspects, ..*pulse })
                 }
             };
             self.replies.push((leader, address, reply));

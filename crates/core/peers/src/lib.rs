@@ -8,6 +8,7 @@
 //! - `estimate`: all that a node knows of one other
 //! - `estimates`: the probes that feed those, how long a silence must last to count, and whether this node is to blame
 //! - `record`: how long it is distrusted afterwards
+//! - `tester`: the test dials, which show whether a node that runs can be reached
 
 #![deny(missing_docs)]
 
@@ -15,7 +16,9 @@ mod delay;
 mod estimate;
 mod estimates;
 mod record;
+mod tester;
 
 pub use self::delay::{Delay, lower_median};
 pub use self::estimates::Estimates;
 pub use self::record::Record;
+pub use self::tester::Tester;

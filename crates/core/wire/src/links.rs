@@ -40,6 +40,8 @@ pub struct Probe {
     pub is_last_heir: bool,
     /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.
     pub bad_samples: u8,
+    /// The receiver is the one peer that is to [test](crate::reach) the sender regularly.
+    pub asks_for_tests: bool,
 }
 
 /// How a machine that works is worse than its peers.

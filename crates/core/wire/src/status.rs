@@ -9,6 +9,7 @@ use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, NodeId, Position, Term};
 use crate::links::Limp;
 use crate::note::RestoreMark;
+use crate::reach::Suspects;
 use crate::room::Fullness;
 use crate::time::Time;
 use crate::view::View;
@@ -57,6 +58,10 @@ pub struct NodeStatus {
     pub limp: Option<Limp>,
     /// It limped lately, and leads only in need.
     pub is_distrusted: bool,
+    /// The root's last word on which nodes cannot be reached.
+    pub suspects: Suspects,
+    /// The peers that it has just heard. The asker may be unable to reach them.
+    pub heard: Vec<NodeId>,
     /// What the search for damage on its disk has found.
     pub scrub: Scrub,
     /// The checkpoints and copies that have failed since one last succeeded, and how often.

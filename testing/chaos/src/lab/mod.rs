@@ -38,7 +38,7 @@ const LOGS: &str = "logs";
 pub const FIRST_CLUSTER_FILE: &str = "first.toml";
 /// How long anything may take that no promise puts a figure on.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-const PORT: u16 = 7000;
+pub const PORT: u16 = 7000;
 /// With this many removed nodes, one of them is the next to be added.
 const MOST_RETIRED: usize = 2;
 

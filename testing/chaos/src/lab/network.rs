@@ -98,12 +98,17 @@ pub fn busiest_peer(host: Host, peers: &[Host]) -> Result<Host> {
 
 /// Replaces the last fault.
 pub fn drop_packets(directions: &[Direction], percent: u32) -> Result<()> {
-    let set = |hosts: &[Host]| hosts.iter().map(|&host| address(host)).collect::<Vec<_>>().join(", ");
     let chance = if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
+    drop_matching(directions, &chance)
+}
+
+/// Likewise, for the `packets` that this expression of nftables matches.
+pub fn drop_matching(directions: &[Direction], packets: &str) -> Result<()> {
+    let set = |hosts: &[Host]| hosts.iter().map(|&host| address(host)).collect::<Vec<_>>().join(", ");
     let mut rules =
         "flush ruleset\ntable ip chaos {\nchain faults {\ntype filter hook forward priority 0\n".to_owned();
     for (from, to) in directions {
-        writeln!(rules, "ip saddr {{ {} }} ip daddr {{ {} }} {chance} counter drop", set(from), set(to))?;
+        writeln!(rules, "ip saddr {{ {} }} ip daddr {{ {} }} {packets} counter drop", set(from), set(to))?;
     }
     run_with_input(tool("nft").args(["-f", "-"]), &(rules + "}\n}\n")).map(drop)
 }

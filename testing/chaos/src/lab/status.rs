@@ -27,6 +27,7 @@ pub struct Node {
     pub problem: Option<String>,
     #[serde(default)]
     pub limps: bool,
+    pub out_of_reach: bool,
     pub duty: Option<String>,
 }
 

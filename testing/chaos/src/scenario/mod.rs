@@ -15,6 +15,7 @@ mod programs;
 mod repairs;
 mod room;
 mod trial;
+mod walls;
 
 use std::fmt;
 use std::path::Path;
@@ -181,6 +182,16 @@ pub enum Scenario {
     RepairBesideLoss,
     /// A node dies for good as another's turn to restart begins: its replicas must be rebuilt, and the restart end
     DeathInRestart,
+    /// A firewall closes a leader's port, and lets it dial out: it must lose its groups, and `status` must name it
+    ClosedPort,
+    /// The same, for compute nodes only
+    ClosedToPrograms,
+    /// The same, for new connections only
+    NoNewConnections,
+    /// Packets of over 1,400 bytes do not reach a leader: it must lose its groups, and `status` must name it
+    LargePacketsIn,
+    /// The same, for the packets from it
+    LargePacketsOut,
 }
 
 impl Scenario {
@@ -231,6 +242,7 @@ impl Scenario {
             "{self} needs {}",
             tunnel::DEVICE
         );
+        ensure!(self != Scenario::ClosedToPrograms || args.cells == 0, "{self} does not matter with cells");
         let counts_on_placement =
             matches!(self, Scenario::NewestAway | Scenario::LoseMajority | Scenario::LongDoubt);
         ensure!(
@@ -274,6 +286,11 @@ impl Trial<'_, '_> {
             Scenario::CutComputeLink if self.lab.args.cells > 0 => self.cut_uplink(compute),
             Scenario::CutComputeLink => self.cut_link(compute, any_leader),
             Scenario::CutWithClients => self.cut_with_clients(any_leader),
+            Scenario::ClosedPort => self.close_port(any_leader, &self.all_but(&[any_leader])),
+            Scenario::ClosedToPrograms => self.close_port(any_leader, &self.lab.computes()),
+            Scenario::NoNewConnections => self.refuse_new_connections(any_leader),
+            Scenario::LargePacketsIn => self.lose_large_packets(any_leader, networks::Way::In),
+            Scenario::LargePacketsOut => self.lose_large_packets(any_leader, networks::Way::Out),
             Scenario::PacketLoss => self.lose_packets(any_leader, networks::Way::Both),
             Scenario::IncomingLoss => self.lose_packets(any_leader, networks::Way::In),
             Scenario::OutgoingLoss => self.lose_packets(any_leader, networks::Way::Out),

@@ -21,7 +21,11 @@ pub enum Way {
 impl Way {
     const ALL: [Way; 3] = [Way::In, Way::Out, Way::Both];
 
-    fn between<'a>(self, side: &'a [Host], others: &'a [Host]) -> (&'static str, Vec<Direction<'a>>) {
+    pub(super) fn between<'a>(
+        self,
+        side: &'a [Host],
+        others: &'a [Host],
+    ) -> (&'static str, Vec<Direction<'a>>) {
         match self {
             Way::In => ("hears nothing from", vec![(others, side)]),
             Way::Out => ("is not heard by", vec![(side, others)]),

@@ -76,6 +76,7 @@ impl World {
                 self.coverage.note(Seen::ComputeKilled);
             }
         }
+        self.walls.hang_up(peer);
         for other in self.network.hang_up(peer) {
             if death == Death::Killed {
                 self.tell_link_down(other, peer);

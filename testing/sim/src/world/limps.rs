@@ -86,6 +86,25 @@ impl Limps {
         delay
     }
 
+    /// About how much longer such a packet would take, and its answer wait for a core. Nothing is sent.
+    pub fn usual_delay(&self, link: (Peer, Peer), bytes: usize, now: Micros) -> Micros {
+        let delay = |Limper { processes, limp, busy_until }: &Limper| {
+            let is_inward = processes.contains(&link.1);
+            match *limp {
+                _ if processes.contains(&link.0) == is_inward => 0,
+                Limp::Late(by) | Limp::Starved(by) => by * Micros::from(!is_inward),
+                Limp::Narrow(bytes_per_s) => {
+                    busy_until[usize::from(is_inward)].saturating_sub(now)
+                        + bytes as u64 * SECOND / bytes_per_s
+                }
+                Limp::Lossy(percent) | Limp::LossyOutwards(percent) => {
+                    FIRST_REPEAT * Micros::from(percent) / 50
+                }
+            }
+        };
+        self.limpers.iter().map(delay).sum()
+    }
+
     /// How long the process waits for a core, now that its round is over.
     pub fn wait_for_core(&self, process: Peer, rng: &mut SmallRng) -> Micros {
         let ailments = self.limpers.iter().filter(|it| it.processes.contains(&process)).map(|it| it.limp);

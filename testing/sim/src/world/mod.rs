@@ -28,6 +28,7 @@ mod scribble;
 mod script;
 mod trace;
 mod traffic;
+mod walls;
 mod wiretap;
 
 use std::cell::RefCell;
@@ -63,6 +64,8 @@ pub use self::scribble::{Glimpse, Scribble, Stroke, Told};
 pub use self::script::Envelope;
 pub use self::trace::{Brief, Trace, raft_kind};
 pub use self::traffic::Traffic;
+pub use self::walls::Wall;
+use self::walls::Walls;
 use self::wiretap::Wiretap;
 use crate::{Coverage, Micros, Setup};
 
@@ -118,6 +121,7 @@ pub struct World {
     /// Indexed by the number in [`Peer::Compute`]. One that died stays dead.
     computes: Vec<(Process, Option<Compute>)>,
     names: names::Names,
+    walls: Walls,
     wiretap: Wiretap,
     /// Takes the messages that it likes off the wire, into `intercepted`.
     interceptor: Option<Filter>,
@@ -225,6 +229,7 @@ impl World {
             histories: Vec::new(),
             computes: Vec::new(),
             names: names::Names::default(),
+            walls: Walls::default(),
             wiretap: Wiretap::default(),
             interceptor: None,
             intercepted: Vec::new(),
@@ -377,6 +382,7 @@ impl World {
         process.idle_rounds = if busy || wake_at > now { 0 } else { process.idle_rounds + 1 };
         assert!(process.idle_rounds < MAX_IDLE_ROUNDS, "{} spins", Brief(peer));
         self.send(peer, messages);
+        self.advance_test_dials(peer);
         self.wake(peer, wake_at);
         if let Peer::Node(node) = peer {
             self.end_if_it_must(node);
@@ -497,6 +503,9 @@ impl World {
     fn post(&mut self, from: Peer, to: Peer, packet: Vec<u8>) {
         if self.network.cuts_delay && self.network.is_cut(from, to) {
             return self.network.held.push((from, to, packet));
+        }
+        if !self.walls.pass(from, to, packet.len(), self.now) {
+            return self.say(format_args!("{} > {} meets a wall", Brief(from), Brief(to)));
         }
         self.traffic.iter_mut().for_each(|traffic| traffic.count_packet(from, to, packet.len() - 1));
         self.trace.absorb((self.now, from, to, &packet));

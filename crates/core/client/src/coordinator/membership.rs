@@ -243,6 +243,11 @@ impl Membership {
         self.root_leader == Some(node)
     }
 
+    /// Whether the root's leader has left some beats unanswered.
+    pub fn misses_root(&self, clock: &Clock) -> bool {
+        clock.since(self.heard_at) > LEADER_SILENCE * 2
+    }
+
     /// The epoch is about to end here, and the root is to fence it.
     pub fn resign(&mut self) {
         self.has_resigned = true;

@@ -89,6 +89,7 @@ impl World {
                 Message::FromRoot(RootReply::Beaten {
                     voucher: Default::default(),
                     usual_delay: None,
+                    suspects: Default::default(),
                     latest: forged_promise(Time::of_stamp(self.stamps)),
                     view,
                 })

@@ -60,7 +60,8 @@ impl Node {
     pub(super) fn handle_message_batch(&mut self, sender: Peer, message_batch: &MessageBatch) {
         let now = self.cx.clock.now;
         // A node's word that it limps waits in the very queue that makes it limp, and its older offers still come.
-        let lags = matches!(sender, Peer::Node(node) if self.cx.estimates.lags_without_excuse(node));
+        let lags = matches!(sender, Peer::Node(node)
+            if self.cx.estimates.lags_without_excuse(node) || self.cx.health.suspects.verdict_on(node).is_some());
         let corrected = lags.then(|| MessageBatch {
             offer: Offer { relay: false, shunned: true, ..message_batch.offer },
             ..message_batch.clone()

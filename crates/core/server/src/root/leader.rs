@@ -20,6 +20,7 @@ use super::marks::Marks;
 use super::members::Members;
 use super::period::Period;
 use super::proposals::Proposals;
+use super::reach::Reach;
 use super::supervisor::Supervisor;
 use super::{Command, State};
 use crate::host::Host;
@@ -31,6 +32,7 @@ pub(super) struct Leader {
     pub members: Members,
     marks: Marks,
     pub supervisor: Supervisor,
+    reach: Reach,
     period: Period,
     balancer: Balancer,
     census: Census,
@@ -46,6 +48,7 @@ impl Leader {
             members: Members::new(state, cx),
             marks: Marks::new(cx.clock.now),
             supervisor: Supervisor::new(cx),
+            reach: Reach::new(cx),
             period: Period::default(),
             balancer: Balancer::default(),
             census: Census::default(),
@@ -104,12 +107,19 @@ impl Leader {
                     voucher: Voucher::of(self.issuer.promised(state).time()),
                     view,
                     usual_delay: self.members.usual_delay,
+                    suspects: self.reach.suspects(),
                 })
             }
             (Peer::Node(node), RootRequest::Report(report)) => {
                 let version = report.view_version;
                 self.handle_report(node, report, state, cx);
                 Some(RootReply::Pulse(self.pulse(version, state)))
+            }
+            (_, RootRequest::Findings(findings)) => {
+                for (node, finding) in findings.nodes {
+                    self.reach.hear(findings.by, node, finding, self.supervisor.presence(node, cx), cx);
+                }
+                None
             }
             (Peer::Node(_), RootRequest::Gathered(gathered)) => {
                 let Gathered { view_version, beats, reports, activity } = *gathered;
@@ -151,6 +161,7 @@ impl Leader {
                 voucher: Voucher::of(self.issuer.promised(state).time()),
                 view: state.update_after(view_version),
                 usual_delay: None,
+                suspects: Default::default(),
             });
         }
         self.members.admit(peer, name, purpose, view_version, &mut self.log);
@@ -255,6 +266,7 @@ impl Leader {
             settled: self.marks.settled().clone(),
             usual_delay: self.members.usual_delay,
             period: self.period.chosen,
+            suspects: self.reach.suspects(),
         }
     }
 
@@ -268,6 +280,7 @@ impl Leader {
             self.members.sum_up_readers(self.issuer.latest());
             self.members.sum_up_delays();
             self.period.review();
+            self.reach.expire(cx);
             self.marks.sum_up_settled(state, cx);
             if self.log.is_idle()
                 && let Some(change) = self.supervisor.next_change(&state.view, cx)

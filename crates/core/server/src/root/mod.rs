@@ -13,6 +13,7 @@ mod marks;
 mod members;
 mod period;
 mod proposals;
+mod reach;
 mod silences;
 mod supervisor;
 

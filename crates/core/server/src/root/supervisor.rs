@@ -116,7 +116,7 @@ impl Supervisor {
             .insert(group, GroupReports { behind, since, until: now, learners, stalled_since, tried, pages });
     }
 
-    fn presence(&self, node: NodeId, cx: &Host) -> Presence {
+    pub fn presence(&self, node: NodeId, cx: &Host) -> Presence {
         let heard = self.nodes.get(&node);
         match heard.filter(|it| cx.clock.now < it.until + cx.timers.outage) {
             Some(it) if it.until >= it.since + cx.timers.probation => Presence::Steady,

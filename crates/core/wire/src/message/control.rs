@@ -11,6 +11,7 @@ use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
+use crate::reach::{Findings, Suspects};
 use crate::time::{Time, Uptime};
 use crate::view::census::Holdings;
 use crate::view::orders::Order;
@@ -54,6 +55,8 @@ pub enum RootRequest {
     Beat(Beat),
     /// Answered by `Pulse`.
     Report(Report),
+    /// Not answered. A node that does not lead the root passes a program's on.
+    Findings(Findings),
     /// The operator's wish to move a slot. Not answered: the view shows how it goes.
     MoveSlot {
         /// The slot whose pages are to move.
@@ -97,6 +100,8 @@ pub enum RootReply {
         view: ViewUpdate,
         /// As in the [`Pulse`].
         usual_delay: Option<Duration>,
+        /// Likewise.
+        suspects: Suspects,
     },
     /// Answers a node's `Report`.
     Pulse(Pulse),
@@ -268,6 +273,8 @@ pub struct Pulse {
     pub usual_delay: Option<Duration>,
     /// The period of the cells' timetable, once some gateway has named one.
     pub period: Option<Duration>,
+    /// The nodes that may be out of reach, and those that are.
+    pub suspects: Suspects,
 }
 
 /// Every home's [`Led::settled_below`], in short.

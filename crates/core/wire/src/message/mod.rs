@@ -88,6 +88,8 @@ pub enum Message {
     PieceReceipt(u64),
     /// Between two nodes, and never through the cells: the sender is receiving a message that may soon keep it silent for so long.
     ExpectSilence(Duration),
+    /// The bytes of a [test dial](crate::reach). A node sends them back.
+    TestBytes(bytes::Bytes),
 }
 
 impl Message {

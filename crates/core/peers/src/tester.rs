@@ -1,0 +1,199 @@
+//! A process's part in finding out whether a node [can be reached](holdfast_wire::reach): whom it dials, and what it tells the root.
+//!
+//! A failed dial may be the dialler's fault: its own link may be bad, or its machine too busy. So when a dial is overdue, the process
+//! also dials two *controls* on other machines. It blames the node only if one of those answers promptly.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::reach::{
+    DialProgress, Finding, Findings, Obstacle, SAMPLE_SIZE, Suspects, TestDial, TesterId,
+};
+use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
+use holdfast_wire::view::View;
+use rustc_hash::FxBuildHasher;
+
+/// One of them may be down.
+const CONTROLS: usize = 2;
+/// A dial fails once it has got no further for this many times what a control may take in all. One that is only slow does not.
+const PATIENCE_IN_STALLS: u32 = 3;
+/// A process that misses more nodes than this is probably cut off itself.
+const MOST_OWN_TARGETS: usize = 16;
+
+/// Makes the test dials of one node or compute node.
+#[derive(Debug)]
+pub struct Tester {
+    id: TesterId,
+    /// A node on this process's machine.
+    local: Option<NodeId>,
+    timers: Timers,
+    /// The nodes that this process has reasons of its own to test, and until when.
+    own_targets: BTreeMap<NodeId, Now>,
+    dials: Vec<TestDial>,
+    /// The last dial to each node, for as long as it may be another's control.
+    results: BTreeMap<NodeId, DialResult>,
+    told: Vec<(NodeId, Finding)>,
+    tell_again_at: Now,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct DialResult {
+    began: Now,
+    ended: Now,
+    /// None if it failed, and so did its controls.
+    finding: Option<Finding>,
+}
+
+fn program_id(name: &str) -> TesterId {
+    TesterId::Program(FxBuildHasher.hash_one(name))
+}
+
+fn is_one_machine(view: &View) -> bool {
+    view.nodes.iter().all(|it| it.machine() == view.nodes[0].machine())
+}
+
+/// One node of each machine but those of `node` and `local`, going round from `node`. Where all share a machine, each counts as one.
+fn others(view: &View, node: NodeId, local: Option<NodeId>) -> impl Iterator<Item = NodeId> {
+    let is_one_machine = is_one_machine(view);
+    let machine = move |node: NodeId| {
+        view.nodes.get(node as usize).map(|it| if is_one_machine { &it.address } else { it.machine() })
+    };
+    let mut taken = BTreeSet::from([machine(node), local.and_then(machine)]);
+    let later = view.node_ids().filter(move |&it| it > node);
+    later.chain(view.node_ids()).filter(move |&it| taken.insert(machine(it)))
+}
+
+impl Tester {
+    /// For this node.
+    pub fn of_node(me: NodeId, timers: Timers) -> Tester {
+        Tester::new(TesterId::Node(me), Some(me), timers)
+    }
+
+    /// For a compute node that joins under this name. `local` is a node on its machine.
+    pub fn of_program(name: &str, local: Option<NodeId>, timers: Timers) -> Tester {
+        Tester::new(program_id(name), local, timers)
+    }
+
+    fn new(id: TesterId, local: Option<NodeId>, timers: Timers) -> Tester {
+        Tester {
+            id,
+            local,
+            timers,
+            own_targets: BTreeMap::new(),
+            dials: Vec::new(),
+            results: BTreeMap::new(),
+            told: Vec::new(),
+            tell_again_at: Now::ZERO,
+        }
+    }
+
+    /// For the driver, after each round.
+    #[inline]
+    pub fn dials(&mut self) -> &mut [TestDial] {
+        &mut self.dials
+    }
+
+    /// The node has asked for a test, or has kept this process waiting.
+    pub fn take_up(&mut self, node: NodeId, now: Now) {
+        if self.own_targets.len() < MOST_OWN_TARGETS || self.own_targets.contains_key(&node) {
+            self.own_targets.insert(node, now + self.timers.probation);
+        }
+    }
+
+    /// Call at least once a beat. Returns what the root is to be told, if that has changed or may have been lost.
+    pub fn advance(&mut self, suspects: &Suspects, view: &View, now: Now) -> Option<Findings> {
+        self.own_targets.retain(|_, until| now < *until);
+        self.end_dials(view, now);
+        let assigned = suspects.nodes().filter(|&node| self.is_in_sample(node, view));
+        let targets: BTreeSet<NodeId> = assigned.chain(self.own_targets.keys().copied()).collect();
+        let mut nodes = Vec::new();
+        for node in targets {
+            let finding = match self.id {
+                // After a node's pause, every program has missed it.
+                TesterId::Program(_) if !self.is_in_sample(node, view) => Some(Finding::Missed),
+                _ => self.test(node, view, now),
+            };
+            let is_news = |it: &Finding| *it != Finding::Reached || suspects.nodes().any(|it| it == node);
+            nodes.extend(finding.filter(is_news).map(|finding| (node, finding)));
+        }
+        if nodes.is_empty() || nodes == self.told && now < self.tell_again_at {
+            return None;
+        }
+        self.told.clone_from(&nodes);
+        self.tell_again_at = now + self.timers.stall;
+        Some(Findings { by: self.id, nodes })
+    }
+
+    fn is_in_sample(&self, suspect: NodeId, view: &View) -> bool {
+        match self.id {
+            TesterId::Node(me) => others(view, suspect, None).take(SAMPLE_SIZE).any(|it| it == me),
+            TesterId::Program(_) => {
+                let programs = view.computes.values().map(|it| program_id(&it.name));
+                BTreeSet::from_iter(programs.filter(|&it| it < self.id)).len() < SAMPLE_SIZE
+            }
+        }
+    }
+
+    /// Dials the node once in an outage. Returns what is known of it just now.
+    fn test(&mut self, node: NodeId, view: &View, now: Now) -> Option<Finding> {
+        self.dial_unless_since(node, now.saturating_sub(self.timers.outage), now);
+        let due = self.dials.iter().find(|it| it.node == node).map(|it| it.began + self.timers.stall);
+        let overdue_since = due.filter(|&due| now >= due);
+        if let Some(since) = overdue_since {
+            for control in others(view, node, self.local).take(CONTROLS) {
+                self.dial_unless_since(control, since, now);
+            }
+        }
+        // The root takes a failure for recent.
+        let result = self.results.get(&node).filter(|it| now < it.ended + self.timers.outage);
+        result.and_then(|it| it.finding).or(overdue_since.map(|_| Finding::Missed))
+    }
+
+    fn dial_unless_since(&mut self, node: NodeId, since: Now, now: Now) {
+        let is_recent = self.results.get(&node).is_some_and(|it| it.began >= since);
+        if !is_recent && self.dials.iter().all(|it| it.node != node) {
+            self.dials.push(TestDial {
+                node,
+                began: now,
+                progress: DialProgress::Wanted,
+                seen: (DialProgress::Dialling, now),
+                is_local: false,
+            });
+        }
+    }
+
+    fn end_dials(&mut self, view: &View, now: Now) {
+        let Timers { stall, probation, .. } = self.timers;
+        for dial in self.dials.iter_mut().filter(|it| it.progress > it.seen.0) {
+            dial.seen = (dial.progress, now);
+        }
+        let has_ended = |it: &mut TestDial| {
+            it.progress == DialProgress::Answered || now >= it.seen.1 + stall * PATIENCE_IN_STALLS
+        };
+        for TestDial { node, began, progress, is_local, .. } in self.dials.extract_if(.., has_ended) {
+            if is_local && !is_one_machine(view) {
+                self.local = Some(node);
+            }
+            let was_prompt = |it: &DialResult| {
+                it.finding == Some(Finding::Reached) && it.began > began && it.ended <= it.began + stall
+            };
+            let is_own_fault = || {
+                let mut controls = others(view, node, self.local).take(CONTROLS);
+                !controls.any(|control| self.results.get(&control).is_some_and(was_prompt))
+            };
+            let finding = match progress {
+                DialProgress::Answered => Some(Finding::Reached),
+                DialProgress::Wanted => None,
+                _ if is_own_fault() => None,
+                DialProgress::Connected | DialProgress::Greeted => {
+                    Some(Finding::Blocked(Obstacle::NoLargePackets))
+                }
+                DialProgress::Dialling => Some(Finding::Blocked(Obstacle::NoConnection)),
+            };
+            self.results.insert(node, DialResult { began, ended: now, finding });
+        }
+        self.results.retain(|_, it| now < it.ended + probation);
+    }
+}

@@ -1,0 +1,36 @@
+# A node that runs, and cannot be reached
+
+## The problem
+Three everyday faults of one machine stopped a job for good: a firewall that closed the node's port, a new address, and a path that
+lost packets of over 1,400 bytes. The node still dialled out, and its heartbeats were small. So its peers found it well, and handed
+its homes back within 8 s. `status` said "no leader" and offered `give-up`, or said that everything was served.
+
+Every test of a leader used links that already existed, between nodes, with small messages. A program needs a new connection, from
+its own machine, with full packets.
+
+## Options
+Only the last was built. The others fell to a counterexample.
+
+| option | why not |
+|---|---|
+| Dial a successor before a hand-over | Misses a fault that begins while the node leads, and a firewall that stops only programs. |
+| Pad the probes | Finds lost large packets between nodes, and nothing else. It would also stall the links that the hand-over needs. |
+| Depose a leader of which a program complains | One program's bad link would move the homes of all. |
+| Count complaints against the programs that are served | Behind a firewall for new connections, the old programs outvote every new one. |
+| Let programs go through a third node | A second data path beside the cells, and no cure for lost large packets. |
+| **Test dials by samples of nodes and programs, and a verdict by the root** | Chosen. [The rule](../docs/internals/peers.md#a-node-that-cannot-be-reached) has the details. |
+
+A commit's path gains two looks at a list that is empty in a sound cluster. Each node makes one handshake a second, and sends 12 KiB each way.
+
+## What went wrong on the way
+- A node that came back behind a closed port led its groups twice before it stayed out. Its probation and the verdict both take 2 s,
+  and as the root's leader it handed over before any pulse had carried the verdict. A suspect's probation is now doubled, and a
+  node acts on its own verdict half a second after the others can.
+- A dial first failed 1.5 s after it began. A node whose packets were 300 ms late needs that long for its five round trips, so an
+  overloaded heir was deposed, and blamed on the MTU. `overload.rs` caught it. The time now counts from the dial's last step.
+- A program does not know which node is on its own machine, unless the cluster has cells. Such a node would pass as a control while
+  the machine's link is bad. The dialler now compares the two ends of the socket.
+
+## What is left
+- A wall that stops half of the programs or fewer moves nothing, and those programs wait.
+- A tester needs a control on a third machine. With three machines and one of them dead, only programs on other machines can judge.

@@ -1,0 +1,236 @@
+//! Nodes that run, and that those who need them cannot get at: firewalls, and paths that lose large packets.
+
+use holdfast_client::Mode;
+use holdfast_sim::world::{Death, Limp, Wall};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::reach::{Obstacle, Unreachable};
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::{GroupId, NodeId, Peer};
+
+use crate::stage::*;
+
+/// The job must go on within this.
+const BOUND: Micros = 5 * SECOND;
+/// Three nodes, five, and nine in cells. Node 0 leads the root.
+const SHAPES: [(u32, u32); 3] = [(3, 0), (5, 0), (9, 3)];
+
+fn cluster((nodes, cells): (u32, u32), programs: usize) -> (World, Vec<Peer>) {
+    let mut setup = Setup::new(nodes, 2 * nodes, 3);
+    setup.layout.cells = cells;
+    setup.storage.log_limit_bytes = Some(16 << 20);
+    let mut world = World::new(setup, 1);
+    await_whole(&mut world);
+    let programs = Vec::from_iter((0..programs).map(|_| world.attach()));
+    world.run_for(3 * SECOND);
+    programs.iter().for_each(|&program| _ = rewrite(&mut world, program));
+    (world, programs)
+}
+
+/// Reads and rewrites a whole page on each home, until that commits. Returns how long it took.
+fn rewrite(world: &mut World, peer: Peer) -> Micros {
+    let (began, homes) = (world.now(), u64::from(world.setup.layout.homes));
+    let ended = world.perform(peer, async move |program| {
+        let pages = Vec::from_iter((0..homes).map(|home| (home * RUN_BYTES, PAGE_BYTES)));
+        let page: [u8; PAGE_BYTES] = std::array::from_fn(|at| (at as u64 + began) as u8 | 1);
+        load::join(&program).await;
+        loop {
+            let result = run(&program, Mode::Writing, async |attempt| {
+                attempt.prefetch(&pages).await?;
+                pages.iter().try_for_each(|&(at, _)| attempt.write(at, &page))
+            });
+            if result.await.is_ok() {
+                return program.true_time();
+            }
+        }
+    });
+    ended - began
+}
+
+fn verdict_on(world: &World, node: NodeId) -> Option<Unreachable> {
+    world.node(world.leader(GroupId::Root)?)?.status(false).suspects.verdict_on(node)
+}
+
+fn leads_anything(world: &World, node: NodeId) -> bool {
+    world.replicas().into_keys().any(|group| world.leader(group) == Some(node))
+}
+
+fn terms(world: &World) -> Vec<Option<(NodeId, u64)>> {
+    world.view().unwrap().groups().map(|(_, group)| group.leader).collect()
+}
+
+fn is_program(peer: Peer) -> bool {
+    matches!(peer, Peer::Compute(_))
+}
+
+/// In each shape, walls off the root's leader and then another node. `applies` gets that node, and a link.
+fn demand_that_the_job_goes_on(
+    wall: Wall,
+    applies: fn(Peer, Peer, Peer) -> bool,
+    is_for_programs_only: bool,
+) {
+    let obstacle = if wall == Wall::LargePackets { Obstacle::NoLargePackets } else { Obstacle::NoConnection };
+    for (shape, node) in SHAPES.into_iter().flat_map(|shape| [(shape, 0), (shape, 2)]) {
+        let (mut world, old) = cluster(shape, 3);
+        world.build_wall(wall, move |from, to| applies(Peer::Node(node), from, to));
+        let new = world.attach();
+        let took = rewrite(&mut world, new) + rewrite(&mut world, old[0]);
+        assert!(took < BOUND, "{shape:?}, node {node}: {took} us\n{}", world.describe());
+
+        world.run_for(BOUND);
+        let before = terms(&world);
+        for _ in 0..6 {
+            let program = world.attach();
+            let took = rewrite(&mut world, program);
+            assert!(took < 2 * SECOND, "{shape:?}, node {node}: a later program took {took} us");
+            world.detach(program);
+            world.run_for(3 * SECOND);
+        }
+        assert_eq!(terms(&world), before, "{shape:?}, node {node}");
+        // With cells, a program needs no way of its own to a leader.
+        if shape.1 == 0 || !is_for_programs_only {
+            assert_eq!(verdict_on(&world, node), Some(Unreachable { obstacle, is_for_programs_only }));
+            assert!(!leads_anything(&world, node));
+        }
+
+        world.remove_walls();
+        assert!(world.run_until(BOUND, |world| verdict_on(world, node).is_none()));
+        // Stalled links also make a node limp, and then it has that rest to sit out.
+        assert!(world.run_until(50 * SECOND, |world| !world.node(node).unwrap().status(false).is_distrusted));
+        assert!(world.run_until(BOUND, World::has_preferred_leaders), "{}", world.describe());
+    }
+}
+
+#[test]
+fn a_node_behind_a_closed_port_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::ClosedPort, |node, _, to| to == node, false);
+}
+
+#[test]
+fn a_node_that_takes_no_new_connection_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::NewConnections, |node, _, to| to == node, false);
+}
+
+#[test]
+fn a_node_whose_port_is_closed_to_programs_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::ClosedPort, |node, from, to| to == node && is_program(from), true);
+}
+
+#[test]
+fn a_node_that_takes_no_new_connection_from_programs_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::NewConnections, |node, from, to| to == node && is_program(from), true);
+}
+
+#[test]
+fn a_node_that_gets_no_large_packet_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::LargePackets, |node, _, to| to == node, false);
+}
+
+#[test]
+fn a_node_whose_large_packets_are_lost_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::LargePackets, |node, from, _| from == node, false);
+}
+
+#[test]
+fn a_node_that_gets_no_large_packet_from_programs_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::LargePackets, |node, from, to| to == node && is_program(from), true);
+}
+
+#[test]
+fn a_node_whose_large_packets_to_programs_are_lost_leads_nothing() {
+    demand_that_the_job_goes_on(Wall::LargePackets, |node, from, to| from == node && is_program(to), true);
+}
+
+#[test]
+fn a_node_that_comes_back_behind_a_closed_port_is_handed_nothing() {
+    for shape in SHAPES {
+        let (mut world, _) = cluster(shape, 0);
+        world.kill(Peer::Node(0), Death::PowerLoss);
+        world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(0));
+        world.run_for(5 * SECOND);
+        let before = terms(&world);
+        world.start(0);
+        world.run_for(30 * SECOND);
+        assert!(world.is_whole());
+        assert_eq!(terms(&world), before, "{shape:?}");
+    }
+}
+
+#[test]
+fn a_lone_program_gets_leaders_that_it_can_reach() {
+    for node in [0, 1] {
+        let (mut world, _) = cluster((3, 0), 0);
+        world.build_wall(Wall::ClosedPort, move |from, to| to == Peer::Node(node) && is_program(from));
+        let program = world.attach();
+        assert!(rewrite(&mut world, program) < BOUND);
+    }
+}
+
+/// The programs try for 15 s, whether or not they get anywhere.
+fn demand_no_election(world: &mut World, programs: &[Peer]) {
+    let before = terms(world);
+    for &peer in programs {
+        for home in 0..u64::from(world.setup.layout.homes) {
+            world.spawn(peer, async move |program| {
+                loop {
+                    let at = home * RUN_BYTES;
+                    _ = run(&program, Mode::Writing, async |it| it.write(at, &[1; PAGE_BYTES])).await;
+                    program.sleep(500 * MILLI).await;
+                }
+            });
+        }
+    }
+    let has_verdict = |world: &World| world.nodes().any(|node| verdict_on(world, node).is_some());
+    assert!(!world.run_until(15 * SECOND, has_verdict));
+    assert_eq!(terms(world), before);
+}
+
+#[test]
+fn a_few_programs_that_cannot_reach_a_node_depose_nobody() {
+    for wall in [Wall::ClosedPort, Wall::LargePackets] {
+        for (bad, all) in [(1, 2), (1, 5), (8, 40)] {
+            let (mut world, programs) = cluster((3, 0), all);
+            let unlucky = programs[..bad].to_vec();
+            world.build_wall(wall, move |from, to| unlucky.contains(&from) && to == Peer::Node(1));
+            demand_no_election(&mut world, &programs[..bad]);
+        }
+    }
+}
+
+#[test]
+fn a_lone_program_whose_own_link_is_bad_deposes_nobody() {
+    let troubles: [fn(&mut World, Peer); 4] = [
+        |world, me| world.build_wall(Wall::LargePackets, move |from, _| from == me),
+        |world, me| world.build_wall(Wall::LargePackets, move |_, to| to == me),
+        |world, me| world.limp(&[me], Limp::Late(400 * MILLI)),
+        |world, me| world.limp(&[me], Limp::Narrow(10_000)),
+    ];
+    for trouble in troubles {
+        let (mut world, programs) = cluster((5, 0), 1);
+        trouble(&mut world, programs[0]);
+        demand_no_election(&mut world, &programs);
+    }
+}
+
+#[test]
+fn nobody_is_deposed_for_a_wall_or_a_load_that_all_nodes_have() {
+    let troubles: [fn(&mut World, Peer); 2] = [
+        |world, node| world.build_wall(Wall::NewConnections, move |_, to| to == node),
+        |world, node| world.limp(&[node], Limp::Starved(120 * MILLI)),
+    ];
+    for trouble in troubles {
+        let (mut world, programs) = cluster((5, 0), 3);
+        world.nodes().for_each(|node| trouble(&mut world, Peer::Node(node)));
+        demand_no_election(&mut world, &programs);
+    }
+}
+
+#[test]
+fn a_node_that_was_paused_is_not_taken_for_unreachable() {
+    let (mut world, _) = cluster((3, 0), 1);
+    for pause in [900 * MILLI, 1_400 * MILLI, 2 * SECOND, 3 * SECOND] {
+        world.pause(Peer::Node(1));
+        assert!(!world.run_until(pause, |world| verdict_on(world, 1).is_some()));
+        world.resume(Peer::Node(1));
+        assert!(!world.run_until(4 * SECOND, |world| verdict_on(world, 1).is_some()));
+    }
+}
