@@ -51,3 +51,7 @@ A section keeps its claims during that round trip, so we expected a busy line to
 ## What it did to the tests
 Tests of copies had a copy send its prepares into dead connections. It now needs the root first, so they let it have its stamp and hold back its beats and prepares.
 One test kept passing and no longer staged anything: `a_write_comes_after_the_commit_that_read_what_it_overwrites` relied on commits with old stamps. Only its planted bug showed that.
+
+The new timing also made seed 239 of `--calls` show an older fault: with no fault in the cluster, a section took 8.5 s. An executor's word that it keeps a line from a younger section crossed the recall of an older one,
+and the home took it for the answer to that. So the oldest section was told that it was queued, gave up its lines at another home, and lost them, 200 times in the same rhythm. The word now names the recall that it answers.
+`a_section_that_is_older_than_a_call_is_not_queued_behind_it` stages the crossing.

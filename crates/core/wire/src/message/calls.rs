@@ -265,7 +265,8 @@ pub enum Order {
     /// Stop holding these lines, but go on reporting writes to them.
     Share(Lines),
     /// These recalled lines are needed by an older call that is getting on, so their holds are not overdue, and whoever waits is queued.
-    Keep(Lines),
+    /// The age is that of the recall which this answers. An older section's may be on its way.
+    Keep(Lines, Age),
     /// The executor has dropped these lines.
     Release(Lines),
     /// Answered by [`Event::Synced`], once the home can vouch for the time `at`.

@@ -1,6 +1,7 @@
 //! A call gathers its lines one round trip at a time, while other sections want some of them.
 
 use holdfast_sim::Setup;
+use holdfast_wire::message::{FromExecutor, Order};
 use holdfast_wire::space::SPACE_BASE;
 
 use super::*;
@@ -60,6 +61,40 @@ fn a_slow_call_and_a_younger_section_that_needs_all_its_lines_at_once_both_end()
     });
     assert!(world.run_until(SECOND, |_| call.is_done() && section.is_done()));
     assert_eq!((world.finish(call), world.finish(section)), (Ok(Some(1)), Ok(())));
+}
+
+/// The executor's word that it keeps a line from a younger section crosses an older one's recall. A try that is queued gives up
+/// its other lines, and the oldest must never have to.
+#[test]
+fn a_section_that_is_older_than_a_call_is_not_queued_behind_it() {
+    let (mut world, executor, older) = far_apart();
+    let younger = attach(&mut world);
+    let (mut attempt, _) = open_and_get(&mut world, older, Mode::Writing, Y);
+    // Having met a later time, a process gives younger ages.
+    write(&mut world, executor, Y + Z, 1);
+    send_walk(&mut world, executor);
+    write(&mut world, younger, Y + Z, 2);
+    write(&mut world, younger, Y + Z, 3);
+    world.intercept(|it| {
+        matches!(&it.message, Message::ToHome(_, HomeRequest::Executor(FromExecutor::Orders(_, orders)), _)
+            if orders.items().iter().any(|order| matches!(order, Order::Keep(..))))
+    });
+    world.spawn(younger, async |program| get(&mut program.begin(Mode::Writing), Z).await);
+    assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
+
+    let read = world.spawn(older, async move |_| get(&mut attempt, Z).await);
+    let is_recall = |it: &Envelope| {
+        matches!(&it.message, Message::FromHome(_, HomeReply::Executor(ToExecutor::Events(_, events)), _)
+            if events.items().iter().any(|event| matches!(event, Event::Recall { .. })))
+    };
+    world.run_until_sent(SECOND, is_recall).expect("the older section recalls the line");
+    let keep = world.stop_intercepting().remove(0);
+    world.intercept(move |it| {
+        it.to == older && matches!(it.message, Message::FromHome(_, HomeReply::Queued(_), _))
+    });
+    world.deliver(&keep);
+    assert_eq!(world.finish(read), Ok(0));
+    assert!(world.intercepted().is_empty(), "the oldest section was queued");
 }
 
 #[test]

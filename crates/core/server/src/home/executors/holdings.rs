@@ -87,9 +87,12 @@ impl Holdings {
         }
     }
 
-    /// An older call needs these lines, so the executor's time for answering their recalls begins anew.
-    pub fn keep(&mut self, lines: Lines, now: Now) {
-        self.pages.entry(lines.page).and_modify(|holding| holding.kept |= holding.recalled & lines.mask);
+    /// A call that is older than `rival` needs these lines, so the executor's time for answering their recalls begins anew.
+    /// A section that is older still, and has come since, is not behind that call.
+    pub fn keep(&mut self, lines: Lines, rival: Age, now: Now) {
+        let answered = self.recalls_among(lines).filter(|&(_, oldest)| oldest >= rival);
+        let kept = answered.fold(0, |mask, (line, _)| mask | line.mask);
+        self.pages.entry(lines.page).and_modify(|holding| holding.kept |= kept);
         for line in each_line(lines.mask) {
             if let Some((_, Some(since))) = self.recallers.get_mut(&(lines.page, line)) {
                 *since = now;

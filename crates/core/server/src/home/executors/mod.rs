@@ -441,9 +441,9 @@ impl Session {
             }
             Order::Explore(_) => {}
             Order::Urge(lines, age) => self.urge(lines, age),
-            Order::Keep(lines) | Order::Share(lines) | Order::Release(lines) if !is_valid(lines) => {}
-            Order::Keep(lines) => {
-                self.lines.keep(lines, now);
+            Order::Keep(lines, _) | Order::Share(lines) | Order::Release(lines) if !is_valid(lines) => {}
+            Order::Keep(lines, rival) => {
+                self.lines.keep(lines, rival, now);
                 notices.push(Notice::Stirred(lines.page));
             }
             Order::Share(lines) => self.share(lines, notices),
