@@ -109,6 +109,14 @@ fn only_the_adapter_names_the_raft_library() {
     assert_eq!(modules::with_paths_from(&root, "raft"), ["consensus"]);
 }
 
+/// They can be changed only through that field.
+#[test]
+fn only_the_node_changes_the_hosts_inputs() {
+    let users = |root| modules::with_tokens(&repository().join(root), ". inputs");
+    assert_eq!(users("crates/core/replication/src/lib.rs"), ["host"]);
+    assert_eq!(users("crates/core/server/src/lib.rs"), ["node"]);
+}
+
 #[test]
 fn replication_does_not_tell_the_root_from_a_home() {
     let root = repository().join("crates/core/replication/src/lib.rs");

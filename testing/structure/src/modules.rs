@@ -24,6 +24,17 @@ pub fn with_paths_from(root: &Path, first: &str) -> Vec<String> {
     users.map(|(name, _)| name).collect()
 }
 
+/// The top-level modules whose code has these tokens, which are set apart by spaces.
+pub fn with_tokens(root: &Path, tokens: &str) -> Vec<String> {
+    let name_if_it_has_them = |item: Item| {
+        let Item::Mod(module) = &item else { return None };
+        let name = module.ident.to_string();
+        let items = flatten(vec![item], root.parent().unwrap());
+        items.iter().any(|it| it.to_token_stream().to_string().contains(tokens)).then_some(name)
+    };
+    parse(root).into_iter().filter_map(name_if_it_has_them).collect()
+}
+
 /// All of a crate's items, with each module's in its place.
 pub fn items(root: &Path) -> Vec<Item> {
     flatten(parse(root), root.parent().unwrap())

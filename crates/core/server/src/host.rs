@@ -114,6 +114,13 @@ pub(crate) fn task_bytes(cx: &Host) -> usize {
     (cx.settings.chunk_bytes * 2).min(cx.budget.log_bytes / 4).max(1)
 }
 
+/// The root gave `lease` when its view had this version. An older view may lack a fence that the lease leaves out.
+pub(crate) fn renew_lease(lease: Lease, view_version: u64, cx: &mut Host) {
+    if cx.view.version >= view_version && lease.until >= cx.shared.lease.get().until {
+        cx.shared.lease = HeldLease { lease, renewed_at: cx.clock.now, reading: cx.clock.reading };
+    }
+}
+
 /// The node's latest lease. It holds for every epoch that the node's view does not fence.
 #[derive(Default)]
 pub(crate) struct HeldLease {
@@ -126,15 +133,6 @@ pub(crate) struct HeldLease {
 impl HeldLease {
     pub fn get(&self) -> &Lease {
         &self.lease
-    }
-
-    /// The root gave `lease` when its view had this version. An older `view` may lack a fence that the lease leaves out.
-    pub fn renew(&mut self, lease: Lease, view_version: u64, view: &View, clock: &Clock) {
-        if view.version >= view_version && lease.until >= self.lease.until {
-            self.lease = lease;
-            self.renewed_at = clock.now;
-            self.reading = clock.reading;
-        }
     }
 
     /// Whether no root can have issued `time`, to judge by a home's logical time and by how long the root has not been heard.

@@ -5,7 +5,7 @@ use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
 use holdfast_wire::time::{Now, Time};
 
-use crate::host::Host;
+use crate::host::{Host, renew_lease};
 
 /// A node's request for one stamp, repeated until it is granted.
 #[derive(Debug)]
@@ -32,7 +32,7 @@ impl StampAsk {
     pub fn poll(&mut self, cx: &mut Host) -> Option<Time> {
         match &self.granted {
             Some(grant) if cx.view.version >= grant.view_version => {
-                cx.shared.lease.renew(grant.lease, grant.view_version, &cx.view, &cx.clock);
+                renew_lease(grant.lease, grant.view_version, cx);
                 return Some(grant.stamp.time());
             }
             None if cx.clock.now >= self.send_at => {

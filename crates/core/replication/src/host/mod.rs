@@ -1,92 +1,62 @@
-//! What all the replicas of a node share. The node fills in the inputs, and drains the outputs after each round.
+//! What all the replicas of a node share. It has three parts:
+//!
+//! - the [`Inputs`], which the node fills in and replicas only read
+//! - a round's outputs, which replicas add to and the node takes
+//! - what replicas draw from or compete for, such as room. Only here does one replica's turn bear on the next one's, but for the size of the open batch.
 
+mod alarms;
 mod clock;
 mod disk_queue;
 mod health;
 mod identity;
+mod inputs;
 mod outbox;
 mod room;
 
-use holdfast_peers::Estimates;
+use std::ops::Deref;
+
 use holdfast_wire::View;
-use holdfast_wire::identity::ProcessId;
-use holdfast_wire::ids::{GroupId, NodeId, Peer, Position};
+use holdfast_wire::identity::{Incarnation, ProcessId};
+use holdfast_wire::ids::{GroupId, Peer};
 use holdfast_wire::message::Message;
 use holdfast_wire::note::Note;
-use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use smallvec::SmallVec;
 
+pub use self::alarms::{Alarms, Ending};
 pub use self::clock::Clock;
 pub use self::disk_queue::DiskQueue;
 pub use self::health::{Health, Impairment};
-pub use self::identity::{Ending, Identity};
+pub use self::identity::Identity;
+pub use self::inputs::{Budget, Inputs, Settings};
 pub use self::outbox::Outbox;
 pub use self::room::{Bulk, PAGE_MEMORY_BYTES, Room, Shortage, Taker};
 
-/// The part of a node's configuration that replication needs.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// This node's number in its cluster.
-    pub node: NodeId,
-    /// Must be fresh at each start: it is what tells this process from the earlier ones.
-    pub seed: u64,
-    /// False if the root may have served, whatever the disk and the note say.
-    pub may_found: bool,
-    /// The size of one piece of a checkpoint or copy.
-    pub chunk_bytes: usize,
-    /// Throttles, so that checkpoints and copies do not crowd out commits.
-    pub checkpoint_bytes_per_s: u64,
-    /// The same for each copy that is sent.
-    pub copy_bytes_per_s: u64,
-    /// What the replicas' data may take of the node's memory.
-    pub data_memory_bytes: u64,
-}
-
-/// How the node's memory is shared among its replicas.
-#[derive(Debug)]
-pub struct Budget {
-    /// How many replicas this node has, and at least 1.
-    pub replica_count: usize,
-    /// Each replica's share for its log.
-    pub log_bytes: usize,
-    /// The largest state that is kept beside a copy which is to replace it.
-    pub doubled_bytes: usize,
-    /// The one large group whose copy this node is receiving.
-    pub receiving: Option<GroupId>,
-}
-
 /// `S` is what the node's state machines share besides. Replicas only pass it on.
 pub struct Host<S> {
-    /// Fixed while the process runs.
-    pub settings: Settings,
-    /// Likewise.
-    pub timers: Timers,
-    /// Set by the node before each input.
-    pub clock: Clock,
-    /// Which process this is.
-    pub identity: Identity,
-    /// Judged by the node, but for the contradictions that replicas report.
-    pub health: Health,
-    /// What the node has measured of its peers.
-    pub estimates: Estimates,
-    /// Divided anew when a replica comes or goes.
-    pub budget: Budget,
-    /// What is left of the memory for data, and of the disk.
-    pub room: Room,
-    /// The newest view that this node has. It may be stale.
-    pub view: View,
-    /// Set by whoever waits for a newer view, to have the node ask sooner.
-    pub awaiting_view: bool,
+    /// Read these as the host's own fields. Only the node changes them, and for that it names this one.
+    pub inputs: Inputs,
+
     /// The round's output for the disk.
     pub disk: DiskQueue,
     /// The round's output for the network.
     pub outbox: Outbox,
+    /// The output for the node itself.
+    pub alarms: Alarms,
+    /// Set by whoever waits for a newer view, to have the node ask sooner.
+    pub awaiting_view: bool,
+
+    /// What is left of the memory for data, and of the disk.
+    pub room: Room,
+    /// The one large group whose copy this node is receiving.
+    pub receiving: Option<GroupId>,
+    /// The operator has told this process that whatever its disk lacks is gone for good. A replica may end that.
+    pub is_written_off: bool,
     /// Only the state machines look inside.
     pub shared: S,
     rng: SmallRng,
+    incarnations: u64,
 }
 
 impl<S> Host<S> {
@@ -100,43 +70,25 @@ impl<S> Host<S> {
         shared: S,
     ) -> Host<S> {
         let mut rng = SmallRng::seed_from_u64(settings.seed);
+        let identity = Identity::new(ProcessId(rng.random()), note);
         Host {
-            timers,
-            clock: Clock::starting_at(Now::ZERO, &timers),
-            identity: Identity::new(ProcessId(rng.random()), note),
-            health: Health::new(),
-            budget: Budget {
-                replica_count: 1,
-                log_bytes: log_budget_bytes,
-                doubled_bytes: log_budget_bytes,
-                receiving: None,
-            },
-            room: Room::new(settings.data_memory_bytes),
-            estimates: Estimates::new(timers),
-            view,
-            awaiting_view: false,
             disk: DiskQueue::new(),
             outbox: Outbox::new(settings.node),
+            alarms: Alarms::default(),
+            awaiting_view: false,
+            room: Room::new(settings.data_memory_bytes),
+            receiving: None,
+            is_written_off: false,
             shared,
             rng,
-            settings,
+            incarnations: 0,
+            inputs: Inputs::new(settings, timers, log_budget_bytes, identity, view),
         }
-    }
-
-    /// Short for [`Settings::node`].
-    #[inline]
-    pub fn me(&self) -> NodeId {
-        self.settings.node
     }
 
     /// From the node's one generator, so that a seed replays exactly.
     pub fn random(&mut self) -> u64 {
         self.rng.random()
-    }
-
-    /// Every node that may lead the group.
-    pub fn hosts(&self, group: GroupId) -> SmallVec<[NodeId; 6]> {
-        self.view.hosts_of(group, &self.identity.note)
     }
 
     /// For a group whose leader is not known.
@@ -146,18 +98,19 @@ impl<S> Host<S> {
         }
     }
 
-    /// Where the view wants the group's replicas, preferred leader first.
-    pub(crate) fn wanted(&self, group: GroupId) -> &[NodeId] {
-        self.view.group(group).map_or(&[], |group| &group.wanted)
+    /// One that no replica has been before, in any process.
+    pub(crate) fn new_incarnation(&mut self) -> Incarnation {
+        self.incarnations += 1;
+        Incarnation { process: self.identity.process, serial: self.incarnations }
     }
+}
 
-    /// The group's last change of members that this node has heard of.
-    pub(crate) fn last_change(&self, group: GroupId) -> Position {
-        self.view.last_change_of(group, &self.identity.note)
-    }
+/// There is no `DerefMut`, so `cx.view` and its like can only be read.
+impl<S> Deref for Host<S> {
+    type Target = Inputs;
 
-    /// Whether the group may have acknowledged anything, as far as this node knows.
-    pub fn has_served(&self, group: GroupId) -> bool {
-        self.view.has_served(group, &self.identity.note, self.health.has_remains || !self.settings.may_found)
+    #[inline]
+    fn deref(&self) -> &Inputs {
+        &self.inputs
     }
 }

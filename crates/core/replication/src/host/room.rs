@@ -519,7 +519,7 @@ impl<S> Host<S> {
         is_shared: bool,
     ) -> Result<(), Shortage> {
         let now = self.clock.now;
-        self.room.first_in_line.take_if(|first| first.has_lapsed(&self.timers, now));
+        self.room.first_in_line.take_if(|first| first.has_lapsed(&self.inputs.timers, now));
         let is_ahead =
             |first: FirstInLine| first.section < section && first.holds_others_back(&self.timers, now);
         if self.room.first_in_line.is_some_and(is_ahead) && !self.has_ample_log_room() {
@@ -632,7 +632,7 @@ impl<S> Host<S> {
             (_, Err(Shortage::Lasting)) => Setback::LacksDisk,
             (_, Err(Shortage::Passing)) => Setback::AwaitsCheckpoint,
         };
-        let now = self.clock.now;
+        let now = self.inputs.clock.now;
         let (times, since) = need.refusals.map_or((0, now), |it| (it.times, it.since));
         need.refusals = Some(Refusals { cause, times: times.saturating_add(1), since, until: now });
         false

@@ -43,7 +43,7 @@ impl Halt {
     pub fn begin<S>(divergence: Divergence, core: &Core, cx: &mut Host<S>) -> Halt {
         let Divergence { sample, digests } = &divergence;
         tracing::error!(group = %core.group, index = sample.at.index, sample.from, ?digests, "{DIFFERENCE}, so the group halts. See `holdfast status`");
-        cx.health.has_met_contradiction = true;
+        cx.alarms.has_met_contradiction = true;
         Halt { divergence, is_logged: false, tell_at: Now::ZERO }
     }
 

@@ -10,7 +10,7 @@ use super::Node;
 impl Node {
     /// Whether the driver should now stop this node and start it again.
     pub fn wants_restart(&self) -> bool {
-        self.has_restarted() == Some(false) || self.should_reread_disk() || self.cx.health.must_reread_disk
+        self.has_restarted() == Some(false) || self.should_reread_disk() || self.cx.alarms.must_reread_disk
     }
 
     /// None unless it is this node's turn. A salvage's node lets its turn pass: while it was away, `force` would advise leaving its disk out.

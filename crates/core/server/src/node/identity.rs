@@ -34,17 +34,17 @@ impl Node {
 
     /// Why the driver must stop this node, if it must. From then on it sends and writes nothing.
     pub fn ending(&self) -> Option<Ending> {
-        self.cx.identity.ending
+        self.cx.alarms.ending
     }
 
     /// A peer knows of a later process of this node.
     pub fn handle_replaced(&mut self) {
-        self.cx.identity.ending = Some(Ending::Replaced);
+        self.cx.alarms.ending = Some(Ending::Replaced);
     }
 
     /// The machine has been resumed from a snapshot, so this process may have forgotten what it has promised.
     pub fn handle_snapshot_resumed(&mut self) {
-        self.cx.identity.ending.get_or_insert(Ending::RolledBack);
+        self.cx.alarms.ending.get_or_insert(Ending::RolledBack);
     }
 
     /// Another node has this history. If it goes on from this node's, the driver must deliver nothing more from the old one.
@@ -52,9 +52,9 @@ impl Node {
         let cx = &mut self.cx;
         if cx.identity.note.history.kinship(history) == Kinship::Later {
             tracing::info!(%history, "joining a history");
-            cx.identity.note.history.clone_from(history);
+            cx.inputs.identity.note.history.clone_from(history);
             // A forced root may have forgotten this process.
-            cx.identity.registered_at = None;
+            cx.inputs.identity.registered_at = None;
             self.hosted_for = None;
         }
     }
@@ -78,7 +78,7 @@ impl Node {
         let is_anothers =
             own.zip(view.nodes.get(config.id as usize)).is_some_and(|(own, it)| own.address != it.address);
         // A twin may report once more before its driver stops it.
-        (!self.cx.identity.is_registered() && !is_anothers && self.cx.identity.ending.is_none())
+        (!self.cx.identity.is_registered() && !is_anothers && self.cx.alarms.ending.is_none())
             .then_some(self.cx.identity.process)
     }
 
@@ -97,32 +97,33 @@ impl Node {
         let cx = &mut self.cx;
         let added = &cx.view.nodes[cx.shared.config.layout.nodes.len()..];
         if !cx.identity.note.added.starts_with(added) {
-            cx.identity.note.added = added.to_vec();
+            cx.inputs.identity.note.added = added.to_vec();
         }
         if cx.view.root.changed_at > cx.identity.note.root_changed_at {
-            cx.identity.note.root_changed_at = cx.view.root.changed_at;
-            cx.identity.note.root_members.clone_from(&cx.view.root.members);
+            cx.inputs.identity.note.root_changed_at = cx.view.root.changed_at;
+            cx.inputs.identity.note.root_members.clone_from(&cx.inputs.view.root.members);
         }
         if cx.view.root.wanted.len() == 1 && cx.view.ordered_at > cx.identity.note.leavers.as_of {
             let leavers = cx.view.duties.iter().filter(|(_, duty)| !duty.stays()).map(|(&node, _)| node);
-            cx.identity.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
+            cx.inputs.identity.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
         }
         if cx.view.restoring_as_of > cx.identity.note.restore_mark.as_of {
-            cx.identity.note.restore_mark = cx.view.restore_mark();
+            cx.inputs.identity.note.restore_mark = cx.view.restore_mark();
         }
         if cx.view.has_replaced(cx.me(), cx.identity.process, cx.identity.last_registered_at) {
-            cx.identity.ending = Some(Ending::Replaced);
+            cx.alarms.ending = Some(Ending::Replaced);
         } else if cx.view.history == cx.identity.note.history {
             // It may have been registered only by a replica of the root that was wrong.
             let own = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.identity.process);
-            cx.identity.registered_at = own.map(|it| it.version);
-            cx.identity.last_registered_at = cx.identity.registered_at.or(cx.identity.last_registered_at);
+            cx.inputs.identity.registered_at = own.map(|it| it.version);
+            cx.inputs.identity.last_registered_at =
+                cx.identity.registered_at.or(cx.identity.last_registered_at);
         }
         let members = Some(&cx.view.root.members).filter(|members| members.contains(&cx.me()));
         let starts = members.into_iter().flatten().filter_map(|&node| cx.view.registered_at(node));
         // It goes back too, for an operator who has put every directory back on purpose. But a view that is older than this
         // process may be a twin's.
         let known = Some(cx.identity.note.last_start).filter(|_| !cx.identity.is_registered());
-        cx.identity.note.last_start = starts.chain(known).max().unwrap_or_default();
+        cx.inputs.identity.note.last_start = starts.chain(known).max().unwrap_or_default();
     }
 }

@@ -110,7 +110,7 @@ impl Node {
                 cx.clock.now,
             );
         }
-        router.collect(&mut cx.outbox.messages, cx.clock.now);
+        router.collect(&mut cx.outbox.messages, cx.inputs.clock.now);
         // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
         // One that is not must show that it hears the root from elsewhere: a leader that is cut off still hears itself.
         let timeout = match router.reaches_most() {

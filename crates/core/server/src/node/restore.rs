@@ -54,7 +54,7 @@ impl Restore {
     /// One that keeps no page and no entry, and is good only for [`Restore::needed_bytes`].
     pub fn weighing(config: Config) -> Restore {
         let mut restore = Restore::within(0, config);
-        restore.cx.budget.log_bytes = 0;
+        restore.cx.inputs.budget.log_bytes = 0;
         restore
     }
 
@@ -88,10 +88,10 @@ impl Restore {
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
         let homes = self.groups.values_mut().filter_map(|stored| stored.machine.as_home());
         let epochs = homes.map(|home| home.state.get().books.ledgers.late_epoch());
-        self.cx.identity.recalled_epoch = epochs.max().unwrap_or_default();
+        self.cx.inputs.identity.recalled_epoch = epochs.max().unwrap_or_default();
         for group in self.spoilt {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
-            self.cx.health.has_remains = true;
+            self.cx.inputs.health.has_remains = true;
             self.groups.insert(group, Stored::senseless(group, &self.cx));
         }
         for (group, stored) in &mut self.groups {
@@ -117,24 +117,24 @@ fn set_ration(stored: &mut Stored, ration: Option<Ration>) {
 /// The note may be lost, or behind the log.
 fn recall_history(stored: &Stored, cx: &mut Host) {
     if matches!(cx.identity.note.history.kinship(stored.history()), Kinship::Later | Kinship::Unrelated) {
-        cx.identity.note.history.clone_from(stored.history());
+        cx.inputs.identity.note.history.clone_from(stored.history());
     }
 }
 
 impl Replay for Restore {
     fn end_is_unknown(&mut self) {
-        self.cx.health.disk_in_doubt = true;
-        self.cx.health.has_remains = true;
+        self.cx.inputs.health.disk_in_doubt = true;
+        self.cx.inputs.health.has_remains = true;
     }
 
     fn may_hide_entries(&mut self) {
-        self.cx.health.disk_may_hide_entries = true;
+        self.cx.inputs.health.disk_may_hide_entries = true;
     }
 
     fn record(&mut self, record: Record) {
         if self.ration.is_exceeded() {
             // The rest is only counted.
-            self.cx.budget.log_bytes = 0;
+            self.cx.inputs.budget.log_bytes = 0;
         }
         let group = record.group();
         let fits = match (record, self.groups.get_mut(&group)) {
@@ -144,7 +144,7 @@ impl Replay for Restore {
                 self.groups.insert(group, stored);
                 // Storage hands over all bases before any entry.
                 let share_bytes = log_budget_bytes(&self.cx.shared.config, self.groups.len());
-                self.cx.budget.log_bytes = self.cx.budget.log_bytes.min(share_bytes);
+                self.cx.inputs.budget.log_bytes = self.cx.budget.log_bytes.min(share_bytes);
                 true
             }
             (Record::Entry { entry, .. }, Some(stored)) => {
@@ -195,7 +195,7 @@ impl Replay for Restore {
         let lost = self.lost_pages.remove(&group).unwrap_or_default();
         let has_checkpoint = !self.spoilt.remove(&group);
         tracing::warn!(%group, has_checkpoint, lost_pages = lost.len(), "the disk's copy is damaged, and is kept until it is repaired");
-        self.cx.health.has_remains |= remains.outline.last.index > 0;
+        self.cx.inputs.health.has_remains |= remains.outline.last.index > 0;
         self.groups.get(&group).inspect(|stored| recall_history(stored, &mut self.cx));
         let mut salvaged = self.groups.remove(&group).map(|stored| (stored, lost));
         salvaged.iter_mut().for_each(|(stored, _)| set_ration(stored, None));

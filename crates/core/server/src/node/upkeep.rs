@@ -46,8 +46,8 @@ impl Node {
             && self.knows_all_its_groups()
             && !self.replicas.values().any(|replica| replica.is_damaged())
         {
-            self.cx.health.disk_in_doubt = false;
-            self.cx.health.disk_may_hide_entries = false;
+            self.cx.inputs.health.disk_in_doubt = false;
+            self.cx.inputs.health.disk_may_hide_entries = false;
             self.cx.disk.submit(DiskOp::ForgetUnreadable);
         }
     }

@@ -44,7 +44,7 @@ impl Loader {
             Chunks::More(offset) if is_loaded => self.ask(offset, cx),
             _ => {
                 tracing::error!("a copy cannot be read back, so the node starts again and repairs it");
-                cx.health.must_reread_disk = true;
+                cx.alarms.must_reread_disk = true;
             }
         }
         false

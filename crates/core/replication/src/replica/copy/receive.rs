@@ -103,7 +103,7 @@ impl<M: StateMachine> CopyReceiver<M> {
 
     fn begin(&mut self, core: &Core, old_pages: u64, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
         // A small group must not wait behind a large one that needs one copy after another.
-        if !core.policy.is_small && *cx.budget.receiving.get_or_insert(core.group) != core.group {
+        if !core.policy.is_small && *cx.receiving.get_or_insert(core.group) != core.group {
             return;
         }
         let fits_beside = old_pages as usize * PAGE_BYTES <= cx.budget.doubled_bytes;
@@ -125,7 +125,7 @@ impl<M: StateMachine> CopyReceiver<M> {
 
     pub fn abandon(&mut self, core: &Core, cx: &mut Host<M::Shared>) {
         if let Some(inbound) = self.inbound.take() {
-            cx.budget.receiving.take_if(|group| *group == core.group);
+            cx.receiving.take_if(|group| *group == core.group);
             cx.disk.submit(DiskOp::Discard { file: inbound.file });
         }
     }
@@ -169,7 +169,7 @@ impl<M: StateMachine> CopyReceiver<M> {
         };
         assert!(at.index >= core.applied(), "a copy never takes the state back");
         tracing::info!(group = %core.group, index = at.index, "copy installed");
-        cx.budget.receiving.take_if(|group| *group == core.group);
+        cx.receiving.take_if(|group| *group == core.group);
         (machine, Sealed { file, at, members })
     }
 }

@@ -95,7 +95,7 @@ impl<M: StateMachine> Replica<M> {
         self.receiver.abandon(&self.core, cx);
         // Condition 3.
         if !planted(Bug::VoterStaysAdmitted) || !self.core.is_confirmed() {
-            self.core.admission.begin_anew(&mut cx.identity);
+            self.core.admission.begin_anew(cx);
         }
         // Otherwise a founder that missed the first entry would pass for a disk that was emptied.
         if last.index == 0 && !cx.has_served(self.core.group) {

@@ -102,7 +102,7 @@ impl<M: StateMachine> Replica<M> {
 
     fn start_over(&mut self, stored: Stored<M>, cx: &mut Host<M::Shared>) {
         // The operator's word was about an earlier loss.
-        cx.identity.is_written_off &= self.durability.is_blank();
+        cx.is_written_off &= self.durability.is_blank();
         self.stop(cx);
         let loose = self.loose.take();
         *self = Replica::start(Stored { loose, divergence: self.divergence(), ..stored }, cx);

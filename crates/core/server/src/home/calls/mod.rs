@@ -105,7 +105,7 @@ impl<'a> Facts<'a> {
 
     /// A result that its caller never acknowledges is kept for good. So past this, calls run in their callers, which leaves none.
     fn has_room_for_results(&self) -> bool {
-        let Host { settings, shared, budget, .. } = self.cx;
+        let (settings, shared, budget) = (&self.cx.settings, &self.cx.shared, &self.cx.budget);
         let nodes_bytes =
             (settings.data_memory_bytes / RECORDS_ONE_IN).min(shared.config.memory_budget_bytes as u64);
         self.ledger.record_bytes() as u64

@@ -41,7 +41,7 @@ impl Bench {
 
     /// Returns the entries that it has logged.
     fn advance(&mut self, by: Duration) -> Vec<Bytes> {
-        self.cx.clock.now += by;
+        self.cx.inputs.clock.now += by;
         self.leader.advance(&Leadership::default(), true, &mut self.state, &mut self.cx)
     }
 
@@ -83,13 +83,13 @@ impl Bench {
     }
 
     fn order_move(&mut self, slot: SlotId, number: u64) {
-        self.cx.view.moves.insert(slot, Move { number, from: 0, home: 1 });
+        self.cx.inputs.view.moves.insert(slot, Move { number, from: 0, home: 1 });
     }
 
     fn map_to(&mut self, home: HomeId, slot: SlotId, number: u64, since: Time) {
-        self.cx.view.slots[slot as usize] = home;
-        self.cx.view.map_version += 1;
-        self.cx.view.moved.insert(slot, Moved { number, from: 1 - home, since });
+        self.cx.inputs.view.slots[slot as usize] = home;
+        self.cx.inputs.view.map_version += 1;
+        self.cx.inputs.view.moved.insert(slot, Moved { number, from: 1 - home, since });
     }
 }
 
@@ -100,7 +100,7 @@ fn a_move_that_the_view_no_longer_lists_is_given_up() {
         bench.order_move(0, 5);
         bench.round();
         assert!(bench.leader.moves.is_shipping());
-        bench.cx.view.moves.clear();
+        bench.cx.inputs.view.moves.clear();
         successor.into_iter().for_each(|number| bench.order_move(0, number));
         bench.round();
         assert!(!bench.leader.moves.is_shipping());
@@ -139,7 +139,7 @@ fn a_slot_that_is_logged_as_gone_is_not_shipped_for_a_root_that_has_forgotten() 
     let mut bench = Bench::new(FORCED_TERM);
     bench.map_to(1, 0, 5, START);
     bench.advance(Duration::ZERO);
-    bench.cx.view.moved.clear();
+    bench.cx.inputs.view.moved.clear();
     bench.order_move(0, 3);
     bench.advance(Duration::ZERO);
     assert!(!bench.leader.moves.is_shipping());
@@ -189,8 +189,8 @@ fn inherit_a_former_roots_try() -> (Bench, TryKey) {
         ops: ops.finish(),
     });
     bench.leader = Leader::new(0, 1, START, &mut bench.state, &bench.cx);
-    bench.cx.view.next_epoch = 2;
-    bench.cx.view.begin_census();
+    bench.cx.inputs.view.next_epoch = 2;
+    bench.cx.inputs.view.begin_census();
     (bench, key)
 }
 
@@ -260,7 +260,7 @@ fn a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers() {
 fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     let mut bench = Bench::new(1);
     bench.leader.orders.rule_out(TryKey { epoch: 1, order: 0, tag: 0 });
-    bench.cx.view.next_epoch = 2;
+    bench.cx.inputs.view.next_epoch = 2;
     bench.state.pages.write(0, 0, &[1], Time(1));
     bench.leader.retention.versions.write(
         &mut bench.state.pages,
@@ -328,8 +328,8 @@ fn a_leader_that_has_lasted_logs_nothing_but_the_steps() {
 #[test]
 fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
     let Bench { mut cx, .. } = Bench::new(1);
-    cx.view.history = cx.view.history.branch(1);
-    cx.view.homes[0].leader = Some((0, 1));
+    cx.inputs.view.history = cx.view.history.branch(1);
+    cx.inputs.view.homes[0].leader = Some((0, 1));
     let mut home = Home::new(0, &cx);
     home.state.get().apply(<Command>::Seal(1));
     home.lead(1, &mut cx);
@@ -353,7 +353,7 @@ fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
     home.handle_stamp(0, ask, Mandate::default(), Some(grant));
     home.advance(&Leadership::default(), true, &mut cx);
     assert!(!home.is_serving());
-    cx.view.history = cx.view.history.branch(2);
+    cx.inputs.view.history = cx.view.history.branch(2);
     home.advance(&Leadership::default(), true, &mut cx);
     assert!(home.is_serving());
 }

@@ -88,7 +88,7 @@ impl Bench {
             .books
             .ownership_table
             .set(0, Ownership::Given { by_move: 5, to: 1, from: Time::ZERO, since: CUT, kept: true });
-        self.cx.view.slots[0] = 1;
+        self.cx.inputs.view.slots[0] = 1;
     }
 
     fn unlock(&mut self, proposal: Time) {
@@ -181,10 +181,10 @@ fn a_home_answers_for_no_page_during_a_census() {
     let snapshot = read(When::Snapshot(START), &[P]);
     for request in [snapshot, read(latest(Claim::IfContended), &[P]), confirm(START, LATER)] {
         let mut bench = Bench::serving();
-        bench.cx.view.forcing.is_in_census = true;
+        bench.cx.inputs.view.forcing.is_in_census = true;
         bench.round();
         assert_eq!(bench.ask(request), None);
-        bench.cx.view.forcing.is_in_census = false;
+        bench.cx.inputs.view.forcing.is_in_census = false;
         assert!(bench.answer_after(SHORTLY).is_some());
     }
 }
