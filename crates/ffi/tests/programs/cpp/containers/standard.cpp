@@ -290,7 +290,25 @@ static void local_pointers_in_elements_are_refused() {
   atomically([&] { owners->emplace_back(new (plain::shared) long); });
 }
 
+template <class Stored, class Changed>
+static void check_that_they_differ(const char *name) {
+  const Shared<Stored> shared;
+  atomically([&] { plain::set_root(name, &*shared); });
+  CHECK(plain::root_or_create<Stored>(name) == &*shared);
+  THROWS(holdfast::Invalid, plain::root_or_create<Changed>(name));
+}
+
+static void a_root_remembers_the_order_of_its_containers() {
+  struct Lowest {
+    std::size_t operator()(int number) const { return number & 1; }
+  };
+  check_that_they_differ<holdfast::map<int, int>, holdfast::map<int, int, std::greater<>>>("map");
+  check_that_they_differ<holdfast::unordered_set<int>, holdfast::unordered_set<int, Lowest>>("set");
+  check_that_they_differ<holdfast::priority_queue<int>, holdfast::priority_queue<int, Numbers, std::greater<>>>("heap");
+  check_that_they_differ<holdfast::priority_queue<int>, holdfast::priority_queue<float>>("elements");
+}
+
 MAIN(CASE(each_behaves_as_the_standard_one), CASE(adaptors_keep_their_order), CASE(moves_within_the_space_keep_their_buffers),
      CASE(elements_are_aligned), CASE(they_mix_with_standard_types), CASE(an_exception_leaves_local_containers_whole),
      CASE(an_inner_exception_cannot_roll_back_a_borrowed_buffer), CASE(the_bare_allocator_leaves_no_buffer_on_the_wrong_side),
-     CASE(nodes_stay_on_their_side), CASE(local_pointers_in_elements_are_refused))
+     CASE(nodes_stay_on_their_side), CASE(local_pointers_in_elements_are_refused), CASE(a_root_remembers_the_order_of_its_containers))
