@@ -1,6 +1,6 @@
 # local-pointers-in-space: a local pointer can be saved as bytes
 
-**Fixed where the pass knows the type ([local-pointer](bug-local-pointer.md)). Open for the rest.**
+**Fixed where the pass knows the type ([local-pointer](bug-local-pointer.md)). Fixed for `Ptr` and the collections too: see the end. The rest is a limit.**
 
 **How it shows.** A pointer to the process's own memory is saved, and the next process crashes on it or reads nonsense. That is still so if it is written by `hf_write`, in a struct through `holdfast::Ptr`, or by a block as a number, in a union, or by `memcpy`.
 A block is refused even then if the pointer leads into memory that its try has allocated and kept.
@@ -25,3 +25,17 @@ Two places know the type, and each was tried:
 For `std::copy`: `a_pointer_to_the_processs_own_memory_is_not_saved`, in its cases `one_in_an_array_that_is_copied`, `one_that_ranges_copy_copies` and `numbers_that_are_copied_are_not_taken_for_pointers`.
 
 **Cost.** Such a copy into the space looks at each pointer, as an assignment does.
+
+## Through `Ptr`: refused when it is compiled
+
+A struct with a `const char *` is the form that ordinary programs meet, so stopping those whose pointers do lead into the space is the smaller harm. They write one line, `allow_pointers`.
+
+| tried | result |
+|---|---|
+| Asking whether a constant can be `bit_cast` to the type, as calls do | GCC 12 does not look into arrays. Both compilers refuse bit-fields here, and GCC any class whose constructors are not `constexpr`. |
+| **The fields that [layouts](layouts.md) find, and that question only for a class that shows none** | Finds pointers in arrays, nested structs, pairs, optionals and string views, and accepts bit-fields and optional numbers. |
+
+Loading such a type, and pointing to one of its other fields, still compile. GCC 12 still misses an array of pointers in a class that hides its fields and does not list them. A root cannot lead to such a class.
+Bytes from C, from `memcpy` or as a number have no type, so they stay a limit.
+
+**Test.** `a_raw_pointer_is_not_saved_through_a_ptr_or_a_collection`.

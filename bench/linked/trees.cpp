@@ -5,6 +5,10 @@
 #include "harness/workload.hpp"
 #include "red_black_tree.hpp"
 
+// The loader writes nodes through Ptr, and their pointers lead only into the space.
+template <>
+inline constexpr bool holdfast::allow_pointers<Node> = true;
+
 namespace {
 
 using namespace bench;

@@ -23,7 +23,7 @@ namespace holdfast {
 // A fixed number of elements, zero at first.
 template <class T>
 class Array {
-  static_assert(std::is_trivially_copyable_v<T>, "only plain data can live in the space");
+  static_assert(detail::is_plain_data<T>, "only plain data can live in the space");
 
  public:
   static Array create(Section& section, uint64_t size) {
@@ -52,6 +52,7 @@ class Array {
     section.read(locate(section, start, count), into, count * sizeof(T));
   }
   void write(Section& section, uint64_t start, const T* from, size_t count) const {
+    static_assert(detail::check_savable<T>());
     section.write(locate(section, start, count), from, count * sizeof(T));
   }
 
@@ -72,7 +73,7 @@ namespace detail {
 // What both queues do. Lower priorities leave first.
 template <class T>
 class QueueBase {
-  static_assert(std::is_trivially_copyable_v<T>, "only plain data can live in the space");
+  static_assert(detail::is_plain_data<T>, "only plain data can live in the space");
 
  public:
   // A priority and its value.
@@ -181,7 +182,7 @@ struct Cursor {
 // std::string or holdfast::string for keys of up to 1,024 bytes.
 template <class K, class V>
 class Map {
-  static_assert(std::is_trivially_copyable_v<V>, "only plain data can live in the space");
+  static_assert(detail::is_plain_data<V>, "only plain data can live in the space");
   using KeyBytes = detail::KeyBytes<K>;
   using Key = typename KeyBytes::Argument;
 

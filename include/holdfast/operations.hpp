@@ -46,9 +46,12 @@ Room<T> bytes_of(const T &value) {
 }
 
 // Has a section with plain pointers check a value that is bound for a collection, as it would any store to the space.
+// Any other section cannot, and so takes no raw pointer.
 template <class In, class T>
 void vet([[maybe_unused]] const T &value) {
-  if constexpr (is_plain<In> && !is_pointer_free<T>) {
+  if constexpr (!is_plain<In>) {
+    static_assert(check_savable<T>());
+  } else if constexpr (!is_pointer_free<T>) {
     Room<T> room;
     ::new (holdfast_plain_watch(room.bytes, sizeof(T))) T(value);
     holdfast_plain_watch(room.bytes, 0);

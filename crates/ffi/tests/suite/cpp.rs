@@ -16,6 +16,15 @@ fn typed_pointers_with_gcc_and_clang() {
     }
 }
 
+#[test]
+fn a_ptr_is_a_random_access_iterator() {
+    let cluster = Cluster::start(1, 2);
+    for compiler in ["g++ -std=c++20 -O2", "clang++ -std=c++17 -O0"] {
+        let compiler = format!("{compiler} -Wextra -pedantic");
+        run(&cluster, &compile(&cluster, &compiler, &program("cpp/iterators.cpp"), "holdfast"), &[]);
+    }
+}
+
 fn run_with_few_addresses(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "g++ -std=c++17 -O0", &program("cpp/typed_few_addresses.cpp"), "holdfast");

@@ -113,3 +113,67 @@ fn a_type_whose_layout_cannot_be_seen_stops_the_build() {
         }
     }
 }
+
+/// Every way to save a `Job`, given one as `job` and a `Ptr` to one as `to`.
+const SAVES: [&str; 9] = [
+    "section.make(job)",
+    "section.store(to, job)",
+    "*to = job",
+    "to.operator->()",
+    "to.borrow(2)",
+    "Array<Job>().set(section, 0, job)",
+    "Queue<Job>().push(section, 0, job)",
+    "Map<int, Job>().insert(section, 0, job)",
+    "Map<Job, int>().insert(section, job, 0)",
+];
+
+/// For each compiler, how many of these saves of these types it refuses. It must complain of nothing else.
+fn count_refusals(cluster: &Cluster, cases: &[(&str, &str)]) -> [usize; 2] {
+    let declare = |(nth, (job, save))| {
+        format!(
+            "namespace n{nth} {{ {job}; void save(Section &section, Ptr<Job> to, Job job) {{ {save}; }} }}\n"
+        )
+    };
+    let exemptions = "struct Own { long *x; }; union Raw { long *x; long y; };
+        template <> inline constexpr bool holdfast::allow_pointers<Own> = true;
+        template <> inline constexpr bool holdfast::allow_pointers<Raw> = true;";
+    let declarations: String = cases.iter().copied().enumerate().map(declare).collect();
+    complaints(cluster, &format!("{exemptions}\n{declarations}"), "").map(|complaint| {
+        let errors: Vec<_> = complaint.lines().filter(|line| line.contains("error:")).collect();
+        assert!(errors.iter().all(|error| error.contains("has a raw pointer")), "{complaint}");
+        errors.len()
+    })
+}
+
+#[test]
+fn a_raw_pointer_is_not_saved_through_a_ptr_or_a_collection() {
+    let cluster = Cluster::start(1, 1);
+    assert_eq!(
+        count_refusals(&cluster, &SAVES.map(|save| ("struct Job { const char *name; }", save))),
+        [9, 9]
+    );
+    let hiding = [
+        "struct Job { long id; const char *names[2][3]; }",
+        "struct Job { struct { std::array<long *, 2> stops; } route; }",
+        "struct Job { std::optional<long *> stop; }",
+        "struct Job { std::pair<int, std::string_view> name; }",
+        "struct Job { void (*run)(); }",
+        "struct Job { Own own; const char *name; }",
+        "struct Named { const char *name; }; struct Job : Named { long id; }",
+        "class Job { const char *name; }",
+        "class Job { const char *names[2]; HOLDFAST_FIELDS(Job, names); }",
+        "union Job { long id; const char *name; }",
+    ];
+    assert_eq!(count_refusals(&cluster, &hiding.map(|job| (job, SAVES[0]))), [hiding.len(); 2]);
+    let harmless = [
+        "struct Job { Ptr<Job> next; char name[64]; bool late : 1; Queue<int> queue; Map<int, int> map; Cursor at; }",
+        "struct Job { std::optional<long> id; std::variant<int, float> load; std::chrono::seconds wait; }",
+        "struct Id { long id; }; struct Job : Id { long amount = 1; }",
+        "class Job { long id; }",
+        "struct Job { Job(long); long id; HOLDFAST_FIELDS(Job, id); }",
+        "union Job { long id; double weight; HOLDFAST_FIELDS(Job, id, weight); }",
+        "struct Job { Own own[2]; Raw raw; }",
+    ];
+    let every_save = SAVES[..8].join(";");
+    assert_eq!(count_refusals(&cluster, &harmless.map(|job| (job, every_save.as_str()))), [0, 0]);
+}
