@@ -65,6 +65,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [layouts](layouts.md): a root remembers every type that it leads to, and how much of a struct C++ shows
 - [ptr-iterator](ptr-iterator.md): why `*p` is still not a reference
 - [compiler-pass](compiler-pass.md): a pass of our own in its place, and why the tests had missed its wrong answers
+- [clang-pass](clang-pass.md): the same for Clang, where the pass comes first; and newer GCCs
 - [library-calls](library-calls.md): clocks, `snprintf` and their kin in a plain section, and warnings for the rest
 - [lambdas](lambdas.md): sending a C++ lambda as a call: its name, its captures and its exceptions
 - [priority-queues](priority-queues.md): queues whose every pointer costs a round trip, and the map

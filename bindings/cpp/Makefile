@@ -1,4 +1,4 @@
-# Builds the compiler pass and the runtime for plain pointers, and installs them with
+# Builds the compiler passes and the runtime for plain pointers, and installs them with
 # everything else that a C or C++ program needs.
 # The top-level `make install` comes here once cargo has built the rest.
 
@@ -12,21 +12,28 @@ VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../../Cargo.toml)
 HEADERS := $(wildcard plain/*.hpp plain/runtime/*.hpp plain/stand_ins/*) $(wildcard ../../include/*.h* ../../include/holdfast/*.hpp)
 POLICY := plain/abi.hpp $(wildcard plain/policy/*.hpp)
 objects_in = $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/$(1)/*.cpp))
-# A plugin fits one build of GCC: this one. It is made again when that changes.
+policy_for = $(patsubst plain/%.cpp,$(OUT)/$(1)/%.o,$(wildcard plain/policy/*.cpp))
+# A pass fits one release of its compiler: these. It is made again when that changes.
 GXX ?= g++
-GCC_PLUGINS = $(shell $(GXX) -print-file-name=plugin)
-PASS := $(OUT)/holdfast_plain_gcc.so
+CLANGXX ?= clang++
+GCC_HEADERS = $(shell $(GXX) -print-file-name=plugin)/include
+CLANG_HEADERS = $(abspath $(shell $(CLANGXX) -print-resource-dir)/../../../include)
+# Programs of both compilers link to one runtime, which either can build.
+RUNTIME_BY ?= gcc
 TO := $(abspath $(DESTDIR)$(PREFIX))
 
 # $(call configure,FILE,FOLDER) installs a file of package/.
 configure = install -d "$(TO)/lib/$(2)" && sed 's|@PREFIX@|$(abspath $(PREFIX))|; s|@VERSION@|$(VERSION)|' package/$(1) >"$(TO)/lib/$(2)/$(1)"
 
-.PHONY: install install-library install-plain FORCE
+.PHONY: install install-library install-gcc install-clang install-runtime FORCE
 
-# An earlier installation's pass and runtime would not fit the new headers.
+# An earlier installation's passes and runtime would not fit the new headers.
 install: install-library
 	rm -rf "$(TO)/lib/holdfast/"holdfast_plain* "$(TO)/lib/libholdfast_plain.a" "$(TO)/lib/pkgconfig/holdfast-plain.pc"
-	@$(MAKE) --no-print-directory install-plain || echo "Holdfast is installed, but without plain pointers for $(GXX); see above." >&2
+	@by=gcc; lacking=; \
+	$(MAKE) --no-print-directory install-gcc || { by=clang; lacking="$(GXX)"; }; \
+	! command -v $(CLANGXX) >/dev/null || $(MAKE) --no-print-directory install-clang RUNTIME_BY=$$by || lacking="$$lacking $(CLANGXX)"; \
+	for compiler in $$lacking; do echo "Holdfast is installed, but without plain pointers for $$compiler; see above." >&2; done
 
 install-library:
 	install -D -t "$(TO)/bin" "$(BUILT)/holdfast" $(wildcard $(BUILT)/holdfast-tools)
@@ -36,26 +43,48 @@ install-library:
 	$(call configure,HoldfastConfig.cmake,cmake/Holdfast)
 	$(call configure,HoldfastConfigVersion.cmake,cmake/Holdfast)
 
-install-plain: $(OUT)/libholdfast_plain.a $(PASS)
+install-gcc install-clang: install-%: $(OUT)/holdfast_plain_%.so install-runtime
+	install -D -t "$(TO)/lib/holdfast" $<
+
+install-runtime: $(OUT)/libholdfast_plain.a $(OUT)/holdfast_plain.so
 	install -D -m 644 -t "$(TO)/lib" $(OUT)/libholdfast_plain.a
-	install -D -t "$(TO)/lib/holdfast" $(PASS)
+	install -D -t "$(TO)/lib/holdfast" $(OUT)/holdfast_plain.so
 	$(call configure,holdfast-plain.pc,pkgconfig)
 
-$(OUT)/compiler: FORCE
+COMPILER = $(if $(filter clang,$(RUNTIME_BY)),$(CLANGXX),$(GXX))
+$(OUT)/gcc/% $(OUT)/holdfast_plain_gcc.%: private COMPILER = $(GXX)
+$(OUT)/clang/% $(OUT)/holdfast_plain_clang.%: private COMPILER = $(CLANGXX)
+$(OUT)/gcc/compiler: private NEEDS = $(GCC_HEADERS)/gcc-plugin.h
+$(OUT)/clang/compiler: private NEEDS = $(CLANG_HEADERS)/clang/AST/Decl.h $(CLANG_HEADERS)/llvm/IR/Module.h
+
+$(OUT)/gcc/compiler $(OUT)/clang/compiler $(OUT)/runtime/compiler: $(OUT)/%/compiler: FORCE
 	@test "$$(uname -m)" = x86_64 || { echo "plain pointers need x86-64" >&2; exit 1; }
-	@test -e "$(GCC_PLUGINS)/include/gcc-plugin.h" || \
-	  { echo "plain pointers need the plugin headers of $(GXX); \`scripts/need gcc-pass\` installs them" >&2; exit 1; }
-	@mkdir -p $(OUT)/gcc $(OUT)/policy $(OUT)/runtime
-	@$(GXX) -v 2>&1 | cmp -s - $@ || $(GXX) -v >$@ 2>&1
+	@for header in $(NEEDS); do test -e $$header || \
+	  { echo "plain pointers need the plugin headers of $(COMPILER); \`scripts/need $*-pass\` installs them" >&2; exit 1; }; done
+	@mkdir -p $(@D)
+	@$(COMPILER) -v 2>&1 | cmp -s - $@ || $(COMPILER) -v >$@ 2>&1
 
-$(PASS): $(call objects_in,gcc) $(call objects_in,policy)
-	$(GXX) -shared $^ -o $@
+COMPILE = mkdir -p $(@D) && $(COMPILER) -std=c++17 -fPIC $(CXXFLAGS)
 
-$(OUT)/gcc/%.o: plain/gcc/%.cpp plain/gcc/pass.hpp $(POLICY) $(OUT)/compiler
-	$(GXX) -std=c++17 -fPIC -fno-rtti -isystem "$(GCC_PLUGINS)/include" $(CXXFLAGS) -g0 -c $< -o $@
+$(OUT)/holdfast_plain.so: plain/loader.cpp $(OUT)/runtime/compiler
+	$(COMPILE) -shared $< -ldl -o $@
 
-$(OUT)/policy/%.o: plain/policy/%.cpp $(POLICY) $(wildcard plain/stand_ins/*) $(OUT)/compiler
-	$(GXX) -std=c++17 -fPIC $(CXXFLAGS) -g0 -c $< -o $@
+$(OUT)/holdfast_plain_gcc.so: $(call objects_in,gcc) $(call policy_for,gcc)
+$(OUT)/holdfast_plain_clang.so: $(call objects_in,clang) $(call policy_for,clang)
+$(OUT)/holdfast_plain_gcc.so $(OUT)/holdfast_plain_clang.so:
+	$(COMPILER) -shared $^ -o $@
+
+$(OUT)/gcc/%.o: plain/gcc/%.cpp plain/gcc/pass.hpp $(POLICY) $(OUT)/gcc/compiler
+	$(COMPILE) -g0 -fno-rtti -isystem "$(GCC_HEADERS)" -c $< -o $@
+
+$(OUT)/clang/%.o: plain/clang/%.cpp $(wildcard plain/clang/*.hpp) $(POLICY) $(OUT)/clang/compiler
+	$(COMPILE) -g0 -fno-rtti -DNDEBUG $(addprefix -isystem ,$(filter-out /usr/include,$(CLANG_HEADERS))) -c $< -o $@
+
+$(OUT)/gcc/policy/%.o: plain/policy/%.cpp $(POLICY) $(wildcard plain/stand_ins/*) $(OUT)/gcc/compiler
+	$(COMPILE) -g0 -c $< -o $@
+
+$(OUT)/clang/policy/%.o: plain/policy/%.cpp $(POLICY) $(wildcard plain/stand_ins/*) $(OUT)/clang/compiler
+	$(COMPILE) -g0 -c $< -o $@
 
 $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 	rm -f $@
@@ -63,9 +92,10 @@ $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 
 # Never with LTO, which would let the pass at the runtime itself. Nor with a section for each function: a linker could
 # then fold those with the same code, and stand-ins go by address.
-$(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/compiler
-	$(GXX) -std=c++17 -fPIC -fno-semantic-interposition -I../../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -fno-function-sections -c $< -o $@
+$(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/runtime/compiler | $(OUT)/$(RUNTIME_BY)/compiler
+	$(COMPILE) -fno-semantic-interposition -I../../include $(WITH_PASS) -fno-lto -fno-function-sections -c $< -o $@
 
+PASS := $(OUT)/holdfast_plain_$(RUNTIME_BY).so
 INSTRUMENTED := $(patsubst %,$(OUT)/runtime/%.o,library numbers formats clocks)
 $(INSTRUMENTED): $(PASS)
-$(INSTRUMENTED): private WITH_PASS = -fplugin=$(PASS) -fno-builtin -fno-tree-loop-distribute-patterns
+$(INSTRUMENTED): private WITH_PASS = -fplugin=$(PASS) -fno-builtin $(if $(filter gcc,$(RUNTIME_BY)),-fno-tree-loop-distribute-patterns)

@@ -1,4 +1,4 @@
-// Plain pointers into the space, for GCC on x86-64. Build with `pkg-config holdfast-plain` or CMake's Holdfast::plain.
+// Plain pointers into the space, for GCC and Clang on x86-64. Build with `pkg-config holdfast-plain` or CMake's Holdfast::plain.
 //
 // They load a compiler pass that gives each function a twin, in which every load and store is a call. `atomically`
 // runs the twins. Their accesses to the space go to a section, and those to the process's own memory are undone if
@@ -6,8 +6,12 @@
 #ifndef HOLDFAST_PLAIN_HPP
 #define HOLDFAST_PLAIN_HPP
 
-#if !__has_attribute(holdfast_pure)
-#error "plain pointers need g++ and the flags of `pkg-config holdfast-plain`; with other compilers, use holdfast::Ptr from holdfast.hpp"
+#ifdef __clang__
+// Tools such as clangd read this file without the pass, so the complaint waits until code is generated. The pass removes the call.
+extern "C" __attribute__((error("plain pointers need the flags of `pkg-config holdfast-plain`"))) void holdfast_plain_lacks_pass() noexcept;
+__attribute__((used)) inline void holdfast_plain_require_pass() { holdfast_plain_lacks_pass(); }
+#elif !__has_attribute(holdfast_pure)
+#error "plain pointers need the flags of `pkg-config holdfast-plain`, and GCC or Clang; otherwise use holdfast::Ptr from holdfast.hpp"
 #endif
 
 #include <holdfast.hpp>
@@ -16,7 +20,11 @@
 
 // A section calls such a function as it is: it may do anything but touch the space, and it is not undone.
 // Only a constructor's or a destructor's own object is put back. The build stops where that would not be enough.
+#ifdef __clang__
+#define HOLDFAST_PURE __attribute__((annotate("holdfast_pure"), noinline))
+#else
 #define HOLDFAST_PURE __attribute__((holdfast_pure, noipa))
+#endif
 
 namespace holdfast::plain {
 

@@ -1,6 +1,6 @@
 # find_package(Holdfast) defines:
 #   Holdfast::holdfast  holdfast.h and holdfast.hpp
-#   Holdfast::plain     holdfast/plain.hpp as well, with GCC on x86-64
+#   Holdfast::plain     holdfast/plain.hpp as well, with GCC or Clang on x86-64
 
 if(TARGET Holdfast::holdfast)
   return()
@@ -17,14 +17,16 @@ if(CMAKE_CXX_COMPILER_LOADED)
   set_property(TARGET Holdfast::holdfast PROPERTY INTERFACE_COMPILE_FEATURES cxx_std_17)
 endif()
 
-if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND EXISTS "${_holdfast_prefix}/lib/libholdfast_plain.a")
-  set(_holdfast_pass "-fplugin=${_holdfast_prefix}/lib/holdfast/holdfast_plain_gcc.so")
+if((CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND EXISTS "${_holdfast_prefix}/lib/holdfast/holdfast_plain_gcc.so") OR
+   (CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND EXISTS "${_holdfast_prefix}/lib/holdfast/holdfast_plain_clang.so"))
+  set(_holdfast_pass "-fplugin=${_holdfast_prefix}/lib/holdfast/holdfast_plain.so")
   add_library(Holdfast::plain STATIC IMPORTED)
   set_target_properties(Holdfast::plain PROPERTIES
     IMPORTED_LOCATION "${_holdfast_prefix}/lib/libholdfast_plain.a"
-    INTERFACE_COMPILE_OPTIONS "$<$<COMPILE_LANG_AND_ID:CXX,GNU>:${_holdfast_pass}>;$<$<COMPILE_LANG_AND_ID:C,GNU>:${_holdfast_pass}>"
-    # With link-time optimisation, the pass runs when the program is linked.
-    INTERFACE_LINK_OPTIONS "${_holdfast_pass}"
+    INTERFACE_COMPILE_OPTIONS "$<$<COMPILE_LANG_AND_ID:CXX,GNU,Clang>:${_holdfast_pass}>;$<$<COMPILE_LANG_AND_ID:C,GNU,Clang>:${_holdfast_pass}>"
+    # With link-time optimisation, GCC's pass runs when the program is linked.
+    # Processes share an executor only if they have a build id.
+    INTERFACE_LINK_OPTIONS "${_holdfast_pass};LINKER:--build-id"
     INTERFACE_LINK_LIBRARIES "Holdfast::holdfast;-pthread")
   unset(_holdfast_pass)
 endif()

@@ -19,10 +19,8 @@ void hide_from_callers(tree function) {
   for (const char *name : {"noipa", "noinline", "noclone", "no_icf", exempted_attribute}) add_attribute(function, name);
 }
 
-// A linker may give one address to functions with the same code, and the runtime goes by addresses. So a
-// HOLDFAST_PURE function gets an instruction that does nothing, and that no other has.
 void keep_from_folding(tree function) {
-  gasm *const mark = gimple_build_asm_vec(".byte 0x0f, 0x1f, 0x80, 0x50, 0x55, 0x52, 0x45", nullptr, nullptr, nullptr, nullptr);
+  gasm *const mark = gimple_build_asm_vec(policy::pure_instruction, nullptr, nullptr, nullptr, nullptr);
   gimple_asm_set_volatile(mark, true);
   push_cfun(DECL_STRUCT_FUNCTION(function));
   gsi_insert_on_edge_immediate(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(cfun)), mark);
@@ -109,15 +107,8 @@ void exempt_thread_local_initialiser(cgraph_node *initialiser) {
   }
 }
 
-// Those that have no stand-in stop a section. Their twins would wind back a heap that others have used since.
 bool has_name_of_allocator(cgraph_node *function, void *) {
-  if (!TREE_PUBLIC(function->decl)) return false;
-  if (DECL_IS_REPLACEABLE_OPERATOR(function->decl)) return true;
-  for (const char *name : {"malloc", "calloc", "realloc", "reallocarray", "aligned_alloc", "posix_memalign", "memalign",
-                           "valloc", "pvalloc", "free", "cfree", "free_sized", "free_aligned_sized"}) {
-    if (strcmp(link_name(function->decl), name) == 0) return true;
-  }
-  return false;
+  return TREE_PUBLIC(function->decl) && policy::is_allocator(link_name(function->decl));
 }
 
 // A number that an allocator only reads is a setting. Through anything else it may change its heap.
@@ -147,11 +138,6 @@ void mark_state_of_allocator(cgraph_node *allocator) {
   }
 }
 
-void refuse_pure_coroutine(tree function) {
-  error_at(DECL_SOURCE_LOCATION(function), "holdfast: a coroutine cannot be pure, since the code that the compiler adds to it "
-           "must be undone; let it call a pure function");
-}
-
 }  // namespace
 
 bool belongs_to_allocator(tree variable) {
@@ -176,7 +162,7 @@ void exempt_functions() {
     }
     if (is_named(node->decl, "__tls_init")) exempt_thread_local_initialiser(node);
     if (!node->has_gimple_body_p()) continue;
-    if (is_marked_pure(node->decl) && node->get_fun()->coroutine_component) refuse_pure_coroutine(node->decl);
+    if (is_marked_pure(node->decl) && node->get_fun()->coroutine_component) stop_build(node->decl, policy::objection_to_pure_coroutine);
     if (is_marked_pure(node->decl)) keep_from_folding(node->decl);
     if (flag_generate_lto) pin_pure_calls(node);
     examine_static_initialisers(node);

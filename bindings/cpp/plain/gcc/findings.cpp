@@ -65,7 +65,7 @@ void note(const std::string &caller, const gcall *call) {
   } else if (calls(call, "holdfast_plain_require_private") && writes_to_global(call)) {
     policy::note_refusal(caller, text_argument(call, 1), line_of(call));
   } else if (calls(call, "holdfast_plain_before_volatile") && writes_to_global(call)) {
-    policy::note_refusal(caller, "a volatile write", line_of(call));
+    policy::note_refusal(caller, policy::volatile_write, line_of(call));
   }
 }
 

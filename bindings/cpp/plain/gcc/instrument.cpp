@@ -54,25 +54,8 @@ tree new_temporary(tree type) {
 
 constexpr char pointers_attribute[] = "holdfast pointers";
 
-using PointerRows = std::vector<holdfast_plain_pointer_row>;
-
-PointerRows pointers_in(tree type);
-
-// Of arrays within arrays, the rows run along the longer.
-PointerRows pointers_in_array(tree element, std::size_t count) {
-  const std::size_t stride = int_size_in_bytes(element);
-  PointerRows rows;
-  for (const auto &row : pointers_in(element)) {
-    if (row.count * row.stride == stride) {
-      rows.push_back({row.offset, row.stride, row.count * count});
-    } else if (row.count <= count) {
-      for (std::size_t nth = 0; nth < row.count; ++nth) rows.push_back({row.offset + nth * row.stride, stride, count});
-    } else {
-      for (std::size_t nth = 0; nth < count; ++nth) rows.push_back({row.offset + nth * stride, row.stride, row.count});
-    }
-  }
-  return rows;
-}
+using policy::PointerRows;
+using policy::Precaution;
 
 // Where a type is sure to have pointers. A union is not.
 PointerRows pointers_in(tree type) {
@@ -84,7 +67,8 @@ PointerRows pointers_in(tree type) {
       for (const auto &row : pointers_in(TREE_TYPE(field))) rows.push_back({row.offset + int_byte_position(field), row.stride, row.count});
     }
   } else if (TREE_CODE(type) == ARRAY_TYPE && int_size_in_bytes(type) > 0 && int_size_in_bytes(TREE_TYPE(type)) > 0) {
-    return pointers_in_array(TREE_TYPE(type), int_size_in_bytes(type) / int_size_in_bytes(TREE_TYPE(type)));
+    const std::size_t stride = int_size_in_bytes(TREE_TYPE(type));
+    return policy::pointers_in_array(pointers_in(TREE_TYPE(type)), stride, int_size_in_bytes(type) / stride);
   }
   return rows;
 }
@@ -328,7 +312,7 @@ void visit_assignment(gassign *assignment) {
 
   Builder builder(assignment);
   if ((writes && !Place(to).is_ordinary()) || (reads && !Place(from).is_ordinary())) {
-    return builder.refuse("an access to a register variable, to another address space or in another byte order");
+    return builder.refuse(policy::unusual_access);
   }
   if (writes && is_thread_local_guard(get_base_address(to))) {
     return builder.refuse("making the thread-local variables of a file that was compiled with -flto but without the pass");
@@ -436,20 +420,17 @@ void declare_atomic_load(gcall *call) {
 
 void visit_internal_call(gcall *call) {
   const char *const name = internal_fn_name(gimple_call_internal_fn(call));
-  if (startswith(name, "ATOMIC_")) return require_private_pointers(call, "an atomic write");
+  if (startswith(name, "ATOMIC_")) return require_private_pointers(call, policy::atomic_write);
   if (reads_memory(call) && any_argument(call, is_data_pointer)) declare_unseen_read(call, name);
   if (!only_reads(call) && !(gimple_call_flags(call) & ECF_NOVOPS)) Builder(call).refuse(name);
 }
 
 void visit_machine_intrinsic(gcall *call, const char *name) {
-  if (only_reads(call)) {
-    if (any_argument(call, is_data_pointer)) declare_unseen_read(call, name);
-    return;
-  }
-  if (strstr(name, "scatter")) return Builder(call).refuse(name);
-  if (any_argument(call, is_data_pointer)) return require_private_pointers(call, name);
-  const bool sets_machine_state = gimple_call_num_args(call) > 0 && VOID_TYPE_P(gimple_call_return_type(call));
-  if (sets_machine_state) Builder(call).refuse(name);
+  const Precaution precaution = policy::precaution_for(policy::MachineIntrinsic{
+      name, only_reads(call), any_argument(call, is_data_pointer), gimple_call_num_args(call) > 0, !VOID_TYPE_P(gimple_call_return_type(call))});
+  if (precaution == Precaution::declare_unseen_read) declare_unseen_read(call, name);
+  if (precaution == Precaution::require_private_pointers) require_private_pointers(call, name);
+  if (precaution == Precaution::refuse) Builder(call).refuse(name);
 }
 
 // Returns false if it is a function of the C library, to be treated like any other.
@@ -491,13 +472,13 @@ bool visit_builtin(gcall *call, tree callee) {
       return false;
     case BUILT_IN_VA_START:
     case BUILT_IN_VA_COPY:
-      require_private_pointers(call, "setting up a va_list");
+      require_private_pointers(call, policy::va_list_setup);
       return true;
     default:
       break;
   }
-  if (startswith(name, "__atomic_") || startswith(name, "__sync_")) {
-    if (!only_reads(call)) require_private_pointers(call, "an atomic write");
+  if (policy::is_atomic_operation(name)) {
+    if (!only_reads(call)) require_private_pointers(call, policy::atomic_write);
     return true;
   }
   // These change nothing but errno, which the runtime puts back.
@@ -541,9 +522,11 @@ void redirect(gcall *call) {
   look_up_callee(call, callee);
 }
 
+bool copies_bytes(const gcall *call) { return gimple_call_builtin_p(call, BUILT_IN_MEMMOVE) || gimple_call_builtin_p(call, BUILT_IN_MEMCPY); }
+
 // Returns whether it had the mark of `mark_copies_of_pointers`, and is gone.
 bool visit_copy_of_pointers(gcall *call) {
-  if (!gimple_call_builtin_p(call, BUILT_IN_MEMMOVE) && !gimple_call_builtin_p(call, BUILT_IN_MEMCPY)) return false;
+  if (!copies_bytes(call)) return false;
   const tree mark = lookup_attribute(pointers_attribute, TYPE_ATTRIBUTES(gimple_call_fntype(call)));
   if (!mark || stmt_ends_bb_p(call)) return false;
   const tree rows = TREE_VALUE(TREE_VALUE(mark)), to = gimple_call_arg(call, 0);
@@ -571,21 +554,22 @@ void visit_call(gcall *call) {
 
 // ---- Assembly ----
 
-// We cannot read assembly, so we go by what it declares. Harmless is a pure function of registers, or a barrier.
 void visit_assembly(gasm *assembly) {
-  bool touches_memory = false, reads_global = false;
+  policy::Assembly facts;
+  facts.is_empty = !*gimple_asm_string(assembly);
+  facts.has_effects = gimple_asm_volatile_p(assembly) || gimple_asm_clobbers_memory_p(assembly);
   for (unsigned nth = 0; nth < gimple_asm_noutputs(assembly); ++nth) {
-    touches_memory |= may_be_older(TREE_VALUE(gimple_asm_output_op(assembly, nth)));
+    facts.touches_memory |= may_be_older(TREE_VALUE(gimple_asm_output_op(assembly, nth)));
   }
   for (unsigned nth = 0; nth < gimple_asm_ninputs(assembly); ++nth) {
     const tree input = TREE_VALUE(gimple_asm_input_op(assembly, nth));
-    touches_memory |= is_indirect(input);
-    reads_global |= is_changeable_global(input);
+    facts.touches_memory |= is_indirect(input);
+    facts.reads_global |= is_changeable_global(input);
   }
-  if (reads_global) declare_unseen_read(assembly, "inline assembly");
-  const bool has_effects = gimple_asm_volatile_p(assembly) || gimple_asm_clobbers_memory_p(assembly);
-  if (!touches_memory && (!has_effects || !*gimple_asm_string(assembly))) return;
-  Builder(assembly).refuse("inline assembly");
+  const Precaution precaution = policy::precaution_for(facts);
+  if (precaution == Precaution::declare_unseen_read) declare_unseen_read(assembly, policy::inline_assembly);
+  if (precaution != Precaution::refuse) return;
+  Builder(assembly).refuse(policy::inline_assembly);
   // It will never run, and may define labels that the original has already.
   assembly->string = "";
   update_stmt(assembly);
@@ -608,19 +592,17 @@ bool uses_allocator_state(gimple *statement) {
   return walk_gimple_op(statement, find_allocator_state, nullptr);
 }
 
-// Undoing a change to its heap would hand out again what the runtime and pure functions have taken from it since.
 void refuse_allocator_state(basic_block block) {
-  constexpr char what[] = "a direct use of the variables of the program's own allocator";
   for (gphi_iterator phi = gsi_start_phis(block); !gsi_end_p(phi); gsi_next(&phi)) {
     if (!uses_allocator_state(phi.phi())) continue;
     // The block may have no statement to put the refusal in front of.
     gimple *const start = gimple_build_nop();
     gimple_stmt_iterator at = gsi_after_labels(block);
     gsi_insert_before(&at, start, GSI_SAME_STMT);
-    return Builder(start).refuse(what);
+    return Builder(start).refuse(policy::allocator_state);
   }
   for (gimple_stmt_iterator at = gsi_start_bb(block); !gsi_end_p(at); gsi_next(&at)) {
-    if (uses_allocator_state(gsi_stmt(at))) return Builder(gsi_stmt(at)).refuse(what);
+    if (uses_allocator_state(gsi_stmt(at))) return Builder(gsi_stmt(at)).refuse(policy::allocator_state);
   }
 }
 
@@ -698,14 +680,14 @@ bool stores_pointers_in_a_loop(function *body) {
   return false;
 }
 
-// `std::copy` and its kin hand their work to `memmove`. Only here is that sure to be of whole elements, and only now are the
-// types sure: the optimiser puts any pointer in the place of an equal one. So the call's own type takes the list of pointers along.
+// Only now are the types sure in `std::copy` and its kin: the optimiser puts any pointer in the place of an equal one.
+// So the call's own type takes the list of pointers along.
 void mark_copies_of_pointers(cgraph_node *function) {
   const char *const file = DECL_SOURCE_FILE(function->decl);
-  if (!file || !(endswith(file, "/bits/stl_algobase.h") || endswith(file, "/bits/ranges_algobase.h"))) return;
+  if (!file || !policy::copies_whole_elements(file)) return;
   for (const cgraph_edge *edge = function->callees; edge; edge = edge->next_callee) {
     gcall *const call = edge->call_stmt;
-    if (!gimple_call_builtin_p(call, BUILT_IN_MEMMOVE) || !POINTER_TYPE_P(TREE_TYPE(gimple_call_arg(call, 0)))) continue;
+    if (!copies_bytes(call) || !POINTER_TYPE_P(TREE_TYPE(gimple_call_arg(call, 0)))) continue;
     const tree element = TREE_TYPE(TREE_TYPE(gimple_call_arg(call, 0)));
     PointerRows rows = pointers_in(element);
     if (rows.empty() || int_size_in_bytes(element) <= 0) continue;

@@ -1,11 +1,9 @@
-// HOLDFAST_PURE constructors and destructors. The mark is a promise about what the author wrote, and to these functions the
-// compiler adds work of its own. What it does to the object's bytes can be logged beforehand. Anything else stops the build.
+// Finds what ../policy/rules.hpp asks about a HOLDFAST_PURE constructor or destructor.
 #include "pass.hpp"
 
 // Only for its macros: the plugin is also loaded into compilers that lack the C++ front end's functions.
 #include <cp/cp-tree.h>
 #include <calls.h>
-#include <diagnostic.h>
 
 namespace holdfast::pass {
 namespace {
@@ -89,24 +87,17 @@ HOST_WIDE_INT bytes_in_use(tree type) {
   return CEIL(bits, 8);
 }
 
-void refuse(tree function, const char *reason) {
-  error_at(DECL_SOURCE_LOCATION(function), "holdfast: this %s cannot be pure, since %s; let it call a pure function",
-           DECL_CXX_CONSTRUCTOR_P(function) ? "constructor" : "destructor", reason);
-}
-
 }  // namespace
 
 void examine_pure_object(tree function) {
   const tree type = DECL_CONTEXT(function);
-  // Only the whole object knows where those lie.
-  if (CLASSTYPE_VBASECLASSES(type)) return refuse(function, "its class has a virtual base");
   const bool is_generated_copy = DECL_CXX_CONSTRUCTOR_P(function) && DECL_DEFAULTED_FN(as_written(function)) && !does(function, Work::construction);
-  if (is_generated_copy && (TYPE_HAS_COMPLEX_COPY_CTOR(type) || TYPE_HAS_COMPLEX_MOVE_CTOR(type))) {
-    return refuse(function, "the compiler copies or moves its members, which must be undone");
-  }
-  if (!has_harmless_parts(type, DECL_CXX_CONSTRUCTOR_P(function) ? Work::construction : Work::destruction)) {
-    return refuse(function, "it also runs that of a base or a member, which must be undone");
-  }
+  policy::PureObject facts{};
+  facts.is_constructor = DECL_CXX_CONSTRUCTOR_P(function);
+  facts.has_virtual_base = CLASSTYPE_VBASECLASSES(type);
+  facts.copies_members = is_generated_copy && (TYPE_HAS_COMPLEX_COPY_CTOR(type) || TYPE_HAS_COMPLEX_MOVE_CTOR(type));
+  facts.has_harmless_parts = has_harmless_parts(type, facts.is_constructor ? Work::construction : Work::destruction);
+  stop_build(function, policy::objection_to(facts));
   const tree bytes = build_tree_list(NULL_TREE, build_int_cst(long_unsigned_type_node, bytes_in_use(type)));
   DECL_ATTRIBUTES(function) = tree_cons(get_identifier(object_attribute), bytes, DECL_ATTRIBUTES(function));
 }

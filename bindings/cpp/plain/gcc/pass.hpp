@@ -19,12 +19,13 @@
 #include <stringpool.h>
 #include <attribs.h>
 
+#include "../policy/pointers.hpp"
 #include "../policy/report.hpp"
+#include "../policy/rules.hpp"
 
 namespace holdfast::pass {
 
-// Behind HOLDFAST_PURE.
-inline constexpr char pure_attribute[] = "holdfast_pure";
+using policy::pure_attribute;
 
 // A virtual destructor passes its mark on to the variant that `delete` calls, which also frees the object. That
 // must wait for the try, so this variant gets an ordinary twin, which calls the pure destructor.
@@ -44,6 +45,11 @@ inline const char *link_name(tree decl) {
   const char *const name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(decl));
   return name + (*name == '*');
 }
+
+// ---- plugin.cpp ----
+
+// Does nothing if `objection` is empty. `function` may be null.
+void stop_build(tree function, const std::string &objection);
 
 // ---- exempt.cpp ----
 

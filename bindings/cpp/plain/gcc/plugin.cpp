@@ -38,13 +38,13 @@ bool can_output_thunk(const_tree thunk, HOST_WIDE_INT delta, HOST_WIDE_INT vcall
 }
 
 void start_unit(void *, void *) {
-  if (!TARGET_64BIT || POINTER_SIZE != 64) error("holdfast: plain pointers need x86-64");
-  if (flag_sanitize & (SANITIZE_ADDRESS | SANITIZE_THREAD)) {
-    error("holdfast: plain pointers do not mix with the address and thread sanitizers");
-  }
-  if (flag_split_stack > 0) error("holdfast: plain pointers do not mix with %<-fsplit-stack%>");
-  if (!flag_threadsafe_statics) error("holdfast: plain pointers do not mix with %<-fno-threadsafe-statics%>");
-  if (flag_tm) error("holdfast: plain pointers do not mix with %<-fgnu-tm%>");
+  policy::Options options{};
+  options.is_x86_64 = TARGET_64BIT && POINTER_SIZE == 64;
+  options.sanitizes_addresses_or_threads = flag_sanitize & (SANITIZE_ADDRESS | SANITIZE_THREAD);
+  options.splits_stacks = flag_split_stack > 0;
+  options.locks_statics = flag_threadsafe_statics;
+  options.has_transactional_memory = flag_tm;
+  stop_build(NULL_TREE, policy::objection_to(options));
 }
 
 // The "comdats" pass moves a static function or table into the group of the one inline function that uses it. The
@@ -87,6 +87,11 @@ bool was_built_for(const plugin_gcc_version &version) {
 }
 
 }  // namespace
+
+void stop_build(tree function, const std::string &objection) {
+  if (!objection.empty()) error_at(function ? DECL_SOURCE_LOCATION(function) : UNKNOWN_LOCATION, "holdfast: %s", objection.c_str());
+}
+
 }  // namespace holdfast::pass
 
 int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {

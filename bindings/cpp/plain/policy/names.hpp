@@ -13,5 +13,11 @@ bool matches(const std::string &name, std::initializer_list<const char *> patter
 bool is_body_of_section(const std::string &name);
 // Whether the runtime has a stand-in or a twin for it, or calls it as it is.
 bool is_known_to_runtime(const std::string &name);
+// One of ../stand_ins/arithmetic.def, which a twin calls directly.
+bool is_arithmetic(const std::string &name);
+bool is_atomic_operation(const std::string &name);
+// A standard name of a program's own allocator. Those that have no stand-in stop a section. Their twins would wind back a heap
+// that others have used since.
+bool is_allocator(const std::string &name);
 
 }  // namespace holdfast::policy

@@ -166,6 +166,12 @@ size_t wide_length(const wchar_t *text) { return bounded_length(text, SIZE_MAX);
 void *move_wide(wchar_t *to, const wchar_t *from, size_t len) { return std::memmove(to, from, len * sizeof *to); }
 wchar_t *fill_wide(wchar_t *to, wchar_t letter, size_t len) { return std::fill_n(to, len, letter) - len; }
 
+template <auto operation, class Source>
+void *wide_checked(wchar_t *to, Source source, size_t len, size_t room) {
+  if (len > room) std::abort();
+  return operation(to, source, len);
+}
+
 int compare_wide(const wchar_t *left, const wchar_t *right, size_t len) {
   const auto [in_left, in_right] = std::mismatch(left, left + len, right);
   return in_left == left + len ? 0 : *in_left < *in_right ? -1 : 1;

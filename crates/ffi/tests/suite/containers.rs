@@ -13,8 +13,12 @@ fn build(cluster: &Cluster, compiler: &str, name: &str) -> PathBuf {
 }
 
 fn run_in_each_build(name: &str) {
-    let compilers =
-        ["g++ -O0 -std=c++17", "g++ -O2 -std=c++20", "g++ -O3 -march=native -D_GLIBCXX_ASSERTIONS"];
+    let compilers = [
+        "g++ -O0 -std=c++17",
+        "g++ -O2 -std=c++20",
+        "g++ -O3 -march=native -D_GLIBCXX_ASSERTIONS",
+        "clang++ -O2 -std=c++17",
+    ];
     thread::scope(|scope| {
         for compiler in compilers {
             scope.spawn(move || {

@@ -36,7 +36,7 @@ pub fn prefix() -> &'static Path {
         let prefix = built.join("installed");
         let _ = fs::remove_dir_all(&prefix);
         let mut make = Command::new("make");
-        make.args(["-j4", "install-library", "install-plain", "-C"])
+        make.args(["-j4", "install-library", "install-gcc", "install-clang", "-C"])
             .arg(in_repository("bindings/cpp"))
             .env_remove("MAKEFLAGS");
         succeed(make.env("BUILT", &built).env("PREFIX", &prefix).env_remove("DESTDIR"));

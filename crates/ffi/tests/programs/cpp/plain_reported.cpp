@@ -45,7 +45,7 @@ int main(int argc, char **) {
     if (way == 7) flag = 1;  // cannot undo a volatile write
     if (way == 8) word = set_jump();  // cannot undo a call to set_jump
     if (way == 9) space->run([](holdfast::Section &) {});  // cannot undo a call to
-    if (way == 10) ++counter;  // once optimised, cannot undo an atomic write
+    if (way == 10) ++counter;  // once inlined, cannot undo an atomic write
     if (way == 11) far_down(way);
     if (way == 12) visible_to_other_files();
     if (way == 13) in_another_file(), pure();

@@ -51,33 +51,34 @@ fn as_variable(line: &str) -> Option<(&str, &str, &str)> {
 }
 
 /// Returns false if the program runs too long to be judged.
-fn check(cluster: &Cluster, level: &str, seed: usize) -> bool {
-    eprintln!("seed {seed} at {level}");
+fn check(cluster: &Cluster, compiler: &str, seed: usize) -> bool {
+    eprintln!("seed {seed} with {compiler}");
     let original = shell(cluster, &format!("{CSMITH} --seed {seed}"));
     fs::write(cluster.folder().join("generated.c"), adapt(&original)).unwrap();
-    let compile = format!("gcc {level} -fchecking -w -I/usr/include/csmith -c generated.c");
+    let c_compiler = compiler.replace("-std=c++17", "") + " -xc";
+    let compile = format!("{c_compiler} -w -I/usr/include/csmith -c generated.c");
     shell(cluster, &format!("{compile} $(pkg-config --cflags holdfast-plain)"));
     let link = format!("g++ driver.o generated.o {FORCE_RESTARTS} -o generated");
     shell(cluster, &format!("{link} $(pkg-config --libs holdfast-plain)"));
     match run(cluster, &cluster.folder().join("generated"), &[]).as_str() {
         "same\n" => true,
         "slow\n" => false,
-        other => panic!("seed {seed} at {level} printed {other:?}"),
+        other => panic!("seed {seed} with {compiler} printed {other:?}"),
     }
 }
 
 #[test]
 fn programs_from_csmith_match_local_memory() {
     let count = env::var("HOLDFAST_PROGRAMS").map_or(PROGRAMS_AT_EACH_LEVEL, |count| count.parse().unwrap());
-    for_each(&LEVELS, |cluster, level| {
+    for_each(&LEVELS, &["-O0", "-O3 -march=native"], |cluster, compiler| {
         let driver = program("cpp/plain_generated.cpp");
-        let compile = format!("g++ {level} -c '{}' -o driver.o", driver.display());
+        let compile = format!("{compiler} -c '{}' -o driver.o", driver.display());
         shell(cluster, &format!("{compile} $(pkg-config --cflags holdfast-plain)"));
         // Each level has programs of its own.
-        let first = 1 + LEVELS.iter().position(|&it| it == level).unwrap();
+        let first = 1 + LEVELS.iter().position(|level| compiler.ends_with(level)).unwrap();
         let seeds = (first..).step_by(LEVELS.len()).take(count);
-        let judged = seeds.filter(|&seed| check(cluster, level, seed)).count();
-        eprintln!("{level}: {judged} of {count} programs ended in time, and all were right");
-        assert!(2 * judged >= count, "at {level}, too few programs ended in time");
+        let judged = seeds.filter(|&seed| check(cluster, compiler, seed)).count();
+        eprintln!("{compiler}: {judged} of {count} programs ended in time, and all were right");
+        assert!(2 * judged >= count, "with {compiler}, too few programs ended in time");
     });
 }

@@ -16,7 +16,7 @@ fn write_script(path: &Path, body: &str) {
 #[test]
 fn without_a_pass_the_rest_is_installed_and_nothing_is_fetched() {
     let lacks_headers = "echo 14";
-    let refuses_the_pass = "case $1 in -print* | -v) exec g++ $1 ;; *) exit 1 ;; esac";
+    let refuses_the_pass = "case $1 in -print-file* | -v) exec g++ $1 ;; *) exit 1 ;; esac";
     for compiler in [lacks_headers, refuses_the_pass] {
         let cluster = Cluster::create(1, 1, |_| ());
         let folder = cluster.folder();
@@ -28,7 +28,9 @@ fn without_a_pass_the_rest_is_installed_and_nothing_is_fetched() {
         let mut make = as_user(&cluster, "make");
         make.arg("install").arg("-C").arg(in_repository("")).env_remove("DESTDIR");
         make.env("PATH", format!("{}:{}", folder.display(), env::var("PATH").unwrap()));
-        make.env("CARGO_HOME", folder).env("GXX", folder.join("compiler"));
+        make.env("CARGO_HOME", folder)
+            .env("GXX", folder.join("compiler"))
+            .env("CLANGXX", folder.join("compiler"));
         make.env("BUILT", prefix().parent().unwrap()).env("OUT", folder.join("out"));
         let output = make.env("PREFIX", folder.join("prefix")).output().unwrap();
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{FORCE_RESTARTS, for_each};
+use super::{FORCE_RESTARTS, for_each, is_clang};
 use crate::tools::{program, run, shell};
 
 const FLAGS: &str = "-Wall -Werror $(pkg-config --cflags --libs holdfast-plain)";
@@ -10,10 +10,10 @@ const FLAGS: &str = "-Wall -Werror $(pkg-config --cflags --libs holdfast-plain)"
 #[test]
 fn library_calls_do_what_they_do_outside_a_section() {
     let options = ["-O0 -fno-builtin", "-O2 -std=c++20 -D_FORTIFY_SOURCE=2"];
-    for_each(&options, |cluster, options| {
+    for_each(&options, &options[1..], |cluster, compiler| {
         let source = program("cpp/plain_library.cpp");
         let said =
-            shell(cluster, &format!("g++ {options} '{}' {FORCE_RESTARTS} {FLAGS} 2>&1", source.display()));
+            shell(cluster, &format!("{compiler} '{}' {FORCE_RESTARTS} {FLAGS} 2>&1", source.display()));
         assert_eq!(said, "", "the build found fault with calls that work");
         run(cluster, &cluster.folder().join("a.out"), &[]);
     });
@@ -23,12 +23,12 @@ fn library_calls_do_what_they_do_outside_a_section() {
 fn the_build_warns_of_what_would_stop_a_section_and_still_succeeds() {
     let source = program("cpp/plain_reported.cpp");
     let text = fs::read_to_string(&source).unwrap();
-    for_each(&["-O0", "-O2 -fPIC", "-O2 -g -flto"], |cluster, options| {
-        let said = shell(cluster, &format!("g++ {options} '{}' {FLAGS} 2>&1 && ./a.out", source.display()));
+    for_each(&["-O0", "-O2 -fPIC", "-O2 -g -flto"], &["-O0", "-O2 -fPIC"], |cluster, compiler| {
+        let said = shell(cluster, &format!("{compiler} '{}' {FLAGS} 2>&1 && ./a.out", source.display()));
         let mut warnings = said.lines();
         for (number, line) in (1..).zip(text.lines()) {
             let Some((before, what)) = line.split_once(" cannot undo ") else { continue };
-            if before.ends_with("once optimised,") && options == "-O0" {
+            if before.ends_with("once inlined,") && (is_clang(compiler) || compiler.ends_with("-O0")) {
                 continue;
             }
             let warning = warnings.next().unwrap_or_default();

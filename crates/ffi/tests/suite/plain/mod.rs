@@ -6,7 +6,7 @@ mod library;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::thread;
+use std::{env, thread};
 
 use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
@@ -17,29 +17,42 @@ const LEVELS: [&str; 7] = ["-O0", "-O1", "-O2", "-O3", "-Os", "-Og -g", "-O3 -ma
 /// What `restarts.hpp` needs.
 const FORCE_RESTARTS: &str = "-Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish";
 
-/// Runs `check` for each set of compiler options, side by side, each with a cluster of its own.
-fn for_each(options: &[&str], check: impl Fn(&Cluster, &str) + Sync) {
+/// `-fchecking` has GCC verify the code that the pass leaves.
+const GCC: &str = "g++ -fchecking";
+/// The programs are written with GCC's attributes and pragmas.
+const CLANG: &str = "clang++ -std=c++17 -Dnoipa=noinline -Dnoclone=noinline -Wno-unknown-warning-option \
+                         -Wno-error=unknown-pragmas -Wno-error=unused-lambda-capture";
+
+fn is_clang(compiler: &str) -> bool {
+    compiler.starts_with("clang")
+}
+
+/// Runs `check` for each compiler with each of its sets of options, side by side, each with a cluster of its own.
+fn for_each(for_gcc: &[&str], for_clang: &[&str], check: impl Fn(&Cluster, &str) + Sync) {
+    let gcc = for_gcc.iter().map(|options| format!("{GCC} {options}"));
+    let clang = for_clang.iter().map(|options| format!("{CLANG} {options}"));
+    // For trying a new release of one compiler.
+    let only = env::var("HOLDFAST_ONLY_COMPILER").unwrap_or_default();
     thread::scope(|scope| {
-        for &options in options {
+        for compiler in gcc.chain(clang).filter(|compiler| compiler.starts_with(&only)) {
             let check = &check;
-            let thread = thread::Builder::new().name(options.into());
-            thread.spawn_scoped(scope, move || check(&Cluster::start(1, 2), options)).unwrap();
+            let thread = thread::Builder::new().name(compiler.clone());
+            thread.spawn_scoped(scope, move || check(&Cluster::start(1, 2), &compiler)).unwrap();
         }
     });
 }
 
-/// `-fchecking` has GCC verify the code that the pass leaves.
-fn build(cluster: &Cluster, options: &str, source: &Path) -> PathBuf {
-    compile(cluster, &format!("g++ -fchecking {options}"), source, "holdfast-plain")
+fn build(cluster: &Cluster, compiler: &str, source: &Path) -> PathBuf {
+    compile(cluster, compiler, source, "holdfast-plain")
 }
 
-fn build_unsaved(cluster: &Cluster, options: &str) -> PathBuf {
-    build(cluster, &format!("{options} -std=c++20"), &program("cpp/plain_unsaved.cpp"))
+fn build_unsaved(cluster: &Cluster, compiler: &str) -> PathBuf {
+    build(cluster, &format!("{compiler} -std=c++20"), &program("cpp/plain_unsaved.cpp"))
 }
 
-fn check_ordinary_code(cluster: &Cluster, options: &str) {
-    let options = format!("{options} -std=c++20 -fopenmp-simd {FORCE_RESTARTS}");
-    run(cluster, &build(cluster, &options, &program("cpp/plain_code.cpp")), &[]);
+fn check_ordinary_code(cluster: &Cluster, compiler: &str) {
+    let compiler = format!("{compiler} -std=c++20 -fopenmp-simd {FORCE_RESTARTS}");
+    run(cluster, &build(cluster, &compiler, &program("cpp/plain_code.cpp")), &[]);
 }
 
 fn assert_stops(cluster: &Cluster, binary: &Path, case: &str, message: &str) {
@@ -51,17 +64,17 @@ fn assert_stops(cluster: &Cluster, binary: &Path, case: &str, message: &str) {
 
 #[test]
 fn at_every_level_of_optimization() {
-    for_each(&LEVELS, |cluster, level| {
-        run(cluster, &build(cluster, level, &program("cpp/plain.cpp")), &[]);
-        let queue = build(cluster, level, &in_repository("examples/queue/shared.cpp"));
+    for_each(&LEVELS, &["-O0", "-O2", "-O3 -march=native"], |cluster, compiler| {
+        run(cluster, &build(cluster, compiler, &program("cpp/plain.cpp")), &[]);
+        let queue = build(cluster, compiler, &in_repository("examples/queue/shared.cpp"));
         assert_eq!(run(cluster, &queue, &[]), "1300\n");
-        check_ordinary_code(cluster, level);
+        check_ordinary_code(cluster, compiler);
     });
 }
 
 #[test]
 fn with_other_options() {
-    let options = [
+    let for_gcc = [
         // GCC 12 then finds fault with std::string, in code that is no twin.
         "-O2 -g -flto -Wno-stringop-overread",
         "-O2 -fPIC -fnon-call-exceptions -ftrivial-auto-var-init=pattern -ffunction-sections -Wl,--gc-sections",
@@ -69,7 +82,11 @@ fn with_other_options() {
         "-O2 -fno-plt -ffunction-sections -fuse-ld=gold -Wl,--icf=all",
         "-O2 -no-pie -fno-pie -D_FORTIFY_SOURCE=2 -D_GLIBCXX_ASSERTIONS -fstack-protector-all -fcf-protection",
     ];
-    for_each(&options, check_ordinary_code);
+    let for_clang = [
+        "-Os -g -flto=thin -fPIC -D_FORTIFY_SOURCE=2 -ffunction-sections -fuse-ld=gold -Wl,--icf=all,--gc-sections",
+        "-O0 -no-pie -fno-pie -ftrivial-auto-var-init=pattern -fsanitize=undefined -fsanitize-trap=all",
+    ];
+    for_each(&for_gcc, &for_clang, check_ordinary_code);
 }
 
 #[test]
@@ -93,7 +110,6 @@ fn what_cannot_be_undone_stops_the_program() {
         ("assembly_output", "cannot undo inline assembly"),
         ("assembly_clobber", "cannot undo inline assembly"),
         ("assembly_label", "cannot undo inline assembly"),
-        ("masked_store", "cannot undo __builtin_ia32_maskmovdqu"),
         ("sets_a_jump", "setjmp"),
         ("jumps_out", "called longjmp"),
         ("table_of_labels", "table of labels"),
@@ -110,7 +126,6 @@ fn what_cannot_be_undone_stops_the_program() {
         ("static_from_a_global", "static variable read memory"),
         ("static_from_an_atomic_load", "static variable read memory"),
         ("static_from_assembly", "static variable called inline assembly"),
-        ("static_without_a_lock", "compiled with -fno-threadsafe-statics"),
         ("static_from_a_copy", "static variable read memory"),
         ("static_from_a_library_call", "static variable called access"),
         ("static_from_a_reading_call", "static variable called strcoll"),
@@ -127,9 +142,18 @@ fn what_cannot_be_undone_stops_the_program() {
         ("pure_writes_last", "shares a variable with a HOLDFAST_PURE function"),
         ("pure_writes_in_between", "shares a variable with a HOLDFAST_PURE function"),
     ];
-    for_each(&["-O0", "-O2", "-O2 -no-pie -fno-pie"], |cluster, level| {
-        let binary = build(cluster, level, &program("cpp/plain_refused.cpp"));
-        for (case, message) in cases {
+    for_each(&["-O0", "-O2", "-O2 -no-pie -fno-pie"], &["-O0", "-O2"], |cluster, compiler| {
+        let binary = build(cluster, compiler, &program("cpp/plain_refused.cpp"));
+        // Clang has no pragma that takes a static's lock away.
+        let own_cases: &[_] = if is_clang(compiler) {
+            &[("masked_store", "cannot undo llvm.x86.sse2.maskmov")]
+        } else {
+            &[
+                ("masked_store", "cannot undo __builtin_ia32_maskmovdqu"),
+                ("static_without_a_lock", "compiled with -fno-threadsafe-statics"),
+            ]
+        };
+        for (case, message) in cases.iter().chain(own_cases) {
             assert_stops(cluster, &binary, case, message);
         }
         let other_fault = as_user(cluster, &binary).arg(cluster.cluster_file()).arg("touch_null").output();
@@ -141,15 +165,16 @@ fn what_cannot_be_undone_stops_the_program() {
 
 #[test]
 fn a_block_in_another_kind_of_section_is_refused() {
-    let cluster = Cluster::start(1, 2);
-    let binary = build_unsaved(&cluster, "-O2");
-    run(&cluster, &binary, &["a_block_in_another_kind_of_section"]);
+    for_each(&["-O2"], &["-O2"], |cluster, compiler| {
+        let binary = build_unsaved(cluster, compiler);
+        run(cluster, &binary, &["a_block_in_another_kind_of_section"]);
+    });
 }
 
 #[test]
 fn a_pointer_to_the_processs_own_memory_is_not_saved() {
-    for_each(&["-O0", "-O2", "-O3 -flto", "-Os -no-pie -fno-pie"], |cluster, options| {
-        let binary = build_unsaved(cluster, options);
+    for_each(&["-O0", "-O2", "-O3 -flto", "-Os -no-pie -fno-pie"], &["-O0", "-O2"], |cluster, compiler| {
+        let binary = build_unsaved(cluster, compiler);
         run(cluster, &binary, &["a_pointer_to_the_processs_own_memory"]);
         run(cluster, &binary, &["one_in_a_class_with_padding_at_its_end"]);
         run(cluster, &binary, &["one_in_an_array_that_is_copied"]);
@@ -165,7 +190,7 @@ fn a_pointer_to_the_processs_own_memory_is_not_saved() {
 #[test]
 fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
     let cluster = Cluster::start(1, 2);
-    let binary = build_unsaved(&cluster, "-O2");
+    let binary = build_unsaved(&cluster, &format!("{GCC} -O2"));
     known_issue("local-pointers-in-space", "!is_pointer_saved", || {
         run(&cluster, &binary, &["a_pointer_that_is_saved_as_bytes"]);
     });
@@ -174,7 +199,7 @@ fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
 #[test]
 fn a_pure_function_keeps_nothing_of_a_failed_try() {
     let cluster = Cluster::start(1, 2);
-    let binary = build_unsaved(&cluster, "-O2");
+    let binary = build_unsaved(&cluster, &format!("{GCC} -O2"));
     known_issue("pure-function-misuse", "!is_a_failed_try_kept", || {
         run(&cluster, &binary, &["a_pure_function_reads_what_a_failed_try_wrote"]);
     });
@@ -182,34 +207,38 @@ fn a_pure_function_keeps_nothing_of_a_failed_try() {
 
 #[test]
 fn no_restart_winds_back_the_programs_own_heap() {
-    let cluster = Cluster::start(1, 2);
-    let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
-    for case in [
-        "by_a_pointer_from_outside",
-        "by_a_pointer_in_a_wide_section",
-        "by_a_fill",
-        "by_an_add",
-        "by_a_long_copy",
-        "by_a_copy_from_the_space",
-    ] {
-        assert_stops(&cluster, &binary, case, "the program's own allocator or another thread");
-    }
-    run(&cluster, &binary, &["long_writes_are_undone"]);
+    for_each(&["-O2"], &["-O2"], |cluster, compiler| {
+        let binary =
+            build(cluster, &format!("{compiler} -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
+        for case in [
+            "by_a_pointer_from_outside",
+            "by_a_pointer_in_a_wide_section",
+            "by_a_fill",
+            "by_an_add",
+            "by_a_long_copy",
+            "by_a_copy_from_the_space",
+        ] {
+            assert_stops(cluster, &binary, case, "the program's own allocator or another thread");
+        }
+        run(cluster, &binary, &["long_writes_are_undone"]);
+    });
 }
 
 #[test]
 fn the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing() {
-    let cluster = Cluster::start(1, 2);
-    let binary = build(&cluster, &format!("-O2 -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
-    for case in ["while_the_log_grows", "while_the_runtime_allocates", "while_the_space_is_used"] {
-        run(&cluster, &binary, &[case]);
-    }
+    for_each(&["-O2"], &["-O2"], |cluster, compiler| {
+        let binary =
+            build(cluster, &format!("{compiler} -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
+        for case in ["while_the_log_grows", "while_the_runtime_allocates", "while_the_space_is_used"] {
+            run(cluster, &binary, &[case]);
+        }
+    });
 }
 
 #[test]
 fn nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc() {
-    for_each(&["-O2 -Wl,--exclude-libs,ALL", "-O2 -no-pie -fno-pie"], |cluster, options| {
-        let binary = build(cluster, options, &program("cpp/plain_thread_pool.cpp"));
+    for_each(&["-O2 -Wl,--exclude-libs,ALL", "-O2 -no-pie -fno-pie"], &["-O2"], |cluster, compiler| {
+        let binary = build(cluster, compiler, &program("cpp/plain_thread_pool.cpp"));
         for case in ["in_a_threads_first_section", "while_a_lane_is_started", "while_a_function_is_looked_up"]
         {
             run(cluster, &binary, &[case]);
@@ -221,7 +250,8 @@ fn nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc() {
 #[test]
 fn with_the_leak_sanitizer() {
     let cluster = Cluster::start(1, 2);
-    let binary = build(&cluster, "-O2 -fsanitize=leak", &in_repository("examples/queue/shared.cpp"));
+    let binary =
+        build(&cluster, &format!("{GCC} -O2 -fsanitize=leak"), &in_repository("examples/queue/shared.cpp"));
     let line =
         format!("LSAN_OPTIONS=detect_leaks=0 '{}' '{}'", binary.display(), cluster.cluster_file().display());
     assert_eq!(shell(&cluster, &line), "1300\n");
@@ -230,14 +260,19 @@ fn with_the_leak_sanitizer() {
 /// GCC knows that a gather only reads if the instruction set is on its command line.
 #[test]
 fn a_gather_in_an_initialiser_stops_the_program() {
-    let cluster = Cluster::start(1, 2);
-    let binary = build(&cluster, "-O2 -mavx2", &program("cpp/plain_refused.cpp"));
-    assert_stops(
-        &cluster,
-        &binary,
-        "static_from_an_intrinsic",
-        "static variable called __builtin_ia32_gather",
-    );
+    for_each(&["-O2"], &["-O2"], |cluster, compiler| {
+        let binary = build(cluster, &format!("{compiler} -mavx2"), &program("cpp/plain_refused.cpp"));
+        assert_stops(
+            cluster,
+            &binary,
+            "static_from_an_intrinsic",
+            if is_clang(compiler) {
+                "static variable called llvm.x86.avx2.gather"
+            } else {
+                "static variable called __builtin_ia32_gather"
+            },
+        );
+    });
 }
 
 const PURE_COROUTINE: &str = "
@@ -252,10 +287,9 @@ const PURE_COROUTINE: &str = "
 
 #[test]
 fn what_cannot_work_stops_the_build() {
-    let cluster = Cluster::start(1, 1);
     let with_pass = "$(pkg-config --cflags holdfast-plain)";
-    for (options, code, message) in [
-        ("$(pkg-config --cflags holdfast)", "", "plain pointers need g++ and the flags"),
+    let cases = [
+        ("$(pkg-config --cflags holdfast)", "", "plain pointers need the flags"),
         (&format!("{with_pass} -fsanitize=address"), "", "do not mix with the address and thread sanitizers"),
         (&format!("{with_pass} -fno-threadsafe-statics"), "", "do not mix with"),
         (with_pass, "struct alignas(64) Line {}; auto line = new (holdfast::plain::shared) Line;", "deleted"),
@@ -310,70 +344,85 @@ fn what_cannot_work_stops_the_build() {
             "constructor cannot be pure",
         ),
         (&format!("{with_pass} -std=c++20 -include coroutine"), PURE_COROUTINE, "a coroutine cannot be pure"),
-    ] {
-        let compiler = format!("g++ {options} -include holdfast/plain.hpp -xc++ -c - -o refused.o");
-        let said = shell(&cluster, &format!("! echo '{code}' | {compiler} 2>&1"));
-        assert!(said.contains(message), "{said}");
-    }
-}
-
-#[test]
-fn across_files_and_libraries() {
-    for_each(&["-O0", "-O2", "-O2 -flto", "-O2 -no-pie -fno-pie"], |cluster, options| {
-        let parts = program("cpp/plain_linked");
-        let parts = parts.display();
-        let flags = "$(pkg-config --cflags --libs holdfast-plain)";
-        shell(cluster, &format!("g++ -O2 -c '{parts}/foreign.cpp'"));
-        for name in ["library", "loaded"] {
-            shell(cluster, &format!("g++ -O2 -shared -fPIC '{parts}/{name}.cpp' {flags} -o {name}.so"));
+    ];
+    for_each(&[""], &[""], |cluster, compiler| {
+        for (options, code, message) in cases {
+            let compiler =
+                format!("{compiler} {options} -include holdfast/plain.hpp -xc++ -c - -o refused.o");
+            let said = shell(cluster, &format!("! echo '{code}' | {compiler} 2>&1"));
+            assert!(said.contains(message), "{said}");
         }
-        // The executable takes the runtime from whichever comes first.
-        for library in [&format!("'{parts}/library.cpp'"), "./library.so", &format!("{flags} ./library.so")] {
-            // LTO compiles only the copy of an inline function that the linker keeps, so that must be ours.
-            let (first, last) = if options.contains("lto") { ("", "foreign.o") } else { ("foreign.o", "") };
-            let inputs = format!("{first} '{parts}/main.cpp' {library} {last}");
-            shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
-            let binary = cluster.folder().join("linked");
-            run(cluster, &binary, &["every_part"]);
-            assert_stops(
-                cluster,
-                &binary,
-                "foreign_part",
-                "called add_in_foreign(long*), which is not instrumented",
-            );
-        }
-        // The weak definition comes before the strong one. With LTO the foreign copy of the inline function is kept.
-        let inputs = format!("foreign.o '{parts}/library.cpp' '{parts}/main.cpp'");
-        let binary = cluster.folder().join("linked");
-        shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
-        if options.contains("lto") {
-            assert_stops(cluster, &binary, "every_part", "add_inline(long*), which is not instrumented");
-            let inputs = format!("'{parts}/library.cpp' '{parts}/main.cpp' foreign.o");
-            shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
-        }
-        run(cluster, &binary, &["every_part"]);
     });
 }
 
 #[test]
+fn across_files_and_libraries() {
+    for_each(
+        &["-O0", "-O2", "-O2 -flto", "-O2 -no-pie -fno-pie"],
+        &["-O0 -no-pie -fno-pie", "-O2 -flto"],
+        |cluster, compiler| {
+            let parts = program("cpp/plain_linked");
+            let parts = parts.display();
+            let flags = "$(pkg-config --cflags --libs holdfast-plain)";
+            shell(cluster, &format!("g++ -O2 -c '{parts}/foreign.cpp'"));
+            let instruments_at_link = !is_clang(compiler) && compiler.contains("lto");
+            let bare_compiler = if is_clang(compiler) { CLANG } else { GCC };
+            for name in ["library", "loaded"] {
+                shell(
+                    cluster,
+                    &format!("{bare_compiler} -O2 -shared -fPIC '{parts}/{name}.cpp' {flags} -o {name}.so"),
+                );
+            }
+            // The executable takes the runtime from whichever comes first.
+            for library in
+                [&format!("'{parts}/library.cpp'"), "./library.so", &format!("{flags} ./library.so")]
+            {
+                // LTO compiles only the copy of an inline function that the linker keeps, so that must be ours.
+                let (first, last) = if instruments_at_link { ("", "foreign.o") } else { ("foreign.o", "") };
+                let inputs = format!("{first} '{parts}/main.cpp' {library} {last}");
+                shell(cluster, &format!("{compiler} -rdynamic {inputs} {flags} -o linked"));
+                let binary = cluster.folder().join("linked");
+                run(cluster, &binary, &["every_part"]);
+                assert_stops(
+                    cluster,
+                    &binary,
+                    "foreign_part",
+                    "called add_in_foreign(long*), which is not instrumented",
+                );
+            }
+            // The weak definition comes before the strong one. With LTO the foreign copy of the inline function is kept.
+            let inputs = format!("foreign.o '{parts}/library.cpp' '{parts}/main.cpp'");
+            let binary = cluster.folder().join("linked");
+            shell(cluster, &format!("{compiler} -rdynamic {inputs} {flags} -o linked"));
+            if instruments_at_link {
+                assert_stops(cluster, &binary, "every_part", "add_inline(long*), which is not instrumented");
+                let inputs = format!("'{parts}/library.cpp' '{parts}/main.cpp' foreign.o");
+                shell(cluster, &format!("{compiler} -rdynamic {inputs} {flags} -o linked"));
+            }
+            run(cluster, &binary, &["every_part"]);
+        },
+    );
+}
+
+#[test]
 fn pure_constructors_and_destructors() {
-    for_each(&["-O0", "-O2", "-Os", "-O2 -flto"], |cluster, options| {
+    for_each(&["-O0", "-O2", "-Os", "-O2 -flto"], &["-O0", "-O2"], |cluster, compiler| {
         let parts = program("cpp/plain_objects");
         let parts = parts.display();
         let flags = "$(pkg-config --cflags --libs holdfast-plain)";
-        shell(cluster, &format!("g++ {options} -c '{parts}/foreign.cpp'"));
+        shell(cluster, &format!("{compiler} -c '{parts}/foreign.cpp'"));
         let inputs = format!("'{parts}/main.cpp' '{parts}/marked.cpp' foreign.o");
-        shell(cluster, &format!("g++ -fchecking {options} {FORCE_RESTARTS} {inputs} {flags} -o objects"));
+        shell(cluster, &format!("{compiler} {FORCE_RESTARTS} {inputs} {flags} -o objects"));
         run(cluster, &cluster.folder().join("objects"), &[]);
     });
 }
 
 #[test]
 fn with_an_allocator_of_its_own() {
-    for_each(&["", "-no-pie -fno-pie"], |cluster, options| {
+    for_each(&["", "-no-pie -fno-pie"], &[""], |cluster, compiler| {
         let source = program("cpp/plain_allocator.cpp");
-        run(cluster, &build(cluster, &format!("-O2 {options} -DKNOWS_SIZES"), &source), &[]);
-        let binary = build(cluster, &format!("-O2 {options}"), &source);
+        run(cluster, &build(cluster, &format!("{compiler} -O2 -DKNOWS_SIZES"), &source), &[]);
+        let binary = build(cluster, &format!("{compiler} -O2"), &source);
         assert_stops(cluster, &binary, "grow_a_block", "malloc_usable_size");
         assert_stops(cluster, &binary, "allocate_with_no_stand_in", "called memalign");
     });
@@ -381,9 +430,9 @@ fn with_an_allocator_of_its_own() {
 
 #[test]
 fn with_a_pool_behind_operator_new() {
-    for_each(&["-O0", "-O2 -g", "-O2 -flto"], |cluster, options| {
+    for_each(&["-O0", "-O2 -g", "-O2 -flto"], &["-O2 -g"], |cluster, compiler| {
         let binary =
-            build(cluster, &format!("{options} -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
+            build(cluster, &format!("{compiler} -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
         for case in ["by_an_inner_function", "by_the_pools_name", "by_a_choice_of_pools"] {
             assert_stops(cluster, &binary, case, "variables of the program's own allocator");
         }
@@ -411,10 +460,37 @@ fn with_lto_files_that_were_built_without_the_pass() {
     assert!(said.contains("operator new") && said.contains("flags of holdfast-plain"), "{said}");
 }
 
+/// `calls.rs` runs these with GCC.
+#[test]
+fn calls_with_clang() {
+    for_each(&[], &["-O2"], |cluster, compiler| {
+        let binary = build(cluster, compiler, &program("cpp/calls/plain.cpp"));
+        for case in [
+            "blocks_in_the_caller_and_in_an_executor",
+            "no_call_writes_the_executors_variables",
+            "no_call_reads_the_executors_variables",
+            "no_refusal_harms_the_executor",
+        ] {
+            run(cluster, &binary, &[case]);
+        }
+        let compiler = format!("{compiler} '{}'", program("cpp/calls/settings.cpp").display());
+        let binary = build(cluster, &compiler, &program("cpp/calls/unseen.cpp"));
+        for case in [
+            "constants_of_another_file",
+            "copies_into_the_space",
+            "names_of_roots",
+            "a_library_function_through_a_pointer",
+            "a_clock",
+        ] {
+            run(cluster, &binary, &[case]);
+        }
+    });
+}
+
 #[test]
 fn in_trouble() {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
-    let binary = build(&cluster, "-O2", &program("cpp/plain_trouble.cpp"));
+    let binary = build(&cluster, &format!("{GCC} -O2"), &program("cpp/plain_trouble.cpp"));
     run(&cluster, &binary, &["out_of_memory"]);
     assert_eq!(run(&cluster, &binary, &["sections_at_exit"]), "saved\nsaved\n");
     Running::start(&cluster, &binary, "a_home_is_away").finish_through_an_outage(&mut cluster);
@@ -423,7 +499,7 @@ fn in_trouble() {
 #[test]
 fn local_books_agree_with_the_space_through_failovers() {
     let mut cluster = Cluster::start(3, 3);
-    let binary = build(&cluster, "-O2", &program("cpp/plain_trouble.cpp"));
+    let binary = build(&cluster, &format!("{GCC} -O2"), &program("cpp/plain_trouble.cpp"));
     let mut running = Running::start(&cluster, &binary, "transfers_through_failovers");
     for home in 0..2 {
         let leader = cluster.leader_of(home);
@@ -439,7 +515,7 @@ fn local_books_agree_with_the_space_through_failovers() {
 #[test]
 fn fenced_while_the_root_is_away() {
     let mut cluster = Cluster::start(3, 3);
-    let binary = build(&cluster, "-O2", &program("cpp/plain_trouble.cpp"));
+    let binary = build(&cluster, &format!("{GCC} -O2"), &program("cpp/plain_trouble.cpp"));
     let mut running = Running::start(&cluster, &binary, "fenced_with_no_root");
     running.on("fence me, and pause the root", |program| {
         cluster.wait_for("the program to join", |status| !status.computes.is_empty());
@@ -458,13 +534,15 @@ fn fenced_while_the_root_is_away() {
 
 #[test]
 fn from_a_separate_cmake_project() {
-    let cluster = Cluster::start(1, 2);
-    let example = in_repository("examples/queue");
-    let mut cmake = as_user(&cluster, "cmake");
-    cmake.args(["-B", "build", "-DCMAKE_CXX_COMPILER=g++", "-S"]).arg(program("project"));
-    succeed(cmake.arg(format!("-DQUEUE_EXAMPLE={}", example.display())));
-    shell(&cluster, "cmake --build build");
-    run(&cluster, &cluster.folder().join("build/run"), &["ok_means_exactly_once"]);
-    let local = compile(&cluster, "g++", &example.join("local.cpp"), "holdfast");
-    assert_eq!(run(&cluster, &cluster.folder().join("build/queue"), &[]), run(&cluster, &local, &[]));
+    for_each(&[""], &[""], |cluster, compiler| {
+        let example = in_repository("examples/queue");
+        let name = compiler.split(' ').next().unwrap();
+        let mut cmake = as_user(cluster, "cmake");
+        cmake.args(["-B", "build", &format!("-DCMAKE_CXX_COMPILER={name}"), "-S"]).arg(program("project"));
+        succeed(cmake.arg(format!("-DQUEUE_EXAMPLE={}", example.display())));
+        shell(cluster, "cmake --build build");
+        run(cluster, &cluster.folder().join("build/run"), &["ok_means_exactly_once"]);
+        let local = compile(cluster, "g++", &example.join("local.cpp"), "holdfast");
+        assert_eq!(run(cluster, &cluster.folder().join("build/queue"), &[]), run(cluster, &local, &[]));
+    });
 }
