@@ -71,6 +71,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [priority-queues](priority-queues.md): queues whose every pointer costs a round trip, and the map
 - [string-keys](string-keys.md): string keys, cursors and removal from a queue, with no change to stored collections
 - [containers](containers.md): standard containers whose elements lie where they do, and a ported solver
+- [python](python.md): tries that cannot be misused in a language without lifetimes, and the rate into NumPy
 - [dispatch](dispatch.md): the solver's sections
 
 ## Operating

@@ -1,0 +1,205 @@
+"""The collections of docs/guides/collections.md. `Section.create` makes them."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping, MutableMapping
+from functools import cached_property
+from typing import Any, Generic, TypeVar, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _native
+from ._errors import Invalid
+from ._layout import Type
+from ._objects import Elements
+from ._place import Copied, Object, Place, Stored
+from ._values import Encoder, decode
+
+K = TypeVar("K")
+T = TypeVar("T")
+
+_ENTRIES_PER_SCAN = 4096
+
+
+def _key_size(of: Type) -> int | None:
+    return None if of.key is None or of.key.kind == "text" else of.key.size
+
+
+def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
+    """See `Section.create`."""
+    match of.name, size:
+        case "Array", int(length):
+            return _native.Collection.array_create(attempt, of.element.size, length)
+        case "Map", expected:
+            return _native.Collection.map_create(attempt, _key_size(of), of.element.size, expected or 0)
+        case "Queue", None:
+            return _native.Collection.queue_create(attempt, of.element.size, 1)
+        case "ShardedQueue", int(shards):
+            return _native.Collection.queue_create(attempt, of.element.size, shards)
+    raise TypeError("`create` makes an Array of some length, a Map, a Queue, or a ShardedQueue of some shards")
+
+
+class Collection(Object):
+    """A handle. Storing it in a field gives the collection a second name, and copies no entries."""
+
+    @property
+    def _attempt(self) -> _native.Try:
+        if self._hf_place.attempt is None:
+            raise Invalid(f"this {self._hf_type} was never created")
+        return self._hf_place.attempt
+
+    @cached_property
+    def _raw(self) -> _native.Collection:
+        of = self._hf_type
+        return _native.Collection(self._attempt, self._hf_place.read(of.size), _key_size(of), of.element.size)
+
+    def _encode(self, value: object) -> bytes:
+        return Encoder(self._attempt).encode(value, self._hf_type.element)
+
+    def _decode(self, data: bytes) -> Any:
+        return decode(Copied(self._attempt, data), self._hf_type.element)
+
+
+class Array(Collection, Elements[T], shows="Array"):
+    """A fixed number of elements. A large array is striped over the homes."""
+
+    def _locate(self) -> tuple[Place, int]:
+        first, count = self._raw.array_locate()
+        return Stored(self._attempt, first), count
+
+    def destroy(self) -> None:
+        """Frees the elements, and nothing that they point to."""
+        self._raw.array_destroy()
+
+
+class Map(Collection, MutableMapping[K, T], shows="Map"):
+    """A hash map. Its keys and values come out as copies. `len` reads all of it."""
+
+    @property
+    def _key_type(self) -> Type:
+        return cast(Type, self._hf_type.key)
+
+    def _encode_key(self, key: K) -> bytes:
+        return Encoder(self._attempt).encode(key, self._key_type)
+
+    def _decode_key(self, data: bytes) -> Any:
+        if self._key_type.kind == "text":
+            return data.decode(errors="surrogateescape")
+        return decode(Copied(self._attempt, data), self._key_type)
+
+    def __getitem__(self, key: K) -> T:
+        data = self._raw.map_get(self._encode_key(key))
+        if data is None:
+            raise KeyError(key)
+        return cast(T, self._decode(data))
+
+    def __setitem__(self, key: K, value: T) -> None:
+        self._raw.map_insert(self._encode_key(key), self._encode(value))
+
+    def __delitem__(self, key: K) -> None:
+        if not self._raw.map_remove(self._encode_key(key)):
+            raise KeyError(key)
+
+    def _scan_all(self) -> Iterator[tuple[bytes, bytes]]:
+        entries, cursor = self._raw.map_scan(None, 1)
+        yield from entries
+        while cursor is not None:
+            entries, cursor = self._raw.map_scan(cursor, _ENTRIES_PER_SCAN)
+            yield from entries
+
+    def __iter__(self) -> Iterator[K]:
+        for key, _ in self._scan_all():
+            self._attempt.check()
+            yield self._decode_key(key)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self._scan_all())
+
+    def __bool__(self) -> bool:
+        return any(self._scan_all())
+
+    def __eq__(self, other: object) -> bool:
+        return dict(self.entries()) == dict(other) if isinstance(other, Mapping) else NotImplemented
+
+    def clear(self) -> None:
+        for key in self:
+            del self[key]
+
+    def entries(self) -> list[tuple[K, T]]:
+        """Every entry, in no particular order."""
+        return [(self._decode_key(key), self._decode(value)) for key, value in self._scan_all()]
+
+    def scan(self, count: int, cursor: bytes | None = None) -> tuple[list[tuple[K, T]], bytes | None]:
+        """About `count` entries, and the cursor for the next, which is None at the end. It outlives the try."""
+        entries, cursor = self._raw.map_scan(cursor, count)
+        return [(self._decode_key(key), self._decode(value)) for key, value in entries], cursor
+
+    def numpy(self) -> NDArray[np.void]:
+        """Every entry, as records with the fields `key` and `value`."""
+        value_dtype = self._hf_type.element.dtype
+        if self._key_type.kind != "text":
+            dtype = np.dtype([("key", self._key_type.dtype), ("value", value_dtype)])
+            return np.frombuffer(bytearray(self._raw.map_walk()), dtype)
+        entries = dict(self._scan_all())
+        records = np.zeros(len(entries), [("key", object), ("value", value_dtype)])
+        records["key"] = np.array([self._decode_key(key) for key in entries], object)
+        records["value"] = np.frombuffer(b"".join(entries.values()), value_dtype)
+        return records
+
+    def destroy(self) -> None:
+        """Frees the map, and nothing that its entries point to."""
+        self._raw.map_destroy()
+
+
+class Queue(Collection, Generic[T], shows="Queue"):
+    """A priority queue. The lowest priority leaves first, and equal ones in their order of arrival."""
+
+    def _entry(self, entry: tuple[int, bytes] | None) -> tuple[int, T] | None:
+        return None if entry is None else (entry[0], self._decode(entry[1]))
+
+    def __bool__(self) -> bool:
+        return self._raw.queue_peek() is not None
+
+    def push(self, priority: int, value: T) -> None:
+        self._raw.queue_push(priority, self._encode(value))
+
+    def pop(self, wait: float = 0) -> tuple[int, T] | None:
+        """Takes out a priority and its value. None if the queue stays empty for `wait` seconds."""
+        return self._entry(self._raw.queue_pop(wait))
+
+    def peek(self) -> tuple[int, T] | None:
+        return self._entry(self._raw.queue_peek())
+
+    def remove(self, priority: int, value: T) -> bool:
+        """Takes out one entry with this priority and this value, and says whether there was one."""
+        return self._raw.queue_remove(priority, self._comparable(value))
+
+    def reprioritize(self, priority: int, value: T, new_priority: int) -> bool:
+        """Gives such an entry a new priority, and says whether there was one."""
+        return self._raw.queue_reprioritize(priority, self._comparable(value), new_priority)
+
+    def _comparable(self, value: T) -> bytes:
+        if self._hf_type.element.has_padding:
+            raise TypeError("values are compared as bytes: leave no padding, or queue a pointer or an id")
+        return self._encode(value)
+
+    def entries(self) -> list[tuple[int, T]]:
+        """Every entry, shard by shard in the order of leaving."""
+        records = self._records(np.dtype(f"V{self._hf_type.element.size}"))
+        return [(priority, self._decode(value)) for priority, value in records.tolist()]
+
+    def numpy(self) -> NDArray[np.void]:
+        """The same, as records with the fields `priority` and `value`."""
+        return self._records(self._hf_type.element.dtype)
+
+    def _records(self, value_dtype: np.dtype[Any]) -> NDArray[Any]:
+        return np.frombuffer(bytearray(self._raw.queue_walk()), [("priority", "<u8"), ("value", value_dtype)])
+
+    def destroy(self) -> None:
+        """Frees the queue, and nothing that its entries point to."""
+        self._raw.queue_destroy()
+
+
+class ShardedQueue(Queue[T], shows="ShardedQueue"):
+    """A queue for many sections at once. `pop` gives one of the most urgent entries."""

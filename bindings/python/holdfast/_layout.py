@@ -1,0 +1,199 @@
+"""Types as a root stores them (docs/reference/layouts.md), and as NumPy sees them.
+
+The library checks, compares and spells layouts. This module only turns their JSON into objects and back.
+"""
+
+from __future__ import annotations
+
+import json
+import operator
+from dataclasses import dataclass, field
+from functools import cached_property, lru_cache, reduce
+from typing import Any
+
+import numpy as np
+
+from . import _native
+
+_NUMPY_LETTERS = {"signed": "i", "unsigned": "u", "float": "f", "bool": "b", "char": "S", "pointer": "u"}
+# For each kind that has a `Type.item`, what the JSON calls it.
+_ITEM_KEYS = {"pointer": "to", "array": "of", "collection": "value"}
+
+
+@dataclass(frozen=True)
+class Field:
+    """One field of a struct."""
+
+    offset: int
+    type: Type
+    #: A bit-field's bits, counted from the byte at `offset`.
+    bits: range | None = None
+    #: C++17 shows no names. Such fields are called f0, f1 and so on.
+    is_named: bool = True
+
+    @property
+    def size(self) -> int:
+        """How many bytes it touches."""
+        return self.type.size if self.bits is None else (self.bits.stop + 7) // 8
+
+    @property
+    def used_bits(self) -> int:
+        """Which bits of those bytes are its own."""
+        return self.type.used_bits if self.bits is None else (1 << self.bits.stop) - (1 << self.bits.start)
+
+
+@dataclass(eq=False, repr=False)
+class Type:
+    """One type of a layout. `str` spells it as Rust would."""
+
+    kind: str
+    size: int
+    name: str = ""
+    tag: int | None = None
+    #: What a pointer leads to, an array's elements, or a collection's values.
+    item: Type | None = None
+    #: The length of an array that lies in place.
+    count: int = 0
+    key: Type | None = None
+    fields: dict[str, Field] = field(default_factory=dict)
+    #: What an opaque type contains or leads to.
+    holds: list[Type] = field(default_factory=list)
+    #: The class of a struct that Python declared.
+    declared_by: type[Any] | None = None
+
+    def __repr__(self) -> str:
+        return _native.spell(self.json)
+
+    def find(self, name: str) -> Type:
+        """The struct of this name, among the types that this one leads to."""
+        found = [each for each in self._reachable() if each.kind == "struct" and each.name == name]
+        if not found:
+            raise KeyError(f"{self} leads to no struct named {name}")
+        if any(difference(each, found[0]) for each in found):
+            raise KeyError(f"{self} leads to several structs named {name}; go by `fields` and `item`")
+        return found[0]
+
+    @property
+    def element(self) -> Type:
+        """`item`, for a type that is known to have one."""
+        if self.item is None:
+            raise TypeError(f"{self} has no elements")
+        return self.item
+
+    @cached_property
+    def kinds(self) -> frozenset[str]:
+        """The kinds of all that lies within its own bytes, with "bits" for bit-fields."""
+        kinds = {self.kind}
+        if self.kind == "array":
+            kinds |= self.element.kinds
+        for each in self.fields.values():
+            kinds |= each.type.kinds if each.bits is None else {"bits"}
+        return frozenset(kinds)
+
+    @cached_property
+    def used_bits(self) -> int:
+        """A mask of its bytes, read as one little-endian number, that leaves out the padding."""
+        if self.kind == "struct":
+            return reduce(operator.or_, (each.used_bits << 8 * each.offset for each in self.fields.values()), 0)
+        if self.kind == "array":
+            return int.from_bytes(self.element.used_bits.to_bytes(self.element.size, "little") * self.count, "little")
+        return (1 << 8 * self.size) - 1
+
+    @property
+    def has_padding(self) -> bool:
+        return self.used_bits.bit_count() < 8 * self.size
+
+    @property
+    def has_addresses(self) -> bool:
+        return not self.kinds.isdisjoint(("pointer", "collection", "opaque"))
+
+    @property
+    def is_chars(self) -> bool:
+        return self.kind == "array" and self.count > 0 and self.element.kind == "char"
+
+    @cached_property
+    def dtype(self) -> np.dtype[Any]:
+        """Pointers are addresses, what NumPy has no type for is raw bytes, and bit-fields are left out."""
+        if self.kind == "struct":
+            whole = {name: each for name, each in self.fields.items() if each.bits is None}
+            formats = [each.type.dtype for each in whole.values()]
+            offsets = [each.offset for each in whole.values()]
+            return np.dtype({"names": list(whole), "formats": formats, "offsets": offsets, "itemsize": self.size})
+        if self.is_chars:
+            return np.dtype(f"S{self.count}")
+        if self.kind == "array":
+            return np.dtype((self.element.dtype.base, (self.count, *self.element.dtype.shape)))
+        if self.kind == "float" or (self.kind in _NUMPY_LETTERS and self.size <= 8):
+            return np.dtype(f"<{_NUMPY_LETTERS[self.kind]}{self.size}")
+        return np.dtype(f"V{self.size}")
+
+    @cached_property
+    def json(self) -> bytes:
+        """The layout of a root that points to this type."""
+        indices = {each: index for index, each in enumerate(self._reachable())}
+        document = {"version": 1, "types": [_entry(each, indices) for each in indices]}
+        return json.dumps(document, separators=(",", ":"), ensure_ascii=False).encode()
+
+    def _reachable(self) -> list[Type]:
+        found = [self]
+        for each in found:
+            for part in [each.key, each.item, *each.holds, *(member.type for member in each.fields.values())]:
+                if part is not None and part not in found:
+                    found.append(part)
+        return found
+
+
+def _entry(of: Type, indices: dict[Type, int]) -> dict[str, object]:
+    entry: dict[str, object] = {"kind": of.kind, "size": of.size}
+    if of.name:
+        entry["name"] = of.name
+    if of.tag is not None:
+        entry["tag"] = of.tag
+    if of.key is not None:
+        entry["key"] = indices[of.key]
+    if of.item is not None:
+        entry[_ITEM_KEYS[of.kind]] = indices[of.item]
+    if of.kind == "array":
+        entry["count"] = of.count
+    if of.kind == "struct":
+        entry["fields"] = [_field_entry(name, each, indices) for name, each in of.fields.items()]
+    if of.kind == "opaque":
+        entry["holds"] = [indices[each] for each in of.holds]
+    return entry
+
+
+def _field_entry(name: str, of: Field, indices: dict[Type, int]) -> dict[str, object]:
+    entry: dict[str, object] = {"offset": of.offset, "type": indices[of.type]}
+    if of.is_named:
+        entry["name"] = name
+    if of.bits is not None:
+        entry["bits"] = {"first": of.bits.start, "count": len(of.bits)}
+    return entry
+
+
+@lru_cache(maxsize=256)
+def parse(layout: bytes) -> Type:
+    """The type that a root with this layout points to."""
+    entries = json.loads(_native.checked_layout(layout))["types"]
+    types = [Type(entry["kind"], entry["size"], entry.get("name", ""), entry.get("tag")) for entry in entries]
+    by_index = dict(enumerate(types))
+    for each, entry in zip(types, entries, strict=True):
+        each.item = by_index.get(entry.get(_ITEM_KEYS.get(each.kind)))
+        each.key = by_index.get(entry.get("key"))
+        each.count = entry.get("count", 0)
+        each.holds = [types[index] for index in entry.get("holds", [])]
+        for nth, member in enumerate(entry.get("fields", [])):
+            bits = member.get("bits")
+            each.fields[member.get("name", f"f{nth}")] = Field(
+                member["offset"],
+                types[member["type"]],
+                bits=bits and range(bits["first"], bits["first"] + bits["count"]),
+                is_named="name" in member,
+            )
+    return types[0]
+
+
+@lru_cache(maxsize=4096)
+def difference(ours: Type, stored: Type) -> str | None:
+    """How two types differ, by the rules for roots. None if they agree."""
+    return None if ours is stored else _native.layout_difference(ours.json, stored.json)

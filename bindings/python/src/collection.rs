@@ -1,0 +1,179 @@
+//! The collections, as bytes. Each method forwards to the code that Rust, C and C++ use.
+
+use holdfast::bytemuck::cast;
+use holdfast::collections::raw::{Handle, MAX_ITEM_BYTES, STRING_KEYS, array, map, queue, whole};
+use holdfast::collections::{Array, Cursor};
+use pyo3::prelude::*;
+
+use crate::attempt::{Try, step};
+use crate::wait::duration;
+
+type HandleBytes = [u8; size_of::<Handle>()];
+type CursorBytes = [u8; size_of::<Cursor>()];
+type MapEntries = Vec<(Vec<u8>, Vec<u8>)>;
+type QueueEntry = (u64, Vec<u8>);
+
+/// A [`step`] that fails the try if it fails itself.
+macro_rules! operate {
+    ($py:expr, $attempt:expr, |$section:ident| $operation:expr) => {
+        step!($py, $attempt.get(), |section| whole(section, async |$section| $operation).await)
+    };
+}
+
+/// A handle within a try, with the sizes that its layout gives to keys and values.
+#[pyclass(frozen, module = "holdfast._native")]
+pub struct Collection {
+    attempt: Py<Try>,
+    handle: Handle,
+    key_size: usize,
+    value_size: usize,
+}
+
+/// Wherever a key's size is None, the keys are strings.
+#[pymethods]
+impl Collection {
+    #[new]
+    fn new(attempt: Py<Try>, handle: HandleBytes, key_size: Option<usize>, value_size: usize) -> Collection {
+        Collection { attempt, handle: cast(handle), key_size: key_size.unwrap_or(STRING_KEYS), value_size }
+    }
+
+    #[staticmethod]
+    fn array_create(
+        py: Python<'_>,
+        attempt: Py<Try>,
+        value_size: usize,
+        count: u64,
+    ) -> PyResult<HandleBytes> {
+        operate!(py, attempt, |section| array::create(section, value_size, count).await).map(cast)
+    }
+
+    /// The first element's address, and the number of elements.
+    fn array_locate(&self, py: Python<'_>) -> PyResult<(u64, u64)> {
+        let count = cast::<_, Array<u8>>(self.handle).len() as u64;
+        let first =
+            operate!(py, self.attempt, |_section| array::locate(&self.handle, self.value_size, 0, count))?;
+        Ok((first.0, count))
+    }
+
+    fn array_destroy(&self, py: Python<'_>) -> PyResult<()> {
+        operate!(py, self.attempt, |section| array::destroy(section, &self.handle).await).map(drop)
+    }
+
+    #[staticmethod]
+    fn map_create(
+        py: Python<'_>,
+        attempt: Py<Try>,
+        key_size: Option<usize>,
+        value_size: usize,
+        expected: u64,
+    ) -> PyResult<HandleBytes> {
+        let key_size = key_size.unwrap_or(STRING_KEYS);
+        operate!(py, attempt, |section| map::create(section, key_size, value_size, expected).await).map(cast)
+    }
+
+    fn map_get(&self, py: Python<'_>, key: &[u8]) -> PyResult<Option<Vec<u8>>> {
+        let mut value = self.blank_value();
+        let found =
+            operate!(py, self.attempt, |section| map::get(section, self.map()?, key, &mut value).await)?;
+        Ok(found.then_some(value))
+    }
+
+    fn map_insert(&self, py: Python<'_>, key: &[u8], mut value: Vec<u8>) -> PyResult<()> {
+        operate!(py, self.attempt, |section| map::swap(section, self.map()?, key, &mut value).await).map(drop)
+    }
+
+    fn map_remove(&self, py: Python<'_>, key: &[u8]) -> PyResult<bool> {
+        let mut value = self.blank_value();
+        operate!(py, self.attempt, |section| map::remove(section, self.map()?, key, &mut value).await)
+    }
+
+    /// None is the cursor both before the first entry and after the last.
+    fn map_scan(
+        &self,
+        py: Python<'_>,
+        cursor: Option<CursorBytes>,
+        count: usize,
+    ) -> PyResult<(MapEntries, Option<CursorBytes>)> {
+        let from = cursor.map_or_else(Cursor::default, cast);
+        let mut entries = MapEntries::new();
+        let keep = |key: &[u8], value: &[u8]| {
+            entries.push((key.into(), value.into()));
+            Ok(())
+        };
+        let next = operate!(py, self.attempt, |section| {
+            let (stored, next) = map::scan(section, self.map()?, &from, count).await?;
+            map::each_entry(section, &self.handle, &stored, keep).await.map(|()| next)
+        })?;
+        Ok((entries, (!next.is_at_end()).then(|| cast(next))))
+    }
+
+    fn map_walk(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
+        operate!(py, self.attempt, |section| Ok(map::walk(section, self.map()?).await?.entries))
+    }
+
+    fn map_destroy(&self, py: Python<'_>) -> PyResult<()> {
+        operate!(py, self.attempt, |section| map::destroy(section, &self.handle).await)
+    }
+
+    #[staticmethod]
+    fn queue_create(
+        py: Python<'_>,
+        attempt: Py<Try>,
+        value_size: usize,
+        shards: u64,
+    ) -> PyResult<HandleBytes> {
+        operate!(py, attempt, |section| queue::create(section, value_size, shards).await).map(cast)
+    }
+
+    fn queue_push(&self, py: Python<'_>, priority: u64, value: &[u8]) -> PyResult<()> {
+        operate!(py, self.attempt, |section| queue::push(section, &self.handle, priority, value).await)
+    }
+
+    fn queue_pop(&self, py: Python<'_>, seconds: f64) -> PyResult<Option<QueueEntry>> {
+        let timeout = duration(seconds)?;
+        let mut value = self.blank_value();
+        let priority = operate!(py, self.attempt, |section| {
+            queue::pop_wait(section, &self.handle, &mut value, timeout).await
+        })?;
+        Ok(priority.zip(Some(value)))
+    }
+
+    fn queue_peek(&self, py: Python<'_>) -> PyResult<Option<QueueEntry>> {
+        let mut value = self.blank_value();
+        let priority =
+            operate!(py, self.attempt, |section| queue::peek(section, &self.handle, &mut value).await)?;
+        Ok(priority.zip(Some(value)))
+    }
+
+    fn queue_remove(&self, py: Python<'_>, priority: u64, value: &[u8]) -> PyResult<bool> {
+        operate!(py, self.attempt, |section| queue::remove(section, &self.handle, priority, value).await)
+    }
+
+    fn queue_reprioritize(&self, py: Python<'_>, priority: u64, value: &[u8], new: u64) -> PyResult<bool> {
+        operate!(py, self.attempt, |section| {
+            queue::reprioritize(section, &self.handle, priority, value, new).await
+        })
+    }
+
+    fn queue_walk(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
+        operate!(py, self.attempt, |section| {
+            let contents = queue::walk(section, &self.handle).await?;
+            self.handle.expect_sizes(size_of::<u64>(), self.value_size).map(|()| contents.entries)
+        })
+    }
+
+    fn queue_destroy(&self, py: Python<'_>) -> PyResult<()> {
+        operate!(py, self.attempt, |section| queue::destroy(section, &self.handle).await)
+    }
+}
+
+impl Collection {
+    fn map(&self) -> holdfast::Result<&Handle> {
+        self.handle.expect_entries(self.key_size, self.value_size).map(|()| &self.handle)
+    }
+
+    fn blank_value(&self) -> Vec<u8> {
+        // The library refuses one byte too many like any larger size.
+        vec![0; self.value_size.min(MAX_ITEM_BYTES + 1)]
+    }
+}

@@ -1,0 +1,232 @@
+"""Retries, errors, and what becomes of a try's objects."""
+
+import multiprocessing
+import pickle
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import attach
+
+import holdfast
+from holdfast import Array, Cell, Map, OutsideTry, Ptr, Queue, Struct, i64
+
+
+class Node(Struct):
+    amount: i64
+    next: Ptr["Node"]
+
+
+def increase(section, name):
+    counter = section.root_or_create(name, Cell[i64])
+    counter.value += 1
+    return counter.value
+
+
+def value_of(space, name):
+    return space.run_read_only(lambda section: section.root(name).value)
+
+
+def in_thread(function, *args):
+    with ThreadPoolExecutor() as pool:
+        return pool.submit(function, *args).result()
+
+
+def test_each_section_of_many_threads_commits_once(space, name):
+    with ThreadPoolExecutor(8) as pool:
+        seen = list(pool.map(lambda _: space.run(increase, name), range(200)))
+    assert sorted(seen) == list(range(1, 201))
+
+
+@pytest.mark.parametrize("error", [ZeroDivisionError, KeyboardInterrupt, SystemExit, StopIteration])
+def test_an_exception_drops_the_writes(space, name, error):
+    def body(section):
+        increase(section, name)
+        raise error
+
+    space.run(increase, name)
+    with pytest.raises(error):
+        space.run(body)
+    assert space.run(increase, name) == 2
+
+
+def test_an_exception_that_came_of_old_data_is_retried(space, name):
+    def body(section):
+        if section.root(name).value == 1:
+            in_thread(space.run, increase, name)
+            raise ValueError("too few")
+        return section.tries
+
+    space.run(increase, name)
+    assert space.run(body) > 1
+
+
+def test_a_swallowed_error_still_fails_the_section(space, name):
+    def body(section):
+        increase(section, name)
+        with pytest.raises(ValueError, match="outside the space"):
+            section.read(8, 8)
+
+    space.run(increase, name)
+    with pytest.raises(holdfast.Invalid, match="outside the space"):
+        space.run(body)
+    assert value_of(space, name) == 1
+
+
+def uses_of_a_try(section):
+    node = section.new(Node(next=section.new(Node)))
+    array, table, queue = section.create(Array[i64], 4), section.create(Map[i64, i64]), section.create(Queue[i64])
+    table.update({1: 1, 2: 2})
+    part, elements, keys, copy = array[1:], iter(array), iter(table), holdfast.copy(node)
+    next(elements), next(keys)
+    return [
+        lambda: section.root("any"),
+        lambda: section.alloc(8),
+        lambda: section.free(node),
+        lambda: node.amount,
+        lambda: setattr(node, "amount", 1),
+        lambda: holdfast.address(node),
+        lambda: holdfast.record(node),
+        lambda: Node(next=node),
+        lambda: copy.next.amount,
+        lambda: array[0],
+        lambda: part[0],
+        lambda: part.numpy(),
+        lambda: next(elements),
+        lambda: next(keys),
+        lambda: table.get(1),
+        lambda: 1 in table,
+        lambda: queue.push(1, 1),
+        lambda: queue.pop(),
+    ]
+
+
+def assert_all_refused(uses):
+    for use in uses:
+        with pytest.raises(OutsideTry):
+            use()
+
+
+def test_nothing_works_after_its_section(space):
+    assert_all_refused(space.run(uses_of_a_try))
+    uses = space.run(uses_of_a_try)
+    space.run(lambda _: assert_all_refused(uses))
+    with space.snapshot() as section:
+        section.roots()
+    assert_all_refused([section.roots])
+
+
+def test_nothing_works_in_another_thread(space):
+    space.run(lambda section: in_thread(assert_all_refused, uses_of_a_try(section)))
+
+
+def test_a_retry_can_neither_use_nor_store_what_a_lost_try_allocated(space, name):
+    lost = []
+
+    def body(section):
+        increase(section, name)
+        if not lost:
+            node = section.new(Node)
+            lost.extend([uses_of_a_try(section), node, Node(next=node), section.create(Queue[i64])])
+            in_thread(space.run, increase, name)
+            return "first"
+        uses, node, value, queue = lost
+        assert_all_refused(uses)
+        fresh = section.new(Node)
+        assert_all_refused(
+            [
+                lambda: setattr(fresh, "next", node),
+                lambda: section.new(value),
+                lambda: section.free(node),
+                lambda: section.span(node, 1),
+                lambda: section.add(node, "amount", 1),
+                lambda: section.set_root(name, node),
+                lambda: section.set_root(name, queue),
+                lambda: section.create(Queue[Ptr[Node]]).push(0, node),
+            ]
+        )
+        return "retry"
+
+    space.run(increase, name)
+    assert space.run(body) == "retry"
+    assert value_of(space, name) == 3
+
+
+def test_a_copy_outlives_its_try_and_never_changes(space):
+    node = space.run(lambda section: holdfast.copy(section.new(Node(amount=7))))
+    assert repr(node) == "Node(amount=7, next=None)"
+    with pytest.raises(TypeError, match="copy"):
+        node.amount = 8
+    with pytest.raises(TypeError, match="pickled"):
+        pickle.dumps(node)
+
+
+def test_a_snapshot_stays_at_its_moment_and_cannot_write(space, name):
+    space.run(increase, name)
+    with space.snapshot() as section:
+        counter = section.root(name)
+        space.run(increase, name)
+        assert counter.value == 1
+    with pytest.raises(holdfast.Invalid, match="read-only"):
+        space.run_read_only(increase, name)
+
+
+def test_bodies_that_would_not_be_atomic_are_refused(space, name):
+    def generator(section):
+        yield increase(section, name)
+
+    with pytest.raises(TypeError, match="generator"):
+        space.run(generator)
+    with pytest.raises(holdfast.Invalid, match="within another"):
+        space.run(lambda _: space.run(increase, name))
+    assert space.run(increase, name) == 1
+
+
+def test_the_outcome_of_a_try_can_be_asked_for(space, name):
+    ids = []
+
+    def body(section, divisor):
+        increase(section, name)
+        ids.append(section.id())
+        return 1 / divisor
+
+    space.run(body, divisor=1)
+    assert space.outcome(ids[-1])
+    with pytest.raises(ZeroDivisionError):
+        space.run(body, divisor=0)
+    assert not space.outcome(ids[-1])
+
+
+def test_errors_are_pythons_own(cluster, space, tmp_path):
+    with pytest.raises(FileNotFoundError):
+        holdfast.attach(tmp_path / "none.toml")
+    other = tmp_path / "other.toml"
+    other.touch(mode=0o600)
+    other.write_text(re.sub(r'(?<=secret = ")\w{8}', "01234567", cluster.file.read_text()))
+    with pytest.raises(PermissionError):
+        holdfast.attach(other)
+    with pytest.raises(KeyError):
+        space.run(lambda section: section.root("no such root"))
+    with pytest.raises(MemoryError):
+        space.run(lambda section: section.alloc(1 << 40))
+    with pytest.raises((MemoryError, holdfast.Invalid)):
+        space.run(lambda section: section.read(section.alloc(8), 9 << 30))
+    for seconds in (-1, float("nan")):
+        with pytest.raises(ValueError):
+            space.timeout = seconds
+    space.close()
+    with pytest.raises(ValueError, match="closed"):
+        space.run(print)
+
+
+def test_a_forked_child_attaches_anew(cluster, space, name):
+    def child():
+        with pytest.raises(holdfast.Invalid, match="fork"):
+            space.run(increase, name)
+        attach(cluster).run(increase, name)
+
+    process = multiprocessing.get_context("fork").Process(target=child)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
+    assert space.run(increase, name) == 2
