@@ -185,6 +185,21 @@ fn a_leavers_pass_does_not_wait_for_heartbeats() {
     assert!(scene.world.run_until(400 * MILLI, |world| replica_of(world, 1).members.learners.is_empty()));
 }
 
+/// The other three would be enough.
+#[test]
+fn it_does_not_outrun_a_leaver_that_is_slow_to_answer() {
+    let mut scene = Scene::with_many_pages(Setup::new(4, 1, 3));
+    scene.demote_node_0_of_three_uncompared();
+    let is_leavers = |it: &Envelope| it.from == Peer::Node(0) && is_digest(it);
+    // So that the leaver is among the three that answer the first sample.
+    scene.world.intercept(|it| it.from == Peer::Node(3) && is_digest(it));
+    scene.world.run_until_sent(3 * SECOND, asks_past_page_0).unwrap();
+    scene.world.intercept(is_leavers);
+    scene.world.run_for(800 * MILLI);
+    assert!(!scene.has_node_0_left());
+    assert!(scene.run_until_node_0_has_left(3 * SECOND));
+}
+
 fn asks_past_page_0(envelope: &Envelope) -> bool {
     matches!(compare_of(envelope), Some(CompareMessage::Ask(sample)) if sample.from > 0)
 }
