@@ -46,6 +46,10 @@ The files in `testing/sim/tests/suite/disks/format_19` were written by the simul
 | `dispute-ended` | `with_two_replicas_that_differ`, and node 2 started 3 s later, 10 s before the end |
 | `view-restated` | `with_views_from_a_wrong_root`, and one more commit |
 
+## What was checked
+The change added 788 lines to the crates' sources, and deleted 1131. It passed 2,610 fresh seeds in ten modes, from 81090000 on. No seed forges a difference, so they show only that nothing halts without cause.
+The halts themselves are staged in `disks::halts`, and once on real processes, from a forged log to the restored backup.
+
 ## What it costs
 - One wrong replica no longer heals by itself, and a wrong replica of the root stops the cluster. Flipped bits in pages and entries still heal, since checksums catch them first.
 - In a pair, a move whose leaver is dead waits for `give-up` before it ends. The home serves meanwhile, with all its voters.
