@@ -59,3 +59,9 @@ So the writer takes from the C library's heap, as the runtime does.
 A class that cannot be seen could pass as opaque, by its size. That keeps old programs compiling, and silently checks nothing behind its pointers, which is the bug itself. So it stops the build.
 
 With `g++ -O2`, in one run each, a file that only includes the header went from 1.3 to 1.6 s of CPU, and one that opens a root from 1.1 to 2.3 s.
+
+## Showing the data
+
+`holdfast show` decodes by these layouts alone. A layout knows a standard container only by its name, size and elements, and a ported solver keeps nearly everything in those.
+So `show` knows libstdc++'s nodes, which its ABI fixes, and prints bytes for a container of any unexpected size. Writing that found two gaps in the check itself: an element's
+alignment moves it within a node, and a `stack` was described without the container beneath it.

@@ -233,7 +233,7 @@ struct DescribeOrdered {
   static LayoutText in(LayoutWriter &layout) {
     LayoutText name = "std::" + short_name(full_name<Container>()) + " by";
     ((name += " " + short_name(full_name<std::remove_cv_t<Functions>>())), ...);
-    return layout.opaque<typename Container::value_type>(name);
+    return layout.opaque(name, typename ContentsOf<Container>::type{});
   }
 };
 

@@ -37,6 +37,11 @@ inline constexpr std::uint64_t tag_of = 0;
 template <class T>
 inline constexpr std::uint64_t tag_of<T, std::void_t<decltype(T::holdfast_tag)>> = T::holdfast_tag;
 
+template <class T, class = void>
+inline constexpr std::size_t align_of = 0;
+template <class T>
+inline constexpr std::size_t align_of<T, std::enable_if_t<size_of<T> != 0>> = alignof(T);
+
 inline OwnString decimal(unsigned long long number) {
   char digits[24];
   std::snprintf(digits, sizeof digits, "%llu", number);
@@ -79,7 +84,7 @@ class LayoutWriter {
     LayoutText description = named(name) + kind("collection");
     if constexpr (std::is_convertible_v<Key, std::string_view> && !std::is_trivially_copyable_v<Key>) {
       description += R"(,"key":)" + detail::decimal(entries_.size());
-      entries_.push_back(entry(kind("text"), 0, 0));
+      entries_.push_back(entry(kind("text"), {}));
     } else if constexpr (!std::is_void_v<Key>) {
       description += R"(,"key":)" + index_of<Key>();
     }
@@ -102,19 +107,26 @@ class LayoutWriter {
   }
 
  private:
+  // What an entry has whatever its kind.
+  struct Measures {
+    std::size_t size, align;
+    std::uint64_t tag;
+  };
+
   template <class Qualified>
   LayoutText index_of() {
     using T = std::remove_cv_t<Qualified>;
-    return index_of(&identity<T>, Describe<T>::in, std::is_reference_v<T> ? sizeof(void *) : detail::size_of<T>, detail::tag_of<T>);
+    using Bytes = std::conditional_t<std::is_reference_v<T>, void *, T>;
+    return index_of(&identity<T>, Describe<T>::in, {detail::size_of<Bytes>, detail::align_of<Bytes>, detail::tag_of<T>});
   }
 
-  LayoutText index_of(const void *type, LayoutText (*describe)(LayoutWriter &), std::size_t size, std::uint64_t tag) {
+  LayoutText index_of(const void *type, LayoutText (*describe)(LayoutWriter &), const Measures &measures) {
     // The index comes first, since a type may lead back to itself.
     const auto [known, is_new] = indices_.emplace(type, entries_.size());
     if (is_new) {
       entries_.emplace_back();
       const LayoutText description = describe(*this);
-      entries_[known->second] = entry(description, size, tag);
+      entries_[known->second] = entry(description, measures);
     }
     return detail::decimal(known->second);
   }
@@ -140,8 +152,11 @@ class LayoutWriter {
     return named(detail::short_name(full_name)) + kind("struct") + R"(,"fields":)" + list(fields);
   }
 
-  static LayoutText entry(const LayoutText &description, std::size_t size, std::uint64_t tag) {
-    return "{" + description + R"(,"size":)" + detail::decimal(size) + (tag ? R"(,"tag":)" + detail::decimal(tag) : "") + "}";
+  static LayoutText entry(const LayoutText &description, const Measures &measures) {
+    LayoutText json = "{" + description + R"(,"size":)" + detail::decimal(measures.size);
+    if (measures.align > 8) json += R"(,"align":)" + detail::decimal(measures.align);
+    if (measures.tag != 0) json += R"(,"tag":)" + detail::decimal(measures.tag);
+    return json + "}";
   }
 
   // Names are C++'s, so none has a character that JSON would escape.
@@ -179,6 +194,14 @@ struct ElementsOf<T, std::void_t<typename T::value_type>> {
   using type = Types<typename T::value_type>;
 };
 
+// A stack over a vector is not one over a deque.
+template <class T, class = void>
+struct ContentsOf : ElementsOf<T> {};
+template <class T>
+struct ContentsOf<T, std::void_t<typename T::container_type>> {
+  using type = Types<typename T::container_type>;
+};
+
 }  // namespace detail
 
 template <class T>
@@ -203,7 +226,7 @@ struct Describe {
   static LayoutText of_class(LayoutWriter &layout) {
     static_assert(detail::size_of<T> != 0, "a root leads to this type, so include its definition where the root is used");
     if constexpr (detail::is_of_standard_library<T> && !detail::lists_fields<T>) {
-      return layout.opaque("std::" + detail::short_name(detail::full_name<T>()), typename detail::ElementsOf<T>::type{});
+      return layout.opaque("std::" + detail::short_name(detail::full_name<T>()), typename detail::ContentsOf<T>::type{});
     } else if constexpr (detail::shows_fields<T>()) {
       return layout.fields<T>();
     } else {

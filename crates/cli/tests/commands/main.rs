@@ -19,6 +19,7 @@ mod mistakes;
 mod moved;
 mod names;
 mod resize;
+mod show;
 mod status;
 mod up;
 mod watch;

@@ -80,6 +80,46 @@ fn changed_types_are_refused_through_ptr() {
 #[cfg(target_arch = "x86_64")]
 fn changed_types_are_refused_through_plain_pointers() {
     run_changes("g++ -std=c++20 -O1 -DPLAIN", "holdfast-plain");
+    run_changes("clang++ -std=c++17 -O1 -DPLAIN", "holdfast-plain");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn show_decodes_the_standard_containers() {
+    let cluster = Cluster::start(1, 2);
+    run(
+        &cluster,
+        &compile(&cluster, "g++ -std=c++20", &program("cpp/layouts/shown.cpp"), "holdfast-plain"),
+        &[],
+    );
+    let holdfast = crate::tools::prefix().join("bin/holdfast");
+    let text =
+        shell(&cluster, &format!("'{}' show --cluster cluster.toml stock --limit 200", holdfast.display()));
+    let [deque, set] =
+        [-100, 0].map(|first| (first..100).map(|number| format!("    {number}\n")).collect::<String>());
+    let expected = format!(
+        r#"Stock {{
+  brief: "Rye"
+  lengthy: "Larchmont Timber and Tile"
+  code: "NY"
+  flags: Flags {{1: 1, 2: -700}}
+  some: 5
+  none: null
+  wait: 30
+  vector: [1, 2, 3]
+  list: [4, 5]
+  deque: [
+{deque}  ]
+  set: [
+{set}  ]
+  map: [pair {{first: "a", second: 1.5}}, pair {{first: "b", second: 0.5}}]
+  hashed: [9, 8, 7]
+  aligned: [pair {{first: 1, second: Wide {{number: 2}}}}]
+  waiting: [6]
+}}
+"#
+    );
+    assert_eq!(text, expected);
 }
 
 /// What GCC and Clang say of a program that has these declarations, and this in the body of a section.

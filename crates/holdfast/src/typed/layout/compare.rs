@@ -59,6 +59,13 @@ impl Layout {
                 let pairs = inner(ours).into_iter().zip(inner(theirs));
                 unchecked.extend(pairs.map(|(ours, stored)| (Pair { ours, stored }, place.clone())));
             }
+            // Where an element lies in a container's node depends on this, and no offset shows it.
+            if let (Kind::Opaque { holds }, Kind::Opaque { holds: stored_holds }) = (&ours.kind, &theirs.kind)
+                && let Some((&held, _)) =
+                    holds.iter().zip(stored_holds).find(|&(&a, &b)| self[a].align != stored[b].align)
+            {
+                moved.get_or_insert(format!("{} has another alignment in the space", self.spell(held)));
+            }
             if ours.size != theirs.size {
                 let what = format!("{} has", self.spell(pair.ours));
                 moved.get_or_insert(contrast(&what, format!("{} bytes", ours.size), theirs.size.to_string()));

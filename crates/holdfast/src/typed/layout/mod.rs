@@ -51,6 +51,9 @@ pub struct Type {
     pub name: String,
     /// In bytes, with any padding.
     pub size: u64,
+    /// A C++ type's alignment, if that is over 8. It says where the type lies in a container's node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub align: Option<u64>,
     /// The `holdfast_tag` that a C++ type declares.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tag: Option<u64>,
@@ -141,7 +144,7 @@ struct Document<Types> {
 impl Type {
     /// A type that has the size of `T`.
     pub fn of<T>(name: &str, kind: Kind) -> Type {
-        Type { name: name.into(), size: size_of::<T>() as u64, tag: None, kind }
+        Type { name: name.into(), size: size_of::<T>() as u64, align: None, tag: None, kind }
     }
 }
 

@@ -1,5 +1,6 @@
 // Roots whose types have changed. It is built for Ptr, and with -DPLAIN for plain pointers. Each namespace is one release.
 #include <holdfast/collections.hpp>
+#include <list>
 #ifdef PLAIN
 #include <holdfast/containers.hpp>
 #include <holdfast/plain.hpp>
@@ -35,6 +36,8 @@ RELEASE(swapped, long amount, id; int zone)
 RELEASE(swapped_and_listed, long amount, id; int zone; HOLDFAST_FIELDS(Job, id, amount, zone))
 RELEASE(listed, long id, amount; int zone; Job(int); HOLDFAST_FIELDS(Job, id, amount, zone))
 RELEASE(spread, long id; alignas(16) long amount; int zone)
+RELEASE(unaligned, long id; long amount)
+RELEASE(aligned, alignas(16) long id; long amount)
 RELEASE(narrow_bits, unsigned late : 1, axles : 3)
 RELEASE(wide_bits, unsigned late : 1, axles : 4)
 RELEASE(in_cents, long amount; static constexpr auto holdfast_tag = holdfast::tag("cents"))
@@ -92,6 +95,7 @@ static void each_change_is_refused_by_name() {
   if (shows_names) CHECK(has(refusal_of<Job, swapped::Job>(), "Job has the fields `amount`, `id`, `zone`"));
   CHECK(has(refusal_of<narrow_bits::Job, wide_bits::Job>(), "field 2 of Job is 4 bits from bit 1"));
   CHECK(has(refusal_of<listed::Job, swapped_and_listed::Job>(), "Job has the fields `amount`, `id`, `zone`"));
+  CHECK(has(refusal_of<std::list<unaligned::Job>, std::list<aligned::Job>>(), "Job has another alignment"));
   CHECK(has(refusal_of<in_cents::Job, in_dollars::Job>(), "Job has another holdfast_tag"));
   CHECK(has(refusal_of<in_seconds::Job, in_minutes::Job>(), "of Job is std::duration(60/1 s)"));
   CHECK(has(refusal_of<weight_first::Job, length_first::Job>(), "of Job is Metres in this program, but Kilos"));
