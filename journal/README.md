@@ -23,6 +23,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [peer-estimator](peer-estimator.md): machines that limp, and a failover that is quick where all is punctual
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [out-of-reach](out-of-reach.md): a node leads only while those who need it can dial it, and pass full packets
+- [downtime](downtime.md): rebuilding the replicas of a node that answers and cannot work
 - [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap
 - [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and the changes that did not help
 - [checkpoints](checkpoints.md): streams that end in the present

@@ -55,6 +55,8 @@ pub struct Status {
     pub missing: Vec<NodeId>,
     /// The nodes that are down, and so many that the root takes no new voter.
     pub delaying: Vec<NodeId>,
+    /// The nodes that have been unable to work for longer than the time to repair, and are still wanted for some home.
+    pub unreplaced: Vec<NodeId>,
     /// How the advice names the cluster file.
     #[serde(skip)]
     pub file_name: String,
@@ -289,6 +291,10 @@ impl Status {
             awaited: waits.awaited.into_iter().collect(),
             missing: waits.missing.into_iter().collect(),
             delaying: waits.delaying.into_iter().filter(is_resolved).collect(),
+            unreplaced: (survey.view.node_ids())
+                .filter(|&node| survey.downtime_of(node) > layout.timing.repair())
+                .filter(|node| survey.view.homes.iter().any(|home| home.wanted.contains(node)))
+                .collect(),
             file_name: "FILE".into(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
             holdups: Holdup::all(survey),

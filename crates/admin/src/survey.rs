@@ -1,5 +1,7 @@
 //! What the nodes have said about themselves.
 
+use std::time::Duration;
+
 use holdfast_transport::Refusal;
 use holdfast_wire::reach::Unreachable;
 use holdfast_wire::status::NodeStatus;
@@ -41,11 +43,21 @@ impl Survey {
         }
     }
 
-    /// The root's verdict, as its leader has it if that has answered.
+    /// The root's verdict.
     pub fn verdict_on(&self, node: NodeId) -> Option<Unreachable> {
+        self.by_the_root(|status| status.suspects.verdict_on(node))
+    }
+
+    /// For how long the node has lately been unable to work, by the root's count.
+    pub fn downtime_of(&self, node: NodeId) -> Duration {
+        self.by_the_root(|status| Some(status.downtime.iter().find(|it| it.0 == node)?.1)).unwrap_or_default()
+    }
+
+    /// Every node has the root's last word, but one that is cut off has an old one.
+    fn by_the_root<T>(&self, find: impl Fn(&NodeStatus) -> Option<T>) -> Option<T> {
         match self.view.root.leader.and_then(|(leader, _)| self.status_of(leader)) {
-            Some(leader) => leader.suspects.verdict_on(node),
-            None => self.statuses().find_map(|status| status.suspects.verdict_on(node)),
+            Some(leader) => find(leader),
+            None => self.statuses().find_map(find),
         }
     }
 

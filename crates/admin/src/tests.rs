@@ -139,6 +139,15 @@ fn the_roots_verdict_on_a_node_names_the_cause() {
 }
 
 #[test]
+fn replicas_that_are_overdue_for_rebuilding_are_named_with_the_way_out() {
+    let mut scene = Scene::new(3, 3, 1);
+    let repair = scene.layout.timing.repair();
+    scene.of_node(0).downtime = vec![(2, repair * 2), (1, repair / 2)];
+    let text = scene.status().to_string();
+    assert!(text.contains("The replicas on node 2 have long") && text.contains("holdfast add"), "{text}");
+}
+
+#[test]
 fn a_deposed_leader_is_not_believed() {
     let mut scene = Scene::new(3, 3, 1);
     scene.of_home_0(1).term = 6;

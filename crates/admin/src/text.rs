@@ -167,6 +167,18 @@ impl Status {
             )?;
             writeln!(f, "      holdfast give-up --cluster {file} --id {ids} --accept-loss\n")?;
         }
+        if !self.unreplaced.is_empty() && self.groups().all(|(_, group)| group.leader.is_some()) {
+            let (nodes, ids) = (plural(self.unreplaced.len(), "node"), ids(&self.unreplaced));
+            writeln!(
+                f,
+                "  The replicas on {nodes} {ids} have long been unable to work, and are due to be rebuilt."
+            )?;
+            writeln!(
+                f,
+                "  If this lasts, no other machine has room for them. Mend the machine, or add one:"
+            )?;
+            writeln!(f, "      holdfast add --cluster {file} --nodes HOST:PORT\n")?;
+        }
         if !self.missing.is_empty() {
             let (nodes, ids) = (plural(self.missing.len(), "node"), ids(&self.missing));
             writeln!(

@@ -105,6 +105,14 @@ fn the_promises_hold_while_a_leader_is_out_of_reach() {
 }
 
 #[test]
+fn replicas_that_cannot_work_are_rebuilt_elsewhere() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=6", "--homes=4", "--computes=2", "--threads=4", "--think-ms=2"];
+    let faults = ["--faults=disk-stays-hung,up-for-moments", "--repair-after-s=6"];
+    assert!(succeed(chaos().args(cluster).args(faults)).contains("PASSED"));
+}
+
+#[test]
 fn records_made_by_hand_pass_only_when_complete() {
     let cluster = Cluster::start(3, 3);
     let dir = tempfile::tempdir().unwrap();

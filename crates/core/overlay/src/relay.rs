@@ -228,7 +228,8 @@ impl Relay {
                 Peer::Node(_) => {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();
-                    RootReply::Pulse(Pulse { view, readers, settled, suspects, ..*pulse })
+                    let downtime = pulse.downtime.clone();
+                    RootReply::Pulse(Pulse { view, readers, settled, suspects, downtime, ..*pulse })
                 }
             };
             self.replies.push((leader, address, reply));

@@ -1,5 +1,7 @@
 //! What a node says of itself. `holdfast status` asks every node, so it is fresh and needs no root.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
@@ -60,6 +62,8 @@ pub struct NodeStatus {
     pub is_distrusted: bool,
     /// The root's last word on which nodes cannot be reached.
     pub suspects: Suspects,
+    /// And on [which have been unable to work](crate::message::Pulse::downtime).
+    pub downtime: Vec<(NodeId, Duration)>,
     /// The peers that it has just heard. The asker may be unable to reach them.
     pub heard: Vec<NodeId>,
     /// What the search for damage on its disk has found.

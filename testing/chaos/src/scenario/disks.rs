@@ -74,7 +74,16 @@ impl Trial<'_, '_> {
         self.restart(&[node])
     }
 
-    pub(super) fn full_disk(&mut self, node: Host) -> Result<()> {
+    pub(super) fn hung_disk(&mut self, node: Host) -> Result<()> {
+        self.say(node);
+        self.with_knob(node, Knob::FlushDelayMs, i64::MAX, |trial| trial.outlast(node))
+    }
+
+    pub(super) fn full_disk(
+        &mut self,
+        node: Host,
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         self.say(node);
         let dir = self.lab.disk(node);
         self.lab.kill(&[node])?;
@@ -86,7 +95,7 @@ impl Trial<'_, '_> {
 
         let filled_bytes = disk::fill(&dir)?;
         self.require_effect(filled_bytes >> 20, "MiB filled");
-        self.hold(SILENCE)?;
+        meanwhile(self)?;
         disk::unfill(&dir)?;
         self.recover()?;
         self.hold(A_WHILE)?;

@@ -192,6 +192,12 @@ pub enum Scenario {
     LargePacketsIn,
     /// The same, for the packets from it
     LargePacketsOut,
+    /// A leader's disk stays full until its replicas are rebuilt, and then another node restarts
+    DiskStaysFull,
+    /// The same, with a disk that hangs
+    DiskStaysHung,
+    /// The same, with a node that runs for half a second in every five
+    UpForMoments,
 }
 
 impl Scenario {
@@ -228,6 +234,7 @@ impl Scenario {
             // Some node must hold no replica of the root.
             Scenario::UnmountedRoot => 6,
             Scenario::RepairBesideLoss | Scenario::DeathInRestart => 6,
+            Scenario::DiskStaysFull | Scenario::DiskStaysHung | Scenario::UpForMoments => 6,
             Scenario::LateOrder => 4,
             Scenario::LoseMajority | Scenario::LongDoubt => 5,
             _ => 3,
@@ -301,7 +308,10 @@ impl Trial<'_, '_> {
             Scenario::SlowDisk => self.slow_disk(any_leader),
             Scenario::DiskHiccup => self.disk_hiccup(),
             Scenario::FailedFlush => self.fail_flushes(any_leader),
-            Scenario::FullDisk => self.full_disk(any_leader),
+            Scenario::FullDisk => self.full_disk(any_leader, |trial| trial.hold(trial::SILENCE)),
+            Scenario::DiskStaysFull => self.full_disk(any_leader, |trial| trial.outlast(any_leader)),
+            Scenario::DiskStaysHung => self.hung_disk(any_leader),
+            Scenario::UpForMoments => self.up_for_moments(any_leader),
             Scenario::FullMemory => self.full_memory(leader),
             Scenario::CrowdedDisks => self.crowded_disks(),
             Scenario::LongDoubt => self.long_doubt(),

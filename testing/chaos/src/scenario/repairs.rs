@@ -1,20 +1,26 @@
 //! A node stays away, and something else happens meanwhile. Neither may wait for the other.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 
 use super::majorities::hosts;
 use super::orders::number;
 use super::trial::{A_WHILE, Trial, names};
 use crate::lab::status::{Group, Status};
-use crate::lab::{Host, Lab};
+use crate::lab::{Host, Lab, TIMEOUT};
 
 /// Long enough for every timer to take a node for dead.
 const A_FEW_SECONDS: Duration = Duration::from_secs(5);
+const A_MOMENT: Duration = Duration::from_millis(500);
 
 fn is_rebuilt_without(group: &Group, away: &[usize]) -> bool {
     group.caught_up == group.replicas && group.replicas.iter().all(|node| !away.contains(node))
+}
+
+fn does_without(status: &Status, node: Host) -> bool {
+    status.groups().all(|group| is_rebuilt_without(group, node.node().as_slice()))
 }
 
 impl Trial<'_, '_> {
@@ -98,6 +104,40 @@ impl Trial<'_, '_> {
             })?;
             trial.restart(&hosts(&away))
         })
+    }
+
+    /// Waits until the replicas of a node that cannot work are rebuilt.
+    pub(super) fn outlast(&mut self, node: Host) -> Result<()> {
+        self.hold(self.lab.args.repair_after())?;
+        self.lab.await_status("rebuilt", |status| does_without(status, node))?;
+        self.restart_a_neighbour(node)
+    }
+
+    pub(super) fn up_for_moments(&mut self, node: Host) -> Result<()> {
+        self.say(node);
+        let ends_at = Instant::now() + self.lab.args.repair_after() + TIMEOUT;
+        self.lab.signal(node, Signal::STOP)?;
+        while !does_without(&self.lab.await_status("answering", |_| true)?, node) {
+            ensure!(Instant::now() < ends_at, "the replicas of {node} were not rebuilt");
+            self.hold(A_WHILE)?;
+            self.lab.signal(node, Signal::CONT)?;
+            self.hold(A_MOMENT)?;
+            self.lab.signal(node, Signal::STOP)?;
+        }
+        self.restart_a_neighbour(node)?;
+        self.lab.signal(node, Signal::CONT)
+    }
+
+    /// Their common home would wait for `node`, if that were still a member.
+    fn restart_a_neighbour(&mut self, node: Host) -> Result<()> {
+        let homes = self.status.homes.iter().map(|home| hosts(&home.replicas));
+        let neighbours = homes.filter(|hosts| hosts.contains(&node)).flatten().filter(|&it| it != node);
+        let neighbour = self.pick(&Vec::from_iter(neighbours));
+        self.say(format_args!("rebuilt, then {neighbour} restarted"));
+        self.lab.kill(&[neighbour])?;
+        self.restart(&[neighbour])?;
+        self.hold(A_WHILE)?;
+        self.lab.await_whole(|_| true).map(drop)
     }
 
     pub(super) fn death_in_restart(&mut self) -> Result<()> {

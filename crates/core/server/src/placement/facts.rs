@@ -24,7 +24,7 @@ pub enum Fitness {
     Fit,
     /// Not just now.
     Unfit,
-    /// Not for so long that its newcomers are better made elsewhere.
+    /// It has been unfit or away for so much of the time that its replicas are better made elsewhere.
     LongUnfit,
 }
 

@@ -30,18 +30,18 @@ impl Plan<'_> {
         resized.or_else(|| {
             let groups = self.groups.iter().filter(|group| self.may_copy(group));
             let seats = groups.flat_map(|group| group.place.wanted.iter().map(move |&node| (group, node)));
-            let mut leavers: Vec<_> = seats.filter(|&(group, node)| self.must_go(group, node)).collect();
+            let mut leavers: Vec<_> =
+                seats.filter(|&(group, node)| self.must_go(group, node) || self.should_go(node)).collect();
             leavers.sort_by_key(|&(group, node)| !self.is_away(group, node));
             let suspects = self.groups.iter().flat_map(|group| group.facts.stalled.iter().copied()).collect();
             leavers.into_iter().find_map(|(group, leaver)| {
                 let mut replicas = without(&group.place.wanted, leaver);
                 // Only a group that had to share a machine may go on sharing one.
-                replicas.push(self.stand_in(
-                    group,
-                    &replicas,
-                    self.shared(leaver, &replicas).0,
-                    &suspects,
-                )?);
+                let heir = self.stand_in(group, &replicas, self.shared(leaver, &replicas).0, &suspects)?;
+                if !self.must_go(group, leaver) && !self.has_room_for(heir, group, 1) {
+                    return None;
+                }
+                replicas.push(heir);
                 step(group, replicas)
             })
         })
@@ -49,6 +49,11 @@ impl Plan<'_> {
 
     fn is_away(&self, group: &Group, node: NodeId) -> bool {
         self.node(node).presence < Presence::Up || group.facts.stalled.contains(&node)
+    }
+
+    /// Its replicas may yet be of use, so they move only to where they fit.
+    fn should_go(&self, node: NodeId) -> bool {
+        self.node(node).fitness == Fitness::LongUnfit
     }
 
     fn must_go(&self, group: &Group, node: NodeId) -> bool {

@@ -266,6 +266,7 @@ impl Leader {
             settled: self.marks.settled().clone(),
             usual_delay: self.members.usual_delay,
             period: self.period.chosen,
+            downtime: self.supervisor.downtime.worst.clone(),
             suspects: self.reach.suspects(),
         }
     }
@@ -281,6 +282,7 @@ impl Leader {
             self.members.sum_up_delays();
             self.period.review();
             self.reach.expire(cx);
+            self.supervisor.count_downtime(&state.view, cx);
             self.marks.sum_up_settled(state, cx);
             if self.log.is_idle()
                 && let Some(change) = self.supervisor.next_change(&state.view, cx)

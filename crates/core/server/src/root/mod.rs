@@ -5,6 +5,7 @@
 
 mod balance;
 mod census;
+mod downtime;
 mod issuer;
 mod leader;
 mod leases;

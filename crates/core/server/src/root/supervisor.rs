@@ -3,12 +3,15 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_wire::identity::is_won_by_force;
+use holdfast_wire::identity::{ProcessId, is_won_by_force};
 use holdfast_wire::ids::{GroupId, NodeId, Position};
 use holdfast_wire::message::{BEAT_INTERVAL, Report};
+use holdfast_wire::reach::Obstacle;
 use holdfast_wire::time::Now;
+use holdfast_wire::view::orders::Duty;
 use holdfast_wire::view::{Change, View};
 
+use super::downtime::{Downtime, Work};
 use crate::host::Host;
 use crate::placement::{Facts, Fitness, GroupFacts, NodeFacts, Planner, Presence};
 
@@ -23,7 +26,10 @@ struct NodeReports {
     has_room: bool,
     free_pages: u64,
     is_full_of_outcomes: bool,
-    unfit_since: Option<Now>,
+    is_fit: bool,
+    /// The last that asked to be registered, and since when it has been heard without a break.
+    process: Option<ProcessId>,
+    running_since: Now,
     distrusted_since: Option<Now>,
 }
 
@@ -44,6 +50,7 @@ struct GroupReports {
 #[derive(Debug)]
 pub(super) struct Supervisor {
     planner: Planner,
+    pub downtime: Downtime,
     elected_at: Now,
     plan_at: Now,
     nodes: BTreeMap<NodeId, NodeReports>,
@@ -61,6 +68,7 @@ impl Supervisor {
             elected_at: cx.clock.now,
             // By then every node that is up has reported.
             plan_at: cx.clock.now + cx.timers.stall,
+            downtime: Downtime::new(cx.clock.now + cx.timers.stall, cx),
             nodes: BTreeMap::new(),
             groups: BTreeMap::new(),
             ordered: (0, cx.clock.now),
@@ -73,10 +81,18 @@ impl Supervisor {
         let known = self.nodes.get(&node);
         let since = known.filter(|_| !self.is_silent(node, cx)).map_or(now, |known| known.since);
         let noted_version = known.map_or(0, |known| known.noted_version).max(report.noted_version);
-        let unfit_since = (!report.is_fit).then(|| known.and_then(|known| known.unfit_since).unwrap_or(now));
+        let process = report.unregistered.or(known.and_then(|known| known.process));
+        let running_since = known
+            .filter(|known| known.process == process)
+            .map_or(now, |known| known.running_since.max(since));
+        let ended_spell =
+            known.filter(|it| it.running_since != running_since).map(|it| it.until - it.running_since);
+        if let Some(spell) = ended_spell.filter(|&spell| spell < cx.timers.probation) {
+            self.downtime.add(node, spell);
+        }
         let distrusted_since =
             report.is_distrusted.then(|| known.and_then(|known| known.distrusted_since).unwrap_or(now));
-        let Report { has_room, free_pages, is_full_of_outcomes, .. } = *report;
+        let Report { has_room, free_pages, is_full_of_outcomes, is_fit, .. } = *report;
         self.nodes.insert(
             node,
             NodeReports {
@@ -86,7 +102,9 @@ impl Supervisor {
                 has_room,
                 free_pages,
                 is_full_of_outcomes,
-                unfit_since,
+                is_fit,
+                process,
+                running_since,
                 distrusted_since,
             },
         );
@@ -123,6 +141,27 @@ impl Supervisor {
             Some(_) => Presence::Up,
             None if is_due_for_repair(heard.map_or(self.elected_at, |it| it.until), cx) => Presence::Gone,
             None => Presence::Silent,
+        }
+    }
+
+    /// Call at each tick.
+    pub fn count_downtime(&mut self, view: &View, cx: &Host) {
+        let nodes = view.node_ids().map(|node| (node, self.work_of(node, view, cx))).collect();
+        self.downtime.count(nodes, cx);
+    }
+
+    fn work_of(&self, node: NodeId, view: &View, cx: &Host) -> Work {
+        // Its small answers get through, but it could not take a large entry, or pass one on.
+        let loses_entries = (cx.health.suspects.verdict_on(node))
+            .is_some_and(|it| it.obstacle == Obstacle::NoLargePackets && !it.is_for_programs_only);
+        match self.nodes.get(&node).filter(|_| !self.is_silent(node, cx)) {
+            // It is unfit by order.
+            Some(_) if view.duty(node) == Duty::Resting => Work::Unproven,
+            Some(it) if !it.is_fit || loses_entries => Work::Unable,
+            Some(it) if it.until < it.running_since + cx.timers.probation => Work::Unproven,
+            Some(it) if cx.clock.now > it.until + cx.timers.stall => Work::Unproven,
+            Some(_) => Work::Able,
+            None => Work::Unable,
         }
     }
 
@@ -190,10 +229,10 @@ impl Supervisor {
         let is_lone = view.root.wanted.len() == 1;
         let must_note = view.ordered_at.max(if is_lone { self.root_changed.1 } else { 0 });
         let has_room = self.nodes.get(&node).is_none_or(|it| it.has_room);
-        let fitness = match self.nodes.get(&node).and_then(|it| it.unfit_since) {
-            None => Fitness::Fit,
-            Some(since) if is_due_for_repair(since, cx) => Fitness::LongUnfit,
-            Some(_) => Fitness::Unfit,
+        let fitness = match self.nodes.get(&node).is_none_or(|it| it.is_fit) {
+            _ if self.downtime.of(node) > cx.shared.config.layout.timing.repair() => Fitness::LongUnfit,
+            true => Fitness::Fit,
+            false => Fitness::Unfit,
         };
         // Its groups have taken the lead from it by themselves. Choosing again costs hand-overs, so it is for a limp that lasts.
         let distrusted_since = self.nodes.get(&node).and_then(|it| it.distrusted_since);

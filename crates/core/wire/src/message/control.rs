@@ -275,6 +275,8 @@ pub struct Pulse {
     pub period: Option<Duration>,
     /// The nodes that may be out of reach, and those that are.
     pub suspects: Suspects,
+    /// The nodes that have lately been unable to work for longest. Beyond the time to repair, their replicas are rebuilt elsewhere.
+    pub downtime: Vec<(NodeId, Duration)>,
 }
 
 /// Every home's [`Led::settled_below`], in short.

@@ -1,0 +1,72 @@
+//! For how long each node has lately been unable to do its replicas' work.
+//!
+//! A timer that each sign of life resets would never run out for a node that is up only for moments. So downtime adds up, and
+//! only working for as long cancels it. It counts from the best node's, since moving replicas cures no trouble that all have.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::time::Now;
+
+use crate::host::Host;
+
+/// Bounds the size of a pulse.
+const MOST_NAMED: usize = 64;
+
+/// What a node is doing just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Work {
+    Unable,
+    /// It seems well, but has only just come back.
+    Unproven,
+    Able,
+}
+
+#[derive(Debug)]
+pub(super) struct Downtime {
+    nodes: BTreeMap<NodeId, Duration>,
+    counted_at: Now,
+    /// The nodes with the most, for the next leader to go on from.
+    pub worst: Vec<(NodeId, Duration)>,
+}
+
+impl Downtime {
+    /// Goes on from the last leader's figures, since that may be the node that comes and goes. Nothing counts before `from`.
+    pub fn new(from: Now, cx: &Host) -> Downtime {
+        let worst = cx.health.downtime.clone();
+        Downtime { nodes: worst.iter().copied().collect(), counted_at: from, worst }
+    }
+
+    /// Call at each tick, with all the nodes.
+    pub fn count(&mut self, nodes: Vec<(NodeId, Work)>, cx: &Host) {
+        let Some(step) = cx.clock.now.checked_sub(self.counted_at) else { return };
+        self.counted_at = cx.clock.now;
+        let next = |(node, work)| match work {
+            Work::Unable => (node, self.of(node) + step),
+            Work::Unproven => (node, self.of(node)),
+            Work::Able => (node, self.of(node).saturating_sub(step)),
+        };
+        self.nodes = nodes.into_iter().map(next).collect();
+        let least = self.nodes.values().copied().min().unwrap_or_default();
+        // So a node that has been mended is soon of use again.
+        let most = cx.shared.config.layout.timing.repair() + cx.timers.stall;
+        for downtime in self.nodes.values_mut() {
+            *downtime = most.min(*downtime - least);
+        }
+        let all = self.nodes.iter().map(|(&node, &downtime)| (node, downtime));
+        self.worst = all.filter(|&(_, downtime)| downtime > cx.timers.outage).collect();
+        self.worst.sort_by_key(|&(_, downtime)| Reverse(downtime));
+        self.worst.truncate(MOST_NAMED);
+    }
+
+    /// The node was [unproven](Work::Unproven) for this long, and then failed again.
+    pub fn add(&mut self, node: NodeId, spell: Duration) {
+        *self.nodes.entry(node).or_default() += spell;
+    }
+
+    pub fn of(&self, node: NodeId) -> Duration {
+        self.nodes.get(&node).copied().unwrap_or_default()
+    }
+}

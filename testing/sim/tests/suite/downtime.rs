@@ -1,0 +1,123 @@
+//! Nodes that still answer, at least now and then, and whose replicas cannot do their work.
+
+use holdfast_client::Mode;
+use holdfast_sim::world::{Death, Wall};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+use holdfast_wire::{NodeId, Peer};
+
+use crate::stage::*;
+
+const REPAIR: Micros = 8 * SECOND;
+/// It leads the root and home 0.
+const VICTIM: Peer = Peer::Node(0);
+
+/// [`X`] is 7, and a program keeps writing to both homes.
+fn busy_stage() -> (World, Peer) {
+    let mut setup = Setup::new(6, 2, 3);
+    setup.layout.timing.repair_ms = REPAIR / MILLI;
+    let (mut world, a, b) = stage_with(setup);
+    write(&mut world, a, X, 7);
+    for at in [Z, Y] {
+        world.spawn(b, async move |program| {
+            loop {
+                _ = run(&program, Mode::Writing, async |it| it.write(at, &[1; 8])).await;
+                program.sleep(100 * MILLI).await;
+            }
+        });
+    }
+    world.run_for(3 * SECOND);
+    (world, a)
+}
+
+fn holds_nothing(world: &World, node: NodeId) -> bool {
+    world.view().unwrap().groups().all(|(_, group)| group.hosts().all(|host| host != node))
+}
+
+fn placement(world: &World) -> Vec<Vec<NodeId>> {
+    world.view().unwrap().groups().map(|(_, group)| group.members.clone()).collect()
+}
+
+/// The point of the rebuild is that another member of home 0 may then restart.
+fn demand_rebuilt(world: &mut World, program: Peer, within: Micros) {
+    let is_rebuilt = |world: &World| holds_nothing(world, 0) && world.is_whole();
+    assert!(world.run_until(within, is_rebuilt), "{}", world.describe());
+    world.kill(Peer::Node(1), Death::Killed);
+    world.start(1);
+    write(world, program, Z, 2);
+    assert_eq!(read(world, program, [X]), Ok([7]));
+}
+
+#[test]
+fn replicas_on_a_full_or_hung_disk_or_behind_a_small_mtu_are_rebuilt_elsewhere() {
+    let faults: [fn(&mut World); 3] = [
+        |world| world.disk(0).set_capacity(world.disk(0).used_bytes()),
+        |world| world.drive(0).stalled_until = 3600 * SECOND,
+        |world| world.build_wall(Wall::LargePackets, |_, to| to == VICTIM),
+    ];
+    for fault in faults {
+        let (mut world, a) = busy_stage();
+        let before = placement(&world);
+        fault(&mut world);
+        world.run_for(REPAIR);
+        assert_eq!(placement(&world), before);
+        demand_rebuilt(&mut world, a, 3 * REPAIR);
+    }
+}
+
+/// No absence is as long as the time to repair. The longest spell gives it the lead of the root back, and the shortest absence is no silence.
+#[test]
+fn replicas_on_a_node_that_is_up_only_for_moments_are_rebuilt_elsewhere() {
+    for (up_ms, down_ms, crashes) in
+        [(1_500, 6_000, false), (1_500, 6_000, true), (3_800, 7_500, true), (700, 100, true)]
+    {
+        let (mut world, a) = busy_stage();
+        let ends_at = world.now() + 6 * REPAIR;
+        while world.now() < ends_at && !holds_nothing(&world, 0) {
+            if crashes {
+                world.kill(VICTIM, Death::Killed)
+            } else {
+                world.pause(VICTIM)
+            }
+            if world.run_until(down_ms * MILLI, |world| holds_nothing(world, 0)) {
+                break;
+            }
+            if crashes {
+                world.start(0)
+            } else {
+                world.resume(VICTIM)
+            }
+            world.run_for(up_ms * MILLI);
+        }
+        assert!(holds_nothing(&world, 0), "up {up_ms} ms, down {down_ms} ms\n{}", world.describe());
+        demand_rebuilt(&mut world, a, SECOND);
+    }
+}
+
+#[test]
+fn a_node_that_is_mostly_up_keeps_its_replicas() {
+    let (mut world, _) = busy_stage();
+    let before = placement(&world);
+    for _ in 0..6 {
+        world.kill(VICTIM, Death::Killed);
+        world.run_for(REPAIR / 2);
+        assert_eq!(placement(&world), before);
+        world.start(0);
+        world.run_for(REPAIR + 2 * SECOND);
+    }
+}
+
+#[test]
+fn nothing_moves_when_all_disks_stall_for_most_of_the_time() {
+    let mut setup = Setup::new(5, 2, 3);
+    setup.layout.timing.repair_ms = REPAIR / MILLI;
+    let (mut world, a, _) = stage_with(setup);
+    let before = placement(&world);
+    for _ in 0..15 {
+        let until = world.now() + 3 * SECOND;
+        world.nodes().for_each(|node| world.drive(node).stalled_until = until);
+        let attempt = write_both(&mut world, a);
+        _ = commit(&mut world, a, attempt);
+        world.run_for(1_200 * MILLI);
+        assert_eq!(placement(&world), before);
+    }
+}
