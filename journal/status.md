@@ -18,3 +18,15 @@ zero where the benchmark had counted 1,489 sections.
 **What the page found.** Its first run under faults showed a home changing leader every second with nothing wrong. After a
 restart, each hand-over to the preferred node failed, because the old leader kept appending and the successor lost its
 election. Rate and verification had hidden it.
+
+## Healthy, and refusing writes
+`status` said `HEALTHY` with all three disks full, and "2% used" of a space that one job had allocated and not written.
+
+- `healthy` in the JSON means that every home has a leader and all its replicas are caught up, and `restart` and `remove` wait for it.
+  Making it false for every refusal would break that meaning. But a replica on a full disk already counted as failed, so it is no longer
+  listed as caught up. The other shortages get the verdict `FULL`, and fields of their own.
+- For allocations we considered having programs report their refusals. One absurd request would then mark the cluster as full, and a
+  job that exits at once might report nothing. Attaching would need the root, and add an epoch for each look. So the command
+  peeks at the top of each stripe's tree: one read of 2,304 bytes for each home. It cannot see a heap that has room only in small gaps,
+  and the live page does not make these reads.
+- `give-up` said "Done" if it knew of no node that a group waited for. A group that waited for a hung disk named none. It now asks whether every group has a leader.

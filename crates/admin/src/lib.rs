@@ -8,6 +8,7 @@
 
 pub mod local;
 mod operator;
+mod peek;
 mod status;
 mod survey;
 mod surveyor;

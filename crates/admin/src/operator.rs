@@ -206,6 +206,18 @@ impl Operator {
         }
     }
 
+    /// Returns how the cluster looks once every group has a leader, or their elections have had ample time.
+    pub fn await_leaders(&mut self) -> Result<Status, SurveyError> {
+        let deadline = Instant::now() + self.layout.timing.timers().give_up;
+        loop {
+            let (_, status) = self.look()?;
+            if status.groups().all(|(_, group)| group.leader.is_some()) || Instant::now() >= deadline {
+                return Ok(status);
+            }
+            std::thread::sleep(ORDER_INTERVAL);
+        }
+    }
+
     /// Orders the steps that `wish` finds lacking in a view that is current, and returns once they have taken effect.
     ///
     /// They do so at most once, and only if no other command's order has since the first look. A command that was paused

@@ -34,6 +34,10 @@ pub struct Status {
     pub space_bytes: u64,
     /// In pages that have been written, counting one replica of each.
     pub used_bytes: u64,
+    /// In blocks that have been allocated, written or not. No survey shows this, so `holdfast status` fills it in if it can.
+    pub allocated_bytes: Option<u64>,
+    /// The homes that refuse writes, or at least new pages, since some replica's memory or disk is full.
+    pub full_homes: Vec<HomeId>,
     /// A restore has begun and not ended, so programs cannot attach.
     pub restoring: bool,
     /// The root was forced on, and some home has yet to tell it which slots it has. Until all have, none serves.
@@ -55,6 +59,8 @@ pub struct Status {
     pub missing: Vec<NodeId>,
     /// The nodes that are down, and so many that the root takes no new voter.
     pub delaying: Vec<NodeId>,
+    /// The nodes that answer, and whose full or hung disks may be why a group has no leader.
+    pub stuck: Vec<NodeId>,
     /// The nodes that have been unable to work for longer than the time to repair, and are still wanted for some home.
     pub unreplaced: Vec<NodeId>,
     /// How the advice names the cluster file.
@@ -291,6 +297,22 @@ impl Status {
             awaited: waits.awaited.into_iter().collect(),
             missing: waits.missing.into_iter().collect(),
             delaying: waits.delaying.into_iter().filter(is_resolved).collect(),
+            allocated_bytes: None,
+            full_homes: (homes.iter())
+                .filter(|home| {
+                    home.leader
+                        .and_then(|it| survey.status_of(it))
+                        .is_some_and(|it| it.full_homes.contains(&home.id))
+                })
+                .map(|home| home.id)
+                .collect(),
+            stuck: (survey.statuses())
+                .filter(|status| status.disk_low || status.limp == Some(Limp::SlowDisk))
+                .map(|status| status.node)
+                .filter(|node| {
+                    groups().any(|it| it.state == GroupState::Leaderless && it.replicas.contains(node))
+                })
+                .collect(),
             unreplaced: (survey.view.node_ids())
                 .filter(|&node| survey.downtime_of(node) > layout.timing.repair())
                 .filter(|node| survey.view.homes.iter().any(|home| home.wanted.contains(node)))
@@ -462,8 +484,11 @@ impl Group {
         let learners = leading.iter().flat_map(|leading| &leading.members.learners);
         let mut replicas: Vec<NodeId> = voters.iter().chain(learners).copied().collect();
         replicas.sort_unstable();
+        // Such a replica counts as failed, though it may have every entry so far.
+        let has_full_disk = |node| survey.status_of(node).is_some_and(|status| status.disk_low);
         let (caught_up, behind): (Vec<NodeId>, Vec<NodeId>) = replicas.iter().partition(|node| {
             voters.contains(node)
+                && !has_full_disk(**node)
                 && leading.map_or(unseen.is_some(), |leading| leading.in_step.contains(node))
                 && answers.get(node).is_some_and(|it| it.standing.is_confirmed() && it.repair.is_none())
         });
@@ -486,6 +511,7 @@ impl Group {
         let behind = behind.into_iter().map(|node| {
             let progress = match answers.get(&node) {
                 Some(replica) if is_leaving(node, replica) => "is leaving, and is compared first".into(),
+                Some(_) if has_full_disk(node) => "has a full disk".into(),
                 Some(replica) => progress(replica, leading),
                 None if survey.status_of(node).is_some() => "has not started the replica".into(),
                 None if !voters.contains(&node) && !view.wanted.contains(&node) => {

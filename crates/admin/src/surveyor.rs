@@ -10,7 +10,7 @@ use holdfast_wire::{GroupId, Layout, Message, NodeId, Peer, View};
 
 use crate::{Answer, Status, Survey};
 
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 /// Beyond this many nodes the handshakes alone can take seconds on a small machine, so each one more adds some time.
 const QUICK_NODES: usize = 32;
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
@@ -50,9 +50,9 @@ pub enum SurveyError {
 
 /// Keeps its connections and the newest view from one survey to the next.
 pub struct Surveyor {
-    endpoint: Endpoint,
+    pub(crate) endpoint: Endpoint,
     layout: Layout,
-    view: View,
+    pub(crate) view: View,
     first_view: View,
     /// What most of the nodes that answered last had.
     history: History,

@@ -148,6 +148,20 @@ fn replicas_that_are_overdue_for_rebuilding_are_named_with_the_way_out() {
 }
 
 #[test]
+fn full_disks_and_homes_that_refuse_writes_are_not_called_healthy() {
+    let mut scene = Scene::new(3, 3, 1);
+    scene.of_node(0).full_homes = vec![0];
+    assert!(scene.status().verdict().starts_with("FULL: 1 of 1 homes refuse writes."));
+    scene.of_node(0).full_homes.clear();
+    scene.of_node(2).disk_low = true;
+    let status = scene.status();
+    assert!(!status.healthy && status.homes[0].caught_up == [0, 1]);
+    assert_eq!(status.verdict(), "DEGRADED: everything is served, and no more machines may fail.");
+    scene.of_home_0(0).standing = Standing::Probing;
+    assert!(scene.status().to_string().contains("held up by the full or hung disk of node 2"));
+}
+
+#[test]
 fn a_deposed_leader_is_not_believed() {
     let mut scene = Scene::new(3, 3, 1);
     scene.of_home_0(1).term = 6;

@@ -10,6 +10,8 @@ use crate::{Digest, GroupState, Holdup, NodeState, Status};
 const MAX_ROWS: usize = 8;
 /// Older holdups are left to `holdfast conflicts`, unless formatted with `{:#}`.
 const RECENT_MS: u64 = 120_000;
+/// The last of a space is left in gaps that few blocks fit.
+const FULL_PERCENT: u64 = 99;
 
 impl Status {
     /// One line: a word in capitals, a colon, and what it means.
@@ -67,12 +69,33 @@ impl Status {
             format!("UNAVAILABLE: no leader for {leaderless} of {all} homes. Sections on the others go on.")
         } else if self.restoring {
             "RESTORING: programs cannot attach until it ends. If it was cut short, run `holdfast restore` again.".into()
+        } else if let Some(refusal) = self.refusal() {
+            format!("FULL: {refusal} Apart from that, {margin}")
         } else if self.healthy {
             format!("HEALTHY: {margin}{}{}", self.out_of_reach(), self.limpers())
         } else if self.groups().any(|(_, group)| no_majority(group)) {
             "DEGRADED: some leaders lack a caught-up majority, so commits there may wait.".into()
         } else {
             format!("DEGRADED: everything is served, and {margin}{}{}", self.out_of_reach(), self.limpers())
+        }
+    }
+
+    /// What programs are refused for want of room, if anything, and what to do about it.
+    fn refusal(&self) -> Option<String> {
+        let is_full_of_outcomes = |node: &crate::Node| node.fullness.is_some_and(|it| it.is_full_of_outcomes);
+        if !self.full_homes.is_empty() {
+            let (full, all) = (self.full_homes.len(), self.homes.len());
+            Some(format!(
+                "{full} of {all} homes refuse writes. Make room on the nodes, free some data, or add nodes."
+            ))
+        } else if self.nodes.iter().any(is_full_of_outcomes) {
+            Some("no program can attach. Give the nodes below more memory.".into())
+        } else {
+            let percent = self.allocated_bytes? * 100 / self.space_bytes;
+            let advice = "Free some blocks, or make a cluster with a larger --space.";
+            (percent >= FULL_PERCENT).then(|| {
+                format!("{percent}% of the space is allocated, so allocations may be refused. {advice}")
+            })
         }
     }
 
@@ -159,6 +182,17 @@ impl Status {
             )?;
             writeln!(f, "      holdfast give-up --cluster {file} --id {ids} --accept-loss\n")?;
         }
+        if !self.stuck.is_empty() {
+            let (nodes, ids) = (plural(self.stuck.len(), "node"), ids(&self.stuck));
+            writeln!(
+                f,
+                "  If this lasts, the groups without a leader are held up by the full or hung disk of {nodes} {ids}."
+            )?;
+            writeln!(
+                f,
+                "  Make room there, or mend it. If that disk is gone for good, stop the node and look again.\n"
+            )?;
+        }
         if !self.delaying.is_empty() {
             let (nodes, ids) = (plural(self.delaying.len(), "node"), ids(&self.delaying));
             writeln!(
@@ -210,7 +244,9 @@ impl Status {
         let percent = self.used_bytes as f64 * 100.0 / self.space_bytes as f64;
         let used = ByteSize(self.used_bytes);
         let space = ByteSize(self.space_bytes);
-        writeln!(f, "  space    {used} of {space} used ({percent:.0}%)")?;
+        let allocated =
+            self.allocated_bytes.map_or(String::new(), |it| format!(", {} allocated", ByteSize(it)));
+        writeln!(f, "  space    {used} of {space} used ({percent:.0}%){allocated}")?;
         self.write_checks(f)
     }
 

@@ -57,8 +57,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (_, survey) = operator.find_awaited(&args.ids)?;
     operator.give_up(&args.ids, &survey);
     let mut status = operator.deliver_word()?;
+    if status.awaited.is_empty() && status.missing.is_empty() {
+        status = operator.await_leaders()?;
+    }
     status.file_name = args.cluster.path.display().to_string();
-    crate::print(&match status.awaited.is_empty() && status.missing.is_empty() {
+    crate::print(&match status.groups().all(|(_, group)| group.leader.is_some()) {
         true => format!("Done: no group waits for {:?}.\n", args.ids),
         false => format!("The word is given, but some groups need more.\n{status}"),
     })

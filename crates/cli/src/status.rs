@@ -33,11 +33,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut surveyor = Surveyor::new(&args.cluster.load()?)?;
+    let cluster = args.cluster.load()?;
+    let mut surveyor = Surveyor::new(&cluster)?;
     let mut status = match args.wait {
         Some(seconds) => surveyor.wait_open(Duration::from_secs(seconds))?,
         None => surveyor.status()?,
     };
+    status.allocated_bytes =
+        holdfast::allocated_bytes(&cluster.layout, |extents| surveyor.peek(extents, &status));
     status.file_name = args.cluster.path.display().to_string();
     crate::print(&match (args.json, args.all) {
         (true, _) => serde_json::to_string(&status)? + "\n",

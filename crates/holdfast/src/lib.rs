@@ -32,6 +32,8 @@ pub use error::{Error, Result};
 pub use exits::{has_been_executor, note_exit, watch_main_thread};
 #[doc(hidden)]
 pub use forks::Process;
+#[doc(hidden)]
+pub use heap::gauge::allocated_bytes;
 pub use holdfast_client::{Footprint, Stats};
 pub use holdfast_transport::Counters;
 pub use space::{

@@ -62,3 +62,36 @@ fn status_names_the_nodes_that_a_group_cannot_do_without() {
     assert_contains(&advice, "holdfast node --cluster");
     assert!(!advice.contains("give-up"), "{advice}");
 }
+
+#[test]
+fn the_word_is_not_called_done_while_a_group_waits_for_a_hung_disk() {
+    let mut cluster = Cluster::start(5, 1);
+    let folder = cluster.folder().to_owned();
+    let [hung, restarted, _] = cluster.wait_healthy().homes[0].replicas[..] else {
+        panic!("it has three replicas")
+    };
+    let flushes = "#include <unistd.h>\nint fdatasync(int fd) { while (!access(\"hung\", F_OK)) sleep(1); return 0; }\n\
+                   int fsync(int fd) { return fdatasync(fd); }";
+    fs::write(folder.join("hang.c"), flushes).unwrap();
+    let built = Command::new("cc")
+        .args(["-shared", "-fPIC", "hang.c", "-o", "hang.so"])
+        .current_dir(&folder)
+        .status();
+    assert!(built.unwrap().success());
+    cluster.kill(hung);
+    let mut node = command(&folder, &format!("node --cluster cluster.toml --id {hung} --dir"));
+    node.arg(cluster.dir(hung)).env("LD_PRELOAD", folder.join("hang.so")).stderr(Stdio::null());
+    let _node = Background(node.spawn().unwrap());
+    cluster.wait_healthy();
+
+    fs::write(folder.join("hung"), "").unwrap();
+    assert_eq!(count(&attach(&folder), 7), 7);
+    cluster.kill(restarted);
+    cluster.start_node(restarted);
+    cluster.wait_for("the home to wait", |status| {
+        status.stuck == [hung] && status.root.leader.is_some_and(|it| it != hung)
+    });
+    let said = succeeds(&folder, &format!("give-up --cluster cluster.toml --id {hung} --accept-loss"));
+    assert!(!said.contains("Done"), "{said}");
+    assert_contains(&said, "stop the node");
+}

@@ -1,5 +1,6 @@
 use std::thread;
 
+use holdfast::{Addr, Error};
 use holdfast_testbed::{Cluster, GroupState};
 use serde_json::json;
 
@@ -148,4 +149,22 @@ fn so_is_one_that_is_silent_but_for_a_dead_node() {
         String::from_utf8_lossy(&output.stderr).contains("nodes answered")
     });
     assert!(began.elapsed().as_secs() >= 3, "it gave up after {:?}", began.elapsed());
+}
+
+#[test]
+fn a_space_that_is_all_allocated_is_full_though_nothing_is_written() {
+    let cluster = Cluster::start(3, 3);
+    let (folder, space) = (cluster.folder(), attach(cluster.folder()));
+    let text = || succeeds(folder, "status --cluster cluster.toml");
+    let half = cluster.layout().space_bytes / 2;
+    let alloc = |len: u64| space.run(|section| section.alloc(len as usize, Addr::NULL));
+    let block = alloc(half).unwrap();
+    eventually("half is allocated", || status_json(folder)["allocated_bytes"] == half);
+    for len in (12..=half.ilog2()).rev().map(|bits| 1 << bits) {
+        while !matches!(alloc(len), Err(Error::NoSpace(_))) {}
+    }
+    eventually("it is full", || text().starts_with("FULL: 100% of the space is allocated"));
+    eventually("its replicas are still caught up", || status_json(folder)["healthy"] == true);
+    space.run(|section| section.free(block)).unwrap();
+    eventually("it is healthy", || text().starts_with("HEALTHY"));
 }

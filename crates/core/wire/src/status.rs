@@ -8,7 +8,7 @@ use crate::activity::Activity;
 use crate::comparison::Divergence;
 use crate::disk::{Members, Scrub};
 use crate::identity::{History, ProcessId};
-use crate::ids::{Epoch, GroupId, NodeId, Position, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, Term};
 use crate::links::Limp;
 use crate::note::RestoreMark;
 use crate::reach::Suspects;
@@ -56,6 +56,8 @@ pub struct NodeStatus {
     pub checkpoints_hang: bool,
     /// How near its data is to what its memory and its disk can hold.
     pub fullness: Fullness,
+    /// The homes that it leads, and that refuse writes for want of room.
+    pub full_homes: Vec<HomeId>,
     /// How it is worse than its peers just now.
     pub limp: Option<Limp>,
     /// It limped lately, and leads only in need.

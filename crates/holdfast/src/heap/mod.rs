@@ -9,6 +9,7 @@
 //! - [`allocator`], [`stripe`], [`patch`]: choosing where, from hints that keep tries apart
 //! - [`workshop`]: more hints, for an executor, which cannot wait
 //! - [`survey`]: searching and walking the whole space
+//! - [`gauge`]: how much is allocated
 //! - [`roots`]: names for the ways into the data
 //! - [`transcript`]: reading and writing the books for a backup
 //!
@@ -17,6 +18,7 @@
 pub(crate) mod allocator;
 mod block;
 pub(crate) mod books;
+pub(crate) mod gauge;
 pub(crate) mod memory;
 mod patch;
 pub(crate) mod roots;

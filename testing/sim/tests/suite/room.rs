@@ -765,3 +765,21 @@ fn a_slot_whose_last_parts_do_not_fit_is_frozen_only_once_for_each_shipment() {
     assert!(world.run_until(20 * SECOND, |world| world.view().unwrap().slots[0] == 1));
     assert_eq!(read(&mut world, a, [X, Z]), Ok([199, 1]));
 }
+
+#[test]
+fn a_leader_says_that_its_home_is_full_while_it_refuses_writes() {
+    let is_full =
+        |world: &World| world.nodes().any(|node| world.node(node).unwrap().status(false).full_homes == [0]);
+    let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));
+    restart_with_memory_for(&mut world, 2, 50);
+    world.run_for(2 * SECOND);
+    assert_eq!(scatter(&mut world, a, 0..30, 1), Ok(()));
+    assert!(!is_full(&world));
+    assert_eq!(scatter(&mut world, a, 30..60, 1), Err(Failure::NoSpace));
+    assert!(is_full(&world));
+    assert_eq!(perform(&mut world, a, |it| it.zero(0, 30)), Ok(()));
+    assert!(world.run_until(2 * SECOND, |world| !is_full(world)));
+
+    world.nodes().for_each(|node| world.disk(node).set_capacity(world.disk(node).used_bytes()));
+    assert!(world.run_until(5 * SECOND, is_full));
+}

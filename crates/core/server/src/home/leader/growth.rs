@@ -90,6 +90,8 @@ pub(super) struct Growth {
     first_in_line: Option<(TryKey, Age, bool)>,
     /// While writers are held back: the bytes that they may still change, and as of when.
     credit: (u64, Now),
+    /// The new pages of the last try that did not fit, and when it was refused.
+    refused: Option<(u64, Now)>,
 }
 
 impl Growth {
@@ -103,6 +105,7 @@ impl Growth {
             doubt: Doubt::default(),
             first_in_line: None,
             credit: (0, Now::ZERO),
+            refused: None,
         }
     }
 
@@ -230,6 +233,9 @@ impl Growth {
         if let Some(quota) = leadership.quota.filter(|quota| new_pages > 0 && pages > quota.ready_pages) {
             self.wish.take_if(|wish| wish.pages > quota.most_pages);
             if pages > quota.most_pages {
+                if prepare.is_some() {
+                    self.refused = Some((new_pages, cx.clock.now));
+                }
                 return Err(Shortage::Lasting);
             }
             if self.wish.is_none_or(|wish| pages >= wish.pages) {
@@ -249,6 +255,11 @@ impl Growth {
             self.first_in_line = Some((key, age, false));
         }
         Ok(())
+    }
+
+    /// With room for fewer, the home counts as full. Its last few pages are of no use to a program that needs more.
+    pub fn needed_pages(&self, cx: &Host) -> u64 {
+        self.refused.filter(|&(_, at)| cx.clock.now < at + cx.timers.memory).map_or(1, |(pages, _)| pages)
     }
 
     /// How many more pages every voter has room for, unless that is plenty.
