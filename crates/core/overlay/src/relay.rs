@@ -229,7 +229,7 @@ impl Relay {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();
                     let downtime = pulse.downtime.clone();
-                    RootReply::Pulse(Pulse { view, readers, settled, suspects, downtime, ..*pulse })
+                    RootReply::Pulse(Box::new(Pulse { view, readers, settled, suspects, downtime, ..*pulse }))
                 }
             };
             self.replies.push((leader, address, reply));

@@ -113,7 +113,7 @@ impl Leader {
             (Peer::Node(node), RootRequest::Report(report)) => {
                 let version = report.view_version;
                 self.handle_report(node, report, state, cx);
-                Some(RootReply::Pulse(self.pulse(version, state)))
+                Some(RootReply::Pulse(Box::new(self.pulse(version, state))))
             }
             (_, RootRequest::Findings(findings)) => {
                 for (node, finding) in findings.nodes {
@@ -126,7 +126,7 @@ impl Leader {
                 self.activity.add(&activity);
                 beats.into_iter().for_each(|beat| self.handle_beat(beat, state, cx));
                 reports.into_iter().for_each(|(node, report)| self.handle_report(node, report, state, cx));
-                Some(RootReply::CellPulse(self.pulse(view_version, state)))
+                Some(RootReply::CellPulse(Box::new(self.pulse(view_version, state))))
             }
             _ => None,
         };

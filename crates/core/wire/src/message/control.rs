@@ -104,9 +104,9 @@ pub enum RootReply {
         suspects: Suspects,
     },
     /// Answers a node's `Report`.
-    Pulse(Pulse),
+    Pulse(Box<Pulse>),
     /// Answers a relay's `Gathered`. The relay makes an answer of it for each process that it spoke for.
-    CellPulse(Pulse),
+    CellPulse(Box<Pulse>),
     /// The sender's own copy of the view, which names a history or nodes that the asker's does not.
     Hearsay(Box<View>),
 }
