@@ -17,6 +17,8 @@ The hash lies in the line that opening a root reads anyway, so a program with th
 language reads the JSON once, and then remembers the pair of hashes. Nothing was added to the path of a commit. Setting a root now reads its old value, so
 two sections that only set the same root conflict, where before they did not.
 
+Opening a C++ root of two fields again within a try took 661 to 666 ns, against 561 to 564 ns for `hf_root_get` (three runs of 100,000, a release build without LTO, a busy machine).
+
 The JSON is read by `serde-json-wasm`. With `serde_json` in the library, our own tests no longer compiled: it lets a `u64` be compared with its `Value`, so
 `assert_eq!(total, steps.iter().sum())` is ambiguous in every program that links it.
 
