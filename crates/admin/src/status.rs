@@ -46,6 +46,8 @@ pub struct Status {
     pub emptied: bool,
     /// The nodes run on throwaway copies, for `holdfast force`, and serve only a backup.
     pub salvage: bool,
+    /// The operator has promised that no disk is put back or cloned, so a majority of whole disks recovers by itself.
+    pub trusts_disks: bool,
     /// The nodes that a group without a leader waits for, and could go on without after `holdfast give-up`. They are down, or have
     /// lost their disks.
     #[serde(skip)]
@@ -289,6 +291,7 @@ impl Status {
             used_bytes: homes.iter().map(|home| home.pages * PAGE_BYTES as u64).sum(),
             nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
             salvage: survey.statuses().any(|status| status.is_salvage),
+            trusts_disks: trusts_disks(survey),
             awaiting_homes: survey.view.forcing.is_in_census,
             emptied: is_emptied(survey),
             restoring: survey.view.restoring.is_some(),
@@ -330,6 +333,12 @@ impl Status {
         let homes = self.homes.iter().map(|home| (GroupId::Home(home.id), &home.group));
         [(GroupId::Root, &self.root)].into_iter().chain(homes)
     }
+}
+
+/// By the root's best log, since nodes that have restarted have no view until the root has a leader.
+fn trusts_disks(survey: &Survey) -> bool {
+    let roots = survey.statuses().flat_map(|status| &status.replicas).filter(|it| it.group == GroupId::Root);
+    roots.max_by_key(|it| it.applied).is_some_and(|it| it.members.disks.are_trusted)
 }
 
 fn is_emptied(survey: &Survey) -> bool {

@@ -180,7 +180,16 @@ impl Status {
                 f,
                 "  If that disk is gone for good, this goes on without it, and trusts the remaining disks:"
             )?;
-            writeln!(f, "      holdfast give-up --cluster {file} --id {ids} --accept-loss\n")?;
+            writeln!(f, "      holdfast give-up --cluster {file} --id {ids} --accept-loss")?;
+            let setting = match self.trusts_disks {
+                true => {
+                    "`trust-disks` is on, but too few of their members are back with their own, whole disks."
+                }
+                false => {
+                    "If no disk here is ever put back or cloned, `holdfast trust-disks on` lets a majority go on by itself next time."
+                }
+            };
+            writeln!(f, "  {setting}\n")?;
         }
         if !self.stuck.is_empty() {
             let (nodes, ids) = (plural(self.stuck.len(), "node"), ids(&self.stuck));

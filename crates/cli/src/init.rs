@@ -51,6 +51,13 @@ pub struct Args {
     /// or above 128 the cube root]
     #[arg(long)]
     cells: Option<u32>,
+    // Off by default. With it, groups go on by themselves within seconds of a majority's return, where they would wait for every
+    // member or for `give-up`. It is off because one disk that is put back or cloned can then lose commits, unnoticed. Turn it on
+    // where nobody restores snapshots of these machines. See journal/trusted-disks.md.
+    /// Promise that no node's disk or machine is ever put back or cloned, so that a majority goes on by itself after
+    /// a power loss. See `holdfast trust-disks --help`
+    #[arg(long)]
+    trust_disks: bool,
     /// Where to write the file. An existing one is kept under another name
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -76,12 +83,13 @@ struct TimingArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { nodes, homes, space, replicas, domains, cells, out, timing } = args;
+    let Args { nodes, homes, space, replicas, domains, cells, trust_disks, out, timing } = args;
     let nodes = describe_nodes(&nodes, domains)?;
     let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms } = timing;
     let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms, ..Timing::default() };
     let layout = Layout::new(nodes, homes, replicas, space);
     let file = ClusterFile::create(Layout { timing, cells: cells.unwrap_or(layout.cells), ..layout })?;
+    let file = if trust_disks { file.trusting_disks() } else { file };
     for warning in warnings(&file.layout)? {
         holdfast_cli::say!("warning: {warning}");
     }

@@ -21,6 +21,7 @@ mod names;
 mod resize;
 mod show;
 mod status;
+mod trust_disks;
 mod up;
 mod watch;
 
@@ -145,8 +146,21 @@ fn every_command_has_help_and_completes() {
     let here = Path::new(".");
     let script = succeeds(here, "completions bash");
     for name in [
-        "init", "node", "up", "down", "status", "watch", "force", "add", "remove", "replace", "restart",
-        "backup", "restore", "give-up",
+        "init",
+        "node",
+        "up",
+        "down",
+        "status",
+        "watch",
+        "force",
+        "add",
+        "remove",
+        "replace",
+        "restart",
+        "backup",
+        "restore",
+        "give-up",
+        "trust-disks",
     ] {
         assert_contains(&succeeds(here, &format!("{name} --help")), "Example");
         assert_contains(&script, &format!("holdfast,{name})"));

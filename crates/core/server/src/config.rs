@@ -26,6 +26,8 @@ pub struct Config {
     pub note: Note,
     /// False if the driver knows that the cluster was founded, or could not record a founding. Empty nodes then wait for the data.
     pub may_found: bool,
+    /// If this node founds the cluster, it orders that [disks are trusted](holdfast_wire::trust).
+    pub founds_trusting_disks: bool,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
     /// Names the boot of the machine that the driver's clock counts from.
@@ -80,6 +82,7 @@ impl Config {
             added: Vec::new(),
             note: Note::default(),
             may_found: true,
+            founds_trusting_disks: false,
             seed,
             boot: 0,
             memory_limit_bytes: u64::MAX,

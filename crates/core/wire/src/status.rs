@@ -29,6 +29,8 @@ pub struct Needs {
     pub doubted: Vec<NodeId>,
     /// Of the root: no log in reach has its last change of members. Only a later disk helps then, and no word of the operator's.
     pub is_behind: bool,
+    /// Enough [trusted disks](crate::trust) answer, so the group waits for nobody.
+    pub has_majority: bool,
 }
 
 /// A node's answer to [`Message::AskStatus`](crate::Message::AskStatus).

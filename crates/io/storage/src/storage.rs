@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use holdfast_wire::Now;
 use holdfast_wire::disk::{DiskEvent, DiskOp, Replay};
+use holdfast_wire::trust::DirectoryId;
 use parking_lot::Mutex;
 
 use crate::budget::Config;
@@ -37,6 +38,7 @@ pub struct Storage {
     pub scrubber: Scrubber,
     /// Figures for the operator, which any thread may read.
     pub meter: Meter,
+    directory: Directory,
 }
 
 impl Storage {
@@ -144,8 +146,17 @@ impl Storage {
             checkpoints: Checkpoints::new(directory.clone(), ledger.clone()),
             keeper,
             recall: Recall::new(directory.clone(), ledger.clone()),
-            scrubber: Scrubber::new(directory, ledger.clone()),
+            scrubber: Scrubber::new(directory.clone(), ledger.clone()),
             meter: Meter(ledger),
+            directory,
+        })
+    }
+
+    /// The directory's id, which is `fresh` if it had none. One that cannot be stored only makes the next start pass for another directory.
+    pub fn directory_id(&self, fresh: DirectoryId) -> DirectoryId {
+        crate::directory_id::recall(&self.directory, fresh).unwrap_or_else(|error| {
+            tracing::warn!(%error, "the directory's id cannot be stored");
+            fresh
         })
     }
 

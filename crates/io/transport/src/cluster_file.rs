@@ -77,6 +77,9 @@ pub struct ClusterFile {
     /// The file is a salvage's. Its nodes run on copies of their directories, obey `holdfast force`, and serve only a backup.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub salvage: bool,
+    /// Set by `holdfast init --trust-disks`. Only a founding reads it, so it is a checksum: adding it later is refused, not ignored.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    disks_trusted_at_founding: String,
     /// The cluster as it was created.
     pub layout: Layout,
     /// The nodes that `holdfast add` has numbered on from the layout's. A copy of the file may lack the latest.
@@ -139,6 +142,7 @@ impl ClusterFile {
             secret,
             added_seal: String::new(),
             salvage: false,
+            disks_trusted_at_founding: String::new(),
             layout,
             added: Vec::new(),
             removed: Vec::new(),
@@ -149,6 +153,20 @@ impl ClusterFile {
     /// The name of the file that a node keeps outside its directory, once the cluster has been founded.
     pub fn marker_name(&self, node: NodeId) -> String {
         format!("holdfast-{}-node{node}.founded", self.id)
+    }
+
+    /// The same file, for a cluster whose disks are trusted from its founding on.
+    pub fn trusting_disks(self) -> ClusterFile {
+        ClusterFile { disks_trusted_at_founding: self.seal_of_trust(), ..self }
+    }
+
+    /// Whether the cluster begins with its disks trusted. `holdfast trust-disks` may have changed that since.
+    pub fn founds_trusting_disks(&self) -> bool {
+        !self.disks_trusted_at_founding.is_empty()
+    }
+
+    fn seal_of_trust(&self) -> String {
+        format!("{:016x}", xxh3_64(&self.id.0))
     }
 
     fn seal_of_added(&self) -> String {
@@ -238,6 +256,9 @@ impl ClusterFile {
         let is_readdressed = !file.salvage && !file.moved.is_empty();
         if !file.id.fits(&file.layout) || file.added_seal != file.seal_of_added() || is_readdressed {
             return Err(ClusterFileError::Edited(path.into()));
+        }
+        if file.founds_trusting_disks() && file.disks_trusted_at_founding != file.seal_of_trust() {
+            return Err(broken("`disks_trusted_at_founding` was edited, and only `holdfast trust-disks` changes that setting".into()));
         }
         for node in &file.added {
             split_address(&node.address).map_err(|why| broken(why.0))?;

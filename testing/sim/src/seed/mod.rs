@@ -55,6 +55,8 @@ pub struct Options {
     pub rot: bool,
     /// Every run is a storm in which two disks of a group go back in time at once.
     pub old_disks: bool,
+    /// Every run is a storm in a cluster that trusts its disks, and no disk is put back or cloned.
+    pub trusted: bool,
     /// Machines limp, alone or among a few other faults.
     pub limps: bool,
     /// See `wide`.
@@ -96,7 +98,9 @@ pub struct Run {
 pub fn run(seed: u64, options: Options) -> Run {
     let mut rng = SmallRng::seed_from_u64(seed);
     let regime = match rng.random_range(0..100) {
-        _ if options.upheavals || options.wide || options.rot || options.old_disks => Regime::Storm,
+        _ if options.upheavals || options.wide || options.rot || options.old_disks || options.trusted => {
+            Regime::Storm
+        }
         _ if options.replaced => Regime::OneAtATime,
         0..3 => Regime::Calm,
         3..25 => Regime::OneAtATime,
@@ -108,7 +112,7 @@ pub fn run(seed: u64, options: Options) -> Run {
     if options.wide {
         wide::redraw(&mut setup, &mut load, options.nodes, &mut rng);
     }
-    if options.upheavals || options.rot || options.old_disks {
+    if options.upheavals || options.rot || options.old_disks || options.trusted {
         setup.draw_spare_copies(&mut rng, options.nodes);
     }
     if options.histories {
@@ -120,6 +124,7 @@ pub fn run(seed: u64, options: Options) -> Run {
     if options.repairs {
         setup = repairs::draw_setup(&mut rng);
     }
+    setup.trusts_disks = options.trusted;
     setup.draw_cells(seed, options.cells);
     if options.steps && matches!(regime, Regime::Storm | Regime::Reckless) {
         setup.ops_per_step = Some(1 + (seed % 2) as u32);
@@ -186,6 +191,16 @@ pub fn run(seed: u64, options: Options) -> Run {
         if options.old_disks {
             runner.faults.truncate(rng.random_range(0..4));
             runner.faults.extend([Fault::TwoOldDisks; 3]);
+        }
+        if options.trusted {
+            runner.faults.retain(|fault| !fault.puts_a_disk_back());
+            runner.faults.truncate(rng.random_range(0..6));
+            runner.faults.extend([
+                Fault::DarkMachine,
+                Fault::FormerDirectory,
+                Fault::PowerLossOfAll,
+                Fault::Twin,
+            ]);
         }
         if options.limps {
             runner.faults.truncate(rng.random_range(0..4));

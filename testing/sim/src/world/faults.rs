@@ -43,6 +43,7 @@ impl World {
         let (machine, mut restore) = (&mut self.machines[id as usize], Restore::new(config));
         let storage = Storage::open(machine.drive.disk.clone(), identity, self.setup.storage, &mut restore);
         let storage = storage.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"));
+        restore.name_directory(|fresh| storage.directory_id(fresh));
         let node = machine.node.insert(restore.finish(machine.process.clock.read(self.now))?);
         if self.is_salvage {
             node.begin_salvage();

@@ -95,11 +95,6 @@ impl World {
         replicas.iter().any(|it| it.group == GroupId::Root && (it.last.index > 0 || it.repair.is_some()))
     }
 
-    /// The twin will find that it has hung for so much longer.
-    pub fn prolong_hang(&mut self, node: NodeId, by: Micros) {
-        self.twins.get_mut(&node).expect("it has one").process.clock.jump(by);
-    }
-
     /// The one of the two that was running hangs, and the other runs and gets the node's packets.
     pub fn swap_twins(&mut self, node: NodeId) {
         self.say(format_args!("*** n{node} changes places with its twin"));

@@ -25,12 +25,12 @@ fn stage_three() -> (World, Peer) {
     (world, a)
 }
 
-fn restart(world: &mut World, node: NodeId) {
+pub fn restart(world: &mut World, node: NodeId) {
     world.kill(Peer::Node(node), Death::Killed);
     world.start(node);
 }
 
-fn put_disk(world: &mut World, node: NodeId, disk: MemoryDisk) {
+pub fn put_disk(world: &mut World, node: NodeId, disk: MemoryDisk) {
     world.kill(Peer::Node(node), Death::Killed);
     world.lose_note(node);
     world.drive(node).disk = disk;
@@ -42,7 +42,7 @@ fn is_led(world: &World) -> bool {
 
 /// Every group gets a leader, X is `value`, and a write to each home commits.
 #[track_caller]
-fn assert_serves(world: &mut World, value: u64) {
+pub fn assert_serves(world: &mut World, value: u64) {
     world.run_for(SECOND);
     assert!(world.run_until(5 * SECOND, is_led), "{}", world.describe());
     let peer = world.attach();
@@ -52,7 +52,7 @@ fn assert_serves(world: &mut World, value: u64) {
 }
 
 #[track_caller]
-fn assert_blocked(world: &mut World) {
+pub fn assert_blocked(world: &mut World) {
     world.run_for(SECOND);
     let has_a_leader = |world: &World| world.replicas().keys().any(|&group| world.leader(group).is_some());
     assert!(!world.run_until(10 * SECOND, has_a_leader), "{}", world.describe());
@@ -60,7 +60,7 @@ fn assert_blocked(world: &mut World) {
 
 /// No group has a leader, `status` names these nodes, and the operator's word on them is taken.
 #[track_caller]
-fn assert_waits_for_the_word(world: &mut World, nodes: &[NodeId]) {
+pub fn assert_waits_for_the_word(world: &mut World, nodes: &[NodeId]) {
     assert_blocked(world);
     assert_eq!(world.awaited(), nodes);
     assert!(world.give_up(nodes, 5 * SECOND), "{}", world.describe());
@@ -408,7 +408,7 @@ fn spoil_a_checkpoint(world: &mut World, node: NodeId) {
 }
 
 /// The disk refuses every block that it has, until that is written again.
-fn make_unreadable(world: &mut World, node: NodeId) {
+pub fn make_unreadable(world: &mut World, node: NodeId) {
     world.lose_note(node);
     let disk = world.disk(node);
     for (name, bytes) in disk.list().unwrap() {

@@ -57,6 +57,7 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::EmptyVoterTrusted => {
             crate::absentees::an_old_disk_and_one_that_was_behind_do_not_go_on_beside_a_lost_one
         }
+        Bug::AnyDirectoryTrusted => crate::trust::a_replaced_directory_makes_no_majority,
         Bug::LateWordHolds => crate::absentees::a_late_word_trusts_no_disk_that_it_was_not_shown,
         Bug::FormerIncarnationCounts => a_twin_that_wakes_up_makes_no_majority,
         Bug::NewcomerAdmitsItself => a_deposed_leader_and_a_newcomer_make_no_majority,

@@ -122,6 +122,7 @@ fn a_probe_makes_a_node_host_a_group_only_if_it_is_asked_as_a_member() {
     world.run_for(2 * SECOND);
     for (group, to_member) in [(HOME, false), (HOME, true), (GroupId::Root, false), (GroupId::Root, true)] {
         let probe = ReplicaMessage {
+            directory: Default::default(),
             group,
             from: Incarnation::default(),
             to: Incarnation::default(),

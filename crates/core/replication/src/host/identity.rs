@@ -3,12 +3,17 @@
 use holdfast_wire::identity::ProcessId;
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::note::Note;
+use holdfast_wire::trust::DirectoryId;
 
 /// Tells this process from the others that have run, or still run, as the same node.
 #[derive(Debug)]
 pub struct Identity {
     /// Drawn at random at the start.
     pub process: ProcessId,
+    /// Until the driver says otherwise, one that no log has named.
+    pub directory: DirectoryId,
+    /// The directory is a copy, as in a salvage, so no promise of the operator's covers it.
+    pub is_copy: bool,
     /// The version of the view that registered this process, once this node has seen that. Its view is then newer than its start.
     pub registered_at: Option<u64>,
     /// The same in any history. A forced root may have forgotten this process, but versions still put it before its successors.
@@ -21,7 +26,15 @@ pub struct Identity {
 
 impl Identity {
     pub(super) fn new(process: ProcessId, note: Note) -> Identity {
-        Identity { process, registered_at: None, last_registered_at: None, note, recalled_epoch: 0 }
+        Identity {
+            process,
+            directory: DirectoryId(process.0),
+            is_copy: false,
+            registered_at: None,
+            last_registered_at: None,
+            note,
+            recalled_epoch: 0,
+        }
     }
 
     /// Whether [`Identity::registered_at`] is known.

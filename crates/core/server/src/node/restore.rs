@@ -11,6 +11,7 @@ use holdfast_wire::identity::Kinship;
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
 use holdfast_wire::time::Now;
+use holdfast_wire::trust::DirectoryId;
 
 use super::Node;
 use crate::config::Config;
@@ -68,6 +69,11 @@ impl Restore {
             loose: BTreeMap::new(),
             halts: BTreeMap::new(),
         }
+    }
+
+    /// Takes the directory's id from `recall`, which is offered a fresh one in case the directory has none.
+    pub fn name_directory(&mut self, recall: impl FnOnce(DirectoryId) -> DirectoryId) {
+        self.cx.inputs.identity.directory = recall(self.cx.identity.directory);
     }
 
     /// A memory limit that would do for what was replayed, by the sizing rule.

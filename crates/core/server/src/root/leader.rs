@@ -10,6 +10,7 @@ use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, NodeId, Peer};
 use holdfast_wire::message::{Beat, Gathered, Led, Message, Pulse, Report, RootReply, RootRequest};
 use holdfast_wire::view::Change;
+use holdfast_wire::view::orders::Step;
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::voucher::Voucher;
 
@@ -56,6 +57,9 @@ impl Leader {
         };
         if !state.view.history.is_founded() {
             leader.log.propose(Change::Founded { name: cx.random(), nodes: cx.view.nodes.clone() });
+            if cx.shared.config.founds_trusting_disks {
+                leader.log.propose(Change::Ordered(state.view.order(vec![Step::TrustDisks(true)])));
+            }
         }
         leader
     }

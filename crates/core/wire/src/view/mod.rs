@@ -27,7 +27,7 @@ use crate::time::Time;
 pub const SLOTS_PER_HOME: u32 = 32;
 
 /// What the root knows of one group's replicas, and what it wants for them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupView {
     /// Where the root wants the replicas, preferred leader first. The group's leader gets it there.
     pub wanted: Vec<NodeId>,
@@ -37,6 +37,8 @@ pub struct GroupView {
     pub changed_at: Position,
     /// The last leader that the root heard of. Once set, the group may hold data and never starts afresh.
     pub leader: Option<(NodeId, Term)>,
+    /// The operator wants [its disks trusted](crate::trust). That takes effect once the group has committed it in its own log.
+    pub trusts_disks: bool,
 }
 
 impl GroupView {
@@ -46,6 +48,7 @@ impl GroupView {
             members: replicas,
             changed_at: Position::default(),
             leader: None,
+            trusts_disks: false,
         }
     }
 

@@ -87,6 +87,8 @@ pub enum Step {
         /// Its last [registration](View::registered_at), as the operator saw it. The step does nothing if it has started since.
         after: Option<u64>,
     },
+    /// Gives or withdraws the promise that [disks can be trusted](crate::trust).
+    TrustDisks(bool),
 }
 
 impl Order {
@@ -194,7 +196,7 @@ impl View {
                 }
                 Step::Assign(node, _) | Step::GiveUp { node, .. } => node < nodes,
                 Step::Force(home, survivor) => (home as usize) < self.homes.len() && survivor.node < nodes,
-                Step::BeginRestore { .. } | Step::EndRestore { .. } => true,
+                Step::BeginRestore { .. } | Step::EndRestore { .. } | Step::TrustDisks(_) => true,
             })
     }
 
@@ -230,6 +232,11 @@ impl View {
                 Step::Assign(node, duty) => drop(self.duties.insert(node, duty)),
                 Step::Force(home, survivor) => self.order_force(home, survivor),
                 Step::GiveUp { node, after } => self.give_up(node, after),
+                Step::TrustDisks(are_trusted) => {
+                    for group in self.homes.iter_mut().chain([&mut self.root]) {
+                        group.trusts_disks = are_trusted;
+                    }
+                }
                 Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
                     self.set_restoring(None);

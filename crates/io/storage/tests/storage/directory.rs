@@ -1,6 +1,7 @@
 //! Identity, the lock, and a real file system.
 
 use holdfast_storage::{Config, Disk, Error, Identity, MemoryDisk, RealDisk, Storage, inspect};
+use holdfast_wire::trust::DirectoryId;
 
 use crate::harness::{Collected, Driver, IDENTITY, names};
 
@@ -16,6 +17,20 @@ fn refusal(disk: &MemoryDisk, identity: Identity) -> Error {
     let error = Storage::open(disk.clone(), identity, Config::tiny(), &mut Collected::default()).err();
     disk.mend();
     error.expect("the directory is refused")
+}
+
+#[test]
+fn a_directory_keeps_its_id_through_a_power_loss_and_a_mixture_of_two_gets_a_new_one() {
+    let disk = used_disk();
+    let id_at_start = |fresh| {
+        disk.crash();
+        let storage = Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default());
+        storage.unwrap().directory_id(DirectoryId(fresh)).0
+    };
+    assert_eq!([1, 2].map(id_at_start), [1, 1]);
+    disk.create("directory-0000000000000009").unwrap();
+    disk.flush_names().unwrap();
+    assert_eq!([3, 4].map(id_at_start), [3, 3]);
 }
 
 #[test]

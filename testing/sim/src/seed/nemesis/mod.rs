@@ -3,6 +3,7 @@
 mod old_disks;
 mod plots;
 mod rot;
+mod trusted;
 mod twins;
 mod upheaval;
 mod wakers;
@@ -92,11 +93,20 @@ pub enum Fault {
     /// See [`old_disks`]. Only in runs that ask for it.
     #[strum(disabled)]
     TwoOldDisks,
+    // See [`trusted`]. Only in runs that ask for them.
+    #[strum(disabled)]
+    DarkMachine,
+    #[strum(disabled)]
+    FormerDirectory,
 }
 
 impl Fault {
     pub fn is_single(self) -> bool {
         self < Fault::Partition
+    }
+
+    pub fn puts_a_disk_back(self) -> bool {
+        matches!(self, Fault::OldDisk | Fault::Relapse | Fault::LastWords | Fault::DoubleVote)
     }
 
     pub fn spoils_a_disk(self) -> bool {
@@ -372,6 +382,8 @@ impl Nemesis {
                 self.two_old_disks(world, blow.lasts);
                 None
             }
+            Fault::DarkMachine => self.dark_machine(world, node),
+            Fault::FormerDirectory => self.former_directory(world, node),
             Fault::Sleeper => {
                 self.sleeper(world);
                 None

@@ -20,7 +20,7 @@ impl Nemesis {
             && !world.twinned().contains(&node)
         {
             self.spoiled = Some(node);
-            let disk = if world.rng.random() {
+            let disk = if world.rng.random() && !world.setup.trusts_disks {
                 world.drive(node).disk.copy()
             } else {
                 MemoryDisk::new(world.rng.random())
@@ -44,12 +44,9 @@ impl Nemesis {
         let Some(&node) = world.twinned().choose(&mut world.rng) else { return };
         let forgetful = self.spoiled.filter(|&spoiled| world.is_successor_forgotten(node, spoiled));
         // To these two, it would be as if the twin had only paused and the other restarted, and they must recover from that by
-        // themselves. Beside an empty disk that is so only after a mere hiccup. See `journal/bug-twin-in-a-pair.md`.
-        if let Some(other) = forgetful {
-            if world.has_a_log_of_the_root(other) {
-                return;
-            }
-            world.prolong_hang(node, 4 * SECOND);
+        // themselves. See `journal/bug-twin-in-a-pair.md`.
+        if forgetful.is_some_and(|other| world.has_a_log_of_the_root(other)) {
+            return;
         }
         let others: Vec<_> = world.peers().into_iter().filter(|&peer| peer != Peer::Node(node)).collect();
         let (old_side, new_side): (Vec<_>, Vec<_>) =

@@ -6,7 +6,7 @@ use holdfast_wire::ids::NodeId;
 use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::membership::Outlook;
-use crate::replica::{Replica, admission, election, force, membership};
+use crate::replica::{Replica, admission, election, force, membership, trust};
 
 impl<M: StateMachine> Replica<M> {
     pub(in crate::replica) fn advance_election(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
@@ -61,6 +61,7 @@ impl<M: StateMachine> Replica<M> {
     pub(in crate::replica) fn change_members(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         force::confirm(&mut self.core, cx);
         if tick {
+            trust::follow_view(&mut self.core, cx);
             self.advance_membership(cx);
             force::refute(&mut self.core, cx);
         }
