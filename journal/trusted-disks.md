@@ -28,7 +28,7 @@ The exhaustive scopes have up to 548,045 states, with a twin or a move but not b
 
 ## Wrong guesses
 - **Appends and heartbeats need not carry the directory,** since they go only between named ones. That failed 5 of the first 1,500 seeds of `--trusted`, all by waiting. A leader may know a process only by a late acknowledgement,
-  and then admitted it with no directory. So every message between replicas now carries the id. Those 8 bytes are all that this adds to a commit's path; their cost was not timed.
+  and then admitted it with no directory. So every message between replicas now carries the id. Those 8 bytes are all that this adds to a commit's path; their cost was not timed. Those five seeds and 1,500 fresh ones then passed.
 - **A half-refilled disk needs the rule on whole disks.** The model found nothing, since such a disk gets entries only once the others have committed without it. It took a damaged disk that keeps part of its log.
 
 ## Stored forms
