@@ -38,3 +38,27 @@ Both compilers take `-fplugin`. It names a loader, which opens the pass for whic
 - `#pragma omp simd` in a twin made Clang warn that it could not vectorise a loop of calls.
 - Calls never reached an executor: Clang has no `__builtin_clear_padding`, and a closure's padding held old pointers. The pass now writes the body of `clear_padding`.
 - With conda-forge's Clang 22 each process was its own executor. Padding and a fixed load address were wrong guesses. That toolchain links without a build id, so the flags now ask for one.
+  That was not enough: its `libstdc++.so` and `libgcc_s.so` have none either. With those two replaced, the tests of calls pass.
+
+## What it costs
+
+`bench/plain/run --compiler NAME` at `-O2`, on a busy machine. All are ratios to the same program without the pass. Instructions are Valgrind's counts. Each time inside a section is from one run, so only its size means anything.
+
+| kernel | instructions outside sections, GCC 12 / Clang 14 | time inside a section, on local memory |
+|---|---|---|
+| sorting | 1.003 / 1.003 | 20 / 23 |
+| hashing | 1.002 / 1.004 | 69 / 88 |
+| a map of strings | 1.003 / 1.003 | 28 / 22 |
+| pointer chasing | 1.003 / 1.005 | 5 / 4 |
+| a vectorised loop | 1.000 / 1.000 | 45 / 58 |
+| virtual calls | 0.921 / 1.001 | 6 / 5 |
+| a global `thread_local` | 1.002 / 1.002 | 29 / 33 |
+
+So coming first costs about what coming last does. Code grows 2.4 / 2.2 times. The second pass was not measured by itself.
+
+**A false gain.** Clang's sections first seemed to cost nothing. The benchmark knew the pass by GCC's attribute, and so had run no section.
+
+## What was run
+
+`make test` has GCC 12 and Clang 14. For another release, put it first in `PATH`, set `OUT` to a folder of its own, and set `HOLDFAST_ONLY_COMPILER` to `g++` or `clang`.
+Parts of the suite were run so with conda-forge's GCC 13.4, 14.4 and 15.3 and its Clang 22.1. Those toolchains could not link the cases with gold, nor Clang's with `-flto`. Clang 15 to 21 were not tried.

@@ -13,7 +13,7 @@
 #include <unordered_map>
 #include <vector>
 
-#if __has_attribute(holdfast_pure)
+#ifdef WITH_PASS
 #include <holdfast/plain.hpp>
 #endif
 
@@ -116,7 +116,7 @@ int main(int argc, char **argv) {
                                                               {"chasing", chasing}, {"vectors", vectors}, {"calls", calls},
                                                               {"per-thread", per_thread}};
   std::function<std::uint64_t()> kernel = kernels.at(argv[1]);
-#if __has_attribute(holdfast_pure)
+#ifdef WITH_PASS
   if (argc > 2) kernel = [body = kernels.at(argv[1])] { return holdfast::plain::atomically(body); };
 #endif
   const std::clock_t start = std::clock();

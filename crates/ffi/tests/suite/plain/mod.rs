@@ -21,7 +21,7 @@ const FORCE_RESTARTS: &str = "-Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finis
 const GCC: &str = "g++ -fchecking";
 /// The programs are written with GCC's attributes and pragmas.
 const CLANG: &str = "clang++ -std=c++17 -Dnoipa=noinline -Dnoclone=noinline -Wno-unknown-warning-option \
-                         -Wno-error=unknown-pragmas -Wno-error=unused-lambda-capture";
+                         -Wno-error=vla-cxx-extension -Wno-error=unknown-pragmas -Wno-error=unused-lambda-capture";
 
 fn is_clang(compiler: &str) -> bool {
     compiler.starts_with("clang")
