@@ -30,6 +30,9 @@ The exhaustive scopes have up to 548,045 states, with a twin or a move but not b
 - **Appends and heartbeats need not carry the directory,** since they go only between named ones. That failed 5 of the first 1,500 seeds of `--trusted`, all by waiting. A leader may know a process only by a late acknowledgement,
   and then admitted it with no directory. So every message between replicas now carries the id. Those 8 bytes are all that this adds to a commit's path; their cost was not timed. Those five seeds and 1,500 fresh ones then passed.
 - **A half-refilled disk needs the rule on whole disks.** The model found nothing, since such a disk gets entries only once the others have committed without it. It took a damaged disk that keeps part of its log.
+- **Replaced machines may wake at any time.** A long walk failed after 1.3 million steps: the setting was withdrawn, the root shrank to one voter, and that voter's twin woke. Without the setting a lone voter
+  [bears no such fault](bug-lone-root-old-disk.md), and the model had gone on allowing any number. It now allows only the usual faults while the setting is off.
+  Fifteen scopes had passed 2 million steps each before that change, and the other three did after it.
 
 ## Stored forms
 Postcard is positional, and old entries are copied between nodes as they are, so a directory's version cannot say how an entry is to be read. The members and a group's view both end in an option, whose tag now has a third value.

@@ -71,6 +71,11 @@ impl World {
         self.tree.entries().iter().filter(|entry| entry.at >= self.committed)
     }
 
+    /// Whether the setting is committed, and no withdrawal is logged. Otherwise the group bears only its usual faults.
+    fn trusts_disks(&self) -> bool {
+        self.latest_entries().all(|entry| entry.trusts_disks)
+    }
+
     /// Whether the group must bear it if these nodes' disks are spoiled, beside those that already are.
     pub fn bears(&self, more: Set) -> bool {
         let voters = self.tree[self.committed].members.voters;
@@ -84,7 +89,8 @@ impl World {
 
     /// A group that shrank with spoiled disks would break the assumption after the event.
     pub fn bears_faults_with(&self, scope: &Scope, voters: Set) -> bool {
-        matches!(scope.faults, Faults::AnyNumberEmpty | Faults::OneCopyLeft | Faults::Honest)
+        matches!(scope.faults, Faults::AnyNumberEmpty | Faults::OneCopyLeft)
+            || self.trusts_disks()
             || self.spoiled().len() <= tolerance(voters)
     }
 
@@ -121,7 +127,8 @@ impl World {
     /// Whether the process may be admitted, or take part in a recovery election in which `unsound` already have.
     pub fn may_wake(&self, scope: &Scope, id: Id, unsound: Set) -> bool {
         let more = if self[id].condition.counts() { unsound.with(self[id].node) } else { unsound };
-        matches!(scope.faults, Faults::TwinsAreFree | Faults::Honest)
+        scope.faults == Faults::TwinsAreFree
+            || self.trusts_disks()
             || self.spoiled().covers(more)
             || self.bears(more)
     }

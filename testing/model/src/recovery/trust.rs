@@ -5,8 +5,10 @@ use super::world::{Id, World};
 use super::{Rule, Scope};
 
 impl World {
+    /// A withdrawal amid more faults than the group usually bears would break that assumption after the event.
     pub fn may_switch_trust(&self, leader: Id) -> bool {
         self.serving(leader).is_some_and(|reign| !self.has_pending_change(reign))
+            && self.bears(Set::default())
     }
 
     pub fn switch_trust(&mut self, leader: Id) {
