@@ -22,6 +22,9 @@ Only the last was built. The others fell to a counterexample.
 
 A commit's path gains two looks at a list that is empty in a sound cluster. Each node makes one handshake a second, and sends 12 KiB each way.
 
+From the fault until the node had its verdict and led nothing, in one run of each of chaos's faults on four cores: 2.1 to 2.8 s with three
+nodes, and 2.5 to 4.2 s with nine nodes in cells.
+
 ## What went wrong on the way
 - A node that came back behind a closed port led its groups twice before it stayed out. Its probation and the verdict both take 2 s,
   and as the root's leader it handed over before any pulse had carried the verdict. A suspect's probation is now doubled, and a
