@@ -109,7 +109,9 @@ impl World {
         // Beside a disk that has plainly forgotten, the group may wait for the operator.
         let is_doubted = |id| {
             self[id].condition == Condition::Emptied
-                || self.has_forgotten_standing(id) && !self[id].is_written_off
+                || self.has_forgotten_standing(id)
+                    && self[id].condition != Condition::Sound
+                    && !self[id].is_written_off
                 || self[id].blank && !self[id].is_written_off && self.left.spoilings < scope.budget.spoilings
         };
         if scope.faults == Faults::EmptyBesideOld && present.iter().any(is_doubted) {

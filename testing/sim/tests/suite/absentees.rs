@@ -1469,7 +1469,7 @@ fn a_replica_that_has_voted_among_other_processes_does_not_vouch_beside_an_empty
         |world: &World| world.replicas()[&GroupId::Root].iter().any(|(_, it)| it.last.term > term);
     assert!(!world.run_until(10 * SECOND, is_led_anew), "{}", world.describe());
     // The twin is doubted too, if node 2 has voted for its successor.
-    assert!(matches!(world.awaited()[..], [1] | [0, 1]), "{:?}", world.awaited());
+    assert_eq!(world.awaited(), [0, 1]);
 }
 
 /// The twin has seen node 2's process die. Node 2 has come back since, by an election of which only node 1's term tells.
@@ -1502,7 +1502,7 @@ fn a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_lo
     let is_led_anew =
         |world: &World| world.replicas()[&GroupId::Root].iter().any(|(_, it)| it.last.term > term);
     assert!(!world.run_until(10 * SECOND, is_led_anew), "{}", world.describe());
-    assert!(matches!(world.awaited()[..], [2] | [0, 2]), "{:?}", world.awaited());
+    assert_eq!(world.awaited(), [0, 2]);
 }
 
 /// Nobody reaches node 0's successor from now on. The twin's clock may have stood still since `stopped_at`.
@@ -1530,6 +1530,8 @@ fn stage_a_rejected_node() -> (World, Vec<(Peer, Peer)>) {
         world.run_for(A_FEW_SECONDS / 50);
     }
     write(&mut world, a, X, 2);
+    let replicas = &world.replicas()[&GroupId::Home(0)];
+    assert!(replicas[2].1.last < replicas[0].1.last, "node 2 has missed the write");
     (world, links)
 }
 

@@ -202,13 +202,13 @@ fn keep_raising(world: &mut World, peer: Peer) -> Rc<Cell<bool>> {
     is_over
 }
 
-/// Each line has to be taken from its writer, so gathering them all takes 1.8 s, or three holds. No one miss takes as long as a failover.
+/// Each line has to be taken from its writer, so gathering them all takes several holds.
 #[test]
 fn a_call_that_gathers_for_longer_than_a_hold_lasts_is_not_starved_by_younger_sections() {
-    let (mut world, executor, other) = stage_with(Setup { latency: 16 * MILLI, ..Setup::new(5, 2, 3) });
+    let (mut world, executor, other) = stage_with(Setup { latency: 20 * MILLI, ..Setup::new(5, 2, 3) });
     let bumper = start_executor(&mut world, executor);
     let call = send_walk(&mut world, executor);
-    world.run_for(160 * MILLI);
+    world.run_for(200 * MILLI);
     let is_over = keep_raising(&mut world, other);
     let began = world.now();
     assert_eq!(world.finish(call), Ok(Some(1)));

@@ -25,6 +25,7 @@ fn open(replicas: u32, saved: &[u8]) -> Scene {
             disk.create(&name).unwrap();
             disk.tamper(&name, |bytes| *bytes = contents);
         }
+        disk.flush_names().unwrap();
         world.drive(node).disk = disk;
         world.set_note(node, note);
     }
@@ -71,4 +72,34 @@ fn so_does_a_root_that_had_outvoted_its_leader() {
     let mut scene = open(3, include_bytes!("format_19/view-restated"));
     scene.restart_all();
     scene.assert_all_served();
+}
+
+/// Each node's first starts end at a random write, in a loss of power.
+fn interrupt_the_upgrade(scene: &mut Scene, seed: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    for _ in 0..3 {
+        let nodes = (0..3).filter(|_| random.random_bool(0.8));
+        start_all(&mut scene.world, Vec::from_iter(nodes));
+        let longest = [2, 20, 500][random.random_range(0..3)] * MILLI;
+        scene.world.run_for(random.random_range(0..longest));
+        lose_all_power(&mut scene.world);
+    }
+}
+
+#[test]
+fn an_upgrade_that_loses_power_halfway_ends_the_same() {
+    for seed in 0..10 {
+        let mut scene = open(2, include_bytes!("format_19/in-dispute"));
+        scene.world.tolerate_differences();
+        interrupt_the_upgrade(&mut scene, seed);
+        assert_opens_halted(scene);
+        for saved in
+            [&include_bytes!("format_19/dispute-ended")[..], include_bytes!("format_19/view-restated")]
+        {
+            let mut scene = open(3, saved);
+            interrupt_the_upgrade(&mut scene, seed);
+            scene.restart_all();
+            scene.assert_all_served();
+        }
+    }
 }

@@ -528,6 +528,7 @@ fn a_halt_does_not_end_because_every_record_of_it_in_the_logs_is_damaged() {
     let record = scene.record_of_the_halt();
     lose_all_power(&mut scene.world);
     (0..2).for_each(|node| scene.flip_records(node, &record, usize::MAX));
+    assert!((0..2).all(|node| !inspect(scene.world.disk(node).copy()).unwrap().holes.is_empty()));
     scene.restart_all();
     assert!((0..2).all(|node| has_halted(&scene.world, node)));
     assert!(!scene.world.run_until(10 * SECOND, |world| world.leader(HOME).is_some()), "it serves");
@@ -1044,5 +1045,44 @@ fn a_halt_outlasts_any_later_fault() {
         assert!(read(world, reader, [place(commit, 0)]).is_err(), "seed {seed}");
         scene.salvage_from(right);
         scene.assert_right(commit);
+    }
+}
+
+/// One disk at a time goes back to before the difference, which leaves it no record of the halt.
+#[test]
+fn it_outlasts_an_old_disk_beside_cuts_moves_and_the_operators_word() {
+    for seed in 0..12 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut scene = Scene::with(Setup::new(5, 1, 3));
+        scene.commit_to_all();
+        scene.world.dismiss_oracle();
+        scene.commit_wrongly_at(&[1]);
+        scene.world.run_for(20 * MILLI);
+        let forgetful = random.random_range(0..2);
+        let old = scene.world.disk(forgetful).copy();
+        assert!(!has_halted(&scene.world, forgetful));
+        scene.assert_halted();
+        let world = &mut scene.world;
+        let view = world.view().unwrap().clone();
+        world.order_resize(&view, 0, &[random.random_range(0..3)]);
+        for _ in 0..6 {
+            let cut = world.isolate(&[Peer::Node(random.random_range(0..3))]);
+            match random.random_range(0..4) {
+                0 => {
+                    world.kill(Peer::Node(forgetful), Death::PowerLoss);
+                    world.drive(forgetful).disk = old.copy();
+                }
+                1 => _ = world.give_up(&[forgetful], 2 * SECOND),
+                2 => lose_all_power(world),
+                _ => world.kill(Peer::Node(random.random_range(0..5)), Death::Killed),
+            }
+            let down = Vec::from_iter((0..5).filter(|&node| !world.is_up(Peer::Node(node))));
+            start_all(world, down);
+            assert!(!world.run_until(5 * SECOND, |world| world.leader(HOME).is_some()), "seed {seed}");
+            world.mend(&cut);
+            assert!(!world.run_until(SECOND, |world| world.leader(HOME).is_some()), "seed {seed}");
+        }
+        scene.salvage_from(2);
+        scene.assert_has_every_page();
     }
 }

@@ -1152,8 +1152,6 @@ fn a_replica_that_is_set_aside_keeps_the_entries_behind_a_bad_one_in_its_last_fr
     scene.assert_all_served();
 }
 
-impl Scene {}
-
 #[test]
 fn a_leader_that_differs_answers_rightly_before_it_is_compared() {
     let mut scene = Scene::with_a_copy_of_a_wrong_leader();
