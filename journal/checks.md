@@ -448,3 +448,162 @@ Each verdict is by reading, and by a tester who had not written the change.
 | the testbed, chaos and the benchmarks | they leave no [second marker](bug-refound-from-first-file.md) | as strict. Only that marker's own tests see it |
 
 Twice a shift of the simulator's timing made `single_faults_keep_their_bounds_after_a_replacement` fail, in seeds 63 and 231: a try was told `HF_FENCED` well after a clock had jumped. The test is unchanged, and [the library was](bug-unfenced-sleeper.md).
+
+## Changed tests after `94057aa9`
+Someone who had written none of the changes read each against its old form, up to `f7bc8d63`: 69 tests that are gone or renamed, 105 whose bodies differ, and the helpers, models and nemesis that they use.
+**None accepts lost or wrong data.** Thirty-five are weaker on availability, as [halting](halting.md) and [forgetful-voters](forgetful-voters.md) intend. One limit of time stays raised, and one model's faults were narrowed.
+No seed or oracle changed, and every planted bug is still caught.
+
+### Put back
+| test | what was looser | now |
+|---|---|---|
+| `a_call_that_gathers_for_longer_than_a_hold_lasts_is_not_starved_by_younger_sections` | It failed after `307c47d1`, with 41 misses against 36, and its latency was cut from 20 ms to 16 ms. | 20 ms again. It passes at 17 to 20 ms. Which later change cured it was not traced. |
+| `a_replica_that_has_voted_among_other_processes_does_not_vouch_beside_an_empty_disk`, `a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_log_shows` | Each accepted two lists of awaited nodes. | One list. |
+| The three users of `stage_a_rejected_node` | Nothing checked the staging any more. | The rejected node must have missed the write. |
+| `a_halt_does_not_end_because_every_record_of_it_in_the_logs_is_damaged` | It no longer checked that the disks were damaged. | Each log must have a hole. The old check cannot hold: a replica now counts as whole without that record. |
+| Liveness in the model of recovery | A group might wait for any node that had forgotten its candidacy, even one with a sound disk. | Only for one that is not sound. |
+
+### Replicas that differ (`c52ea46e`)
+**Weaker on availability.** The group had to heal and serve. Now it must refuse, and a salvage must give the same bytes.
+
+| was | is |
+|---|---|
+| `a_follower_that_differs_is_copied_afresh` | `a_follower_that_differs_halts_its_home_and_every_replica_names_it` |
+| `a_leader_that_differs_gives_way_to_the_majority` | `so_does_a_leader_that_differs` |
+| `a_copy_that_has_agreed_with_all_on_every_page_outvotes_like_any_other` | `a_copy_that_has_agreed_with_all_on_every_page_can_be_salvaged_like_any_other` |
+| `a_home_in_dispute_serves_nobody_under_any_leader_until_a_third_replica_decides` | `a_halted_home_gets_no_leader_though_a_third_replica_returns` |
+| `the_replicas_that_were_right_in_a_dispute_serve_at_once_when_they_are_elected` | `the_replicas_that_were_right_serve_a_salvage_together` |
+| `a_dispute_in_a_pair_ends_when_the_operator_empties_the_wrong_node` | `a_halt_does_not_end_because_the_wrong_node_is_emptied` |
+| `a_dispute_does_not_end_because_a_prepared_try_writes_to_the_page` | `a_halt_does_not_end_because_a_prepared_try_writes_to_the_page` |
+| `a_dispute_does_not_end_because_a_prepared_try_writes_the_bytes_that_differ` | `a_halt_does_not_end_because_a_prepared_try_writes_the_bytes_that_differ` |
+| `a_replica_that_is_away_when_it_is_outvoted_does_not_serve_its_bytes` | `a_replica_that_is_away_when_it_is_found_to_differ_does_not_serve_its_bytes` |
+| `it_is_copied_afresh_soon_after_its_return_and_then_serves_at_once_when_it_is_elected` | `it_halts_soon_after_its_return` |
+| `a_replica_that_has_missed_the_whole_of_a_dispute_does_not_serve_its_side_of_it` | `nor_does_it_serve_them_if_the_third_has_missed_the_sample` |
+| `a_replica_that_has_missed_the_end_of_a_dispute_does_not_serve_its_side_of_it` | `the_two_that_agree_do_not_go_on_without_the_one_that_differs` |
+| `two_sound_replicas_end_a_dispute_in_which_the_third_was_damaged` | `two_sound_replicas_do_not_end_a_halt_in_which_the_third_was_damaged` |
+| `a_dispute_does_not_end_because_the_right_replica_is_rebuilt_elsewhere` | `a_halt_does_not_end_because_the_right_replica_is_rebuilt_elsewhere` |
+| `the_right_replica_of_a_pair_is_replaced_only_once_the_operator_has_ended_the_dispute` | `the_right_replica_of_a_halted_pair_is_not_replaced` |
+| `a_node_that_only_a_wrong_replica_of_the_root_has_registered_registers_again` | `a_root_whose_replicas_differ_halts_too` |
+| `a_home_admits_a_restarted_member_after_a_wrong_replica_of_the_root_has_led` | `it_stays_halted_when_a_member_restarts` |
+| `a_dispute_ends_for_a_learner_too` | `a_learner_halts_too` |
+| `a_replica_that_refuses_a_copy_in_a_dispute_says_so_and_emptying_it_first_is_a_way_out` | `a_halt_does_not_end_because_all_but_the_right_replica_are_emptied` |
+| `a_dispute_ends_though_the_third_replica_is_a_commit_ahead_of_the_log` | `a_halt_holds_for_a_third_replica_that_is_a_commit_ahead_of_the_log` |
+
+**Weaker on availability.** These were expected to fail, since the group did not recover. It still does not: that is no longer demanded. The data is.
+
+| was | is |
+|---|---|
+| `views_from_a_wrong_root_are_replaced_though_its_node_dies_at_once` | `it_halts_though_the_node_that_has_noticed_dies_at_once` |
+| `emptying_the_wrong_replica_before_one_that_is_behind_is_a_way_out_too` | `a_halt_does_not_end_because_all_but_the_right_replica_are_emptied` |
+
+**Weaker.** The same bytes are demanded, but the right node alone no longer has them all. A peer must last until the salvage, and run in it.
+
+| was | is |
+|---|---|
+| `a_repair_does_not_end_a_dispute_by_spreading_the_wrong_entry` | `a_repair_does_not_end_a_halt_by_spreading_the_wrong_entry` |
+| `the_right_side_of_a_dispute_outlasts_a_bad_bit_in_another_page` | `the_right_side_of_a_halt_outlasts_a_bad_bit_in_another_page` |
+| `a_replica_that_has_not_heard_of_a_dispute_takes_only_the_entry_that_it_lacks` | `a_replica_that_has_not_heard_of_a_halt_takes_only_the_entry_that_it_lacks` |
+
+**They stage less,** since the old state cannot arise: a dispute that has ended, a repair during one, or a removal without a comparison. The bounds and the data are the same.
+
+| was | is |
+|---|---|
+| `a_replica_that_has_missed_the_end_of_a_dispute_doubts_itself_though_nobody_suspects_it` | `the_one_that_differs_stays_halted_though_nobody_reminds_it` |
+| `a_dispute_outlasts_the_loss_of_a_whole_checkpoint_and_then_of_power` | `a_halt_outlasts_the_loss_of_a_whole_checkpoint_and_then_of_power` |
+| `a_replica_that_is_mended_and_restarts_before_it_hears_of_a_dispute_does_not_end_it` | `a_replica_that_is_damaged_before_it_hears_of_a_halt_does_not_end_it` |
+| `a_dispute_does_not_end_because_the_right_replica_is_removed` | `a_halt_does_not_end_because_the_right_replica_is_due_to_be_removed` |
+| `the_right_side_of_a_dispute_outlasts_a_removal_that_is_logged_already` | `the_right_side_of_a_halt_outlasts_a_removal_that_is_long_due` |
+| `so_it_does_if_the_removal_is_committed_already` | `so_it_does_if_its_digests_are_all_late` |
+| `and_those_of_a_long_hole_in_that_log` | `so_does_a_long_hole_of_a_halted_replica_in_a_salvage` |
+| `one_that_has_missed_the_end_of_a_dispute_takes_the_entries_beyond_its_own_log_in_runs` | `a_damaged_replica_takes_the_entries_beyond_its_own_log_in_runs` |
+| `a_damaged_replica_that_has_missed_the_end_of_a_dispute_is_repaired_while_the_home_is_busy` | `a_damaged_replica_is_repaired_while_the_home_is_busy` |
+
+**As strict, or stricter.** The same staging and refusal. Most now demand the right bytes from a salvage too.
+
+| was | is |
+|---|---|
+| `a_disputed_home_is_salvaged_without_the_wrong_node` | `a_halted_home_is_salvaged_without_the_wrong_node` |
+| `a_dispute_does_not_end_because_one_of_a_pair_restarts` | `a_halt_does_not_end_because_one_of_a_pair_restarts` |
+| `a_dispute_does_not_end_because_all_restart` | `a_halt_does_not_end_because_all_restart` |
+| `a_dispute_does_not_end_because_the_replica_that_is_right_goes_away` | `a_halt_does_not_end_because_the_replica_that_is_right_goes_away` |
+| `a_dispute_does_not_end_because_the_checkpoints_are_damaged` | `a_halt_does_not_end_because_the_checkpoints_are_damaged` |
+| `a_dispute_does_not_end_because_its_record_is_damaged` | `a_halt_does_not_end_because_its_record_is_damaged` |
+| `a_dispute_does_not_end_because_every_record_of_it_in_the_logs_is_damaged` | `a_halt_does_not_end_because_every_record_of_it_in_the_logs_is_damaged` |
+| `a_dispute_does_not_end_because_the_right_bytes_are_lost` | `a_halt_does_not_end_because_the_right_bytes_are_lost` |
+| `the_right_replica_takes_no_copy_in_a_dispute` | `the_right_replica_takes_no_copy_in_a_halt` |
+| `the_right_side_of_a_dispute_outlasts_the_loss_of_its_end_records` | `the_right_side_of_a_halt_outlasts_the_loss_of_its_end_records` |
+| `the_right_side_of_a_dispute_outlasts_a_bad_entry_that_no_peer_has` | `the_right_side_of_a_halt_outlasts_a_bad_entry_that_no_peer_has` |
+| `the_right_side_of_a_dispute_outlasts_damage_from_before_it_has_heard_of_it` | `the_right_side_of_a_halt_outlasts_damage_from_before_it_has_heard_of_it` |
+| `the_right_side_of_a_dispute_outlasts_the_loss_of_its_whole_log` | `the_right_side_of_a_halt_outlasts_the_loss_of_its_whole_log` |
+| `a_dispute_does_not_end_because_the_right_replica_is_demoted` | `a_halt_does_not_end_because_the_right_replica_is_demoted` |
+| `a_long_hole_takes_few_questions_if_nobody_knows_of_a_dispute` | `a_long_hole_takes_few_questions` |
+| `an_entry_that_was_spoilt_on_its_way_does_not_outvote_the_replica_that_is_right` | `an_entry_that_was_spoilt_on_its_way_halts_nothing` |
+
+| other tests | verdict |
+|---|---|
+| `a_leaver_that_yields_no_digest_does_not_hold_up_its_move` | **Weaker on availability.** It has three replicas, not two. A pair waits for the word, in `in_a_pair_it_does_until_it_is_given_up`. |
+| `without_a_majority_a_difference_is_reported_and_nothing_is_given_up`, `a_wrong_leader_and_its_copy_do_not_outvote_the_replica_that_is_right`, `a_follower_that_differs_is_found_while_commits_never_cease`, `a_repair_before_the_replicas_are_compared_keeps_the_right_entry_behind_a_bad_one`, the users of `assert_node_0_keeps_its_side` | Stricter: a salvage must give the data. |
+| `the_right_replica_outlasts_a_move_during_which_it_is_cut_off`, `and_behind_a_longer_hole` | Stricter: no longer expected to fail. |
+| The other tests of `disks::leavers` and `disks::holes`, `a_force_that_comes_to_nothing_leaves_no_page_zeroed`, `a_replica_whose_force_is_withdrawn_while_it_saves_takes_its_lost_page_after_all`, `a_leader_that_differs_answers_rightly_before_it_is_compared`, `so_does_one_whose_only_right_peer_is_down` | As strict. They were moved, or use new names. |
+| `a_disputed_home_comes_with_the_ways_out`, now `a_halted_home_comes_with_its_nodes_digests_and_the_ways_out`; `damage_and_differences_are_never_called_healthy` | Stricter. |
+| `a_digest_in_a_dispute_reaches_its_end` | Deleted with that kind of digest. |
+| `a_directory_of_format_18_is_read_and_then_marked_so_that_the_former_program_refuses_it` | Stricter, and renamed: it covers format 19 too. |
+
+### Forgetful voters (`8c101b29`, `211ebd4a`)
+| test | verdict |
+|---|---|
+| `a_replica_that_kept_running_vouches_beside_an_empty_disk_if_the_third_process_was_plainly_dead`, now `a_replica_that_kept_running_goes_on_beside_an_empty_disk_and_a_restart_on_the_operators_word`; `a_node_that_has_slept_vouches_again_once_its_group_has_had_a_leader`, now `a_pair_refills_an_empty_disk_on_the_operators_word` | **Weaker on availability.** They get the operator's word, and read the same values. |
+| `a_partner_that_has_lost_its_replica_is_probed`, `a_marker_that_has_outlasted_its_directory_exposes_a_twin`, `a_twin_that_still_takes_itself_for_the_leader_is_exposed_by_a_marker`, `a_term_that_is_forgotten_with_its_voters_disks_loses_no_write`, `trap_09_a_dead_leaders_last_append_makes_no_quorum_with_its_lost_disk`, `an_empty_peer_does_not_keep_a_damaged_replica_from_a_whole_peers_state` | The same. |
+| `a_node_that_only_slept_goes_on_with_those_that_restarted_meanwhile` | The same: its empty disk has moved to `a_node_that_has_slept_goes_on_beside_an_empty_disk_on_the_operators_word`. |
+| `a_node_that_only_slept_goes_on_with_an_old_disk_and_one_that_was_behind` | The same, though only one disk of three is bad, and none is empty. |
+| `a_woken_twin_and_an_empty_disk_in_a_pair_give_no_stale_answer`, `a_woken_twin_a_lost_disk_and_a_given_up_one_that_returns_give_no_stale_answer`, `a_twin_that_knows_that_it_has_slept_does_not_vouch_beside_an_empty_disk` | Stricter. Their empty disks are in `a_twin_does_not_vouch_beside_an_empty_disk`, which passes. The first two keep their old machines, under new names, and are still expected to fail. |
+| `a_woken_twin_an_old_disk_and_one_that_was_behind_give_no_stale_answer`, `a_member_that_a_firewall_rejected_makes_up_the_quorum` | Stricter: no longer expected to fail. |
+| `a_live_process_that_was_taken_for_dead_is_admitted_again`, now `a_member_that_a_firewall_rejected_catches_up` | As strict, with its check put back. |
+| `a_member_that_was_taken_for_dead_commits_nothing_behind_the_back_of_one_that_will_vouch`, now `what_a_rejected_member_commits_is_not_lost_to_one_that_kept_running` | Stricter on data: the write must succeed and last. The group waits for the real disk. |
+| `a_twin_does_not_stand_in_for_its_successor_in_a_recovery_election`, `a_majority_that_stands_in_vain_holds_a_recovery_election_with_the_newcomer` | As strict. The first needs the word to reach its planted bug. |
+| `a_winner_sends_no_entry_before_its_own_vote_is_flushed`; the storms' twin, whose clock is no longer advanced | Stricter. |
+| `an_admission_that_has_not_reached_its_process_casts_no_doubt`; the model's `an_untaken_admission_casts_no_doubt_on_an_empty_disk` | **Weaker on availability.** `an_empty_disk_beside_a_restart_needs_the_word` demands the opposite. |
+| The model's `an_ended_admission_lets_no_empty_voter_help_an_old_disk`, `a_group_bears_its_usual_faults_beside_an_ended_admission`, `a_lone_voter_asks_a_learner_whose_admission_has_ended`, `an_ended_admission_never_keeps_the_group_from_recovering` | Deleted with the step that they tested. |
+| `a_twin_that_knows_that_it_has_slept_vouches_for_nothing`, now `a_twin_vouches_for_nothing`; `nor_a_woken_twin`, now `a_member_that_only_voted_for_the_successor_exposes_a_twin`; `the_root_bears_a_woken_twin_beside_an_old_disk` | Stricter. The last one's old scope now holds, and a larger one is expected to fail. |
+| `the_root_bears_a_woken_twin_beside_an_empty_disk` | **Weaker.** It no longer shows that its scope fails without some rule. |
+| `an_old_disk_does_not_pass_for_an_untaken_admission`, `nor_for_one_that_is_pending` | They hold as before. Slightly **weaker**: the first no longer checks its counterexample's story. |
+
+**A failure without a test.** Seed 16 of `--cells` made no progress at `c52ea46e`: [a pair waited for the word](forgetful-voters.md#what-is-left). It passes at `35cde3e2`, with no fix.
+The wait is documented, but nothing stages it. Restarts at up to 60 moments of a pair's repair did not bring it back.
+
+### The stamp at commit (`ee9808d7`, `307c47d1`)
+| test | verdict |
+|---|---|
+| `busy_gateways_keep_to_their_packets_and_cross_the_grid_in_one_period` | **Weaker.** Its limit went from 7 periods to 9. A section has two more crossings, so that cannot be put back. |
+| The tests of `copies` and `fences` that use `resume_until_it_prepares`; `a_write_comes_after_the_commit_that_read_what_it_overwrites` | As strict. The assertions are the same, and the stagings now check that the prepares were sent, or catch their planted bug. |
+| `one_commit_follows_the_golden_trace`; the users of `fence_a_program_while_its_home_is_suspended` | As strict. |
+| The model's `the_former_rules_have_late_fenced_write`, `the_former_rules_have_unheard_fence`, `every_rule_is_needed` | As strict. They leave out only the new property. |
+
+### The rest
+| test | verdict |
+|---|---|
+| The model's scopes with trusted disks (`f7bc8d63`) | **Weaker than their first form,** and changed after a walk had failed. With the setting off they bear only the usual faults. The walk had woken the twin of a lone voter, which nothing promises to bear, so the test was wrong. A withdrawal amid more faults is no longer explored. |
+| `a_c_procedure_sees_its_callers_variables` | Stricter: no longer expected to fail. |
+| The other tests of calls, the audit's load and the two recorders | As strict. They declare their state, so their calls still run in other processes. |
+| `bad_calls_are_invalid`, in C | As strict for `hf_define_shared`. Three of its bad inputs no longer go to `hf_define`. |
+| `what_cannot_be_undone_stops_the_program` | As strict. `snprintf` and `strtol` work now, so it calls `printf` and `access`. |
+| The other tests of plain sections | Stricter. GCC keeps every option and case, and most run with Clang too. |
+| `the_readmes_known_issues_are_the_tests_that_are_expected_to_fail`, now `the_known_issues_are_the_tests_that_are_expected_to_fail` | As strict. |
+| Chaos's `full-disk`; `the_systemd_unit_keeps_the_marker_where_it_lasts`; all others | As strict. They follow a new field, argument or name, or have more cases. |
+
+### Attempts to break the six rules
+The same checker read the code, and made these runs before disks could be trusted. None lost data, gave a new kind of wrong answer, or halted without cause. The rule of the locked directory was only read.
+
+| attempt | runs | kept as |
+|---|---|---|
+| A halted home, with an old disk, cuts, a move, losses of power and `give-up` | 300 | `it_outlasts_an_old_disk_beside_cuts_moves_and_the_operators_word` |
+| Three sets of directories of format 19, with three losses of power during the upgrade | 450 | `an_upgrade_that_loses_power_halfway_ends_the_same` |
+| The stored cluster of `94057aa9` on real processes, killed 18 times within 0.7 s of a start | 1 | |
+| Losses of power and stalled disks during elections. None may need the operator. | 400 | |
+| A commit after the fence, with random nodes asleep beside the program, with and without cells | 150 | |
+| A leaver and a voter of three die together, and the home must be rebuilt | 3 | |
+| A leader halts unheard, and the others commit more | 6 | |
+
+Two costs showed, both within what the documents say:
+- With one or two replicas, an heir that dies before it has a copy keeps even a live leaver from leaving, until `give-up`. `so_does_an_heir_that_has_died` stages it.
+- If a leader halts and is not heard, the others serve on, wrong bytes included, until they hear from it or differ among themselves.

@@ -292,6 +292,25 @@ fn in_a_pair_it_does_until_it_is_given_up() {
     scene.assert_has_every_page();
 }
 
+/// The heir counts as a member, though it never got a copy.
+#[test]
+fn so_does_an_heir_that_has_died() {
+    let mut scene = Scene::with(Setup::new(7, 1, 2));
+    scene.commit_to_all();
+    let view = scene.world.view().unwrap().clone();
+    scene.world.intercept(|it| matches!(it.to, Peer::Node(2..)) && raft_of(it, HOME).is_some());
+    scene.world.order_resize(&view, 0, &[0]);
+    scene.world.run_for(8 * SECOND);
+    let heir = scene.replica(1).members.learners[0];
+    scene.world.kill(Peer::Node(heir), Death::Killed);
+    scene.world.stop_intercepting();
+    assert!(scene.world.run_until(600 * SECOND, |world| replica_of(world, 1).members.learners == [heir, 0]));
+    assert!(!scene.run_until_node_0_has_left(20 * SECOND));
+    assert!(scene.world.give_up(&[heir], 5 * SECOND));
+    assert!(scene.run_until_node_0_has_left(7 * SECOND));
+    scene.assert_has_every_page();
+}
+
 impl Scene {
     /// Nodes 0 and 1 are to leave. The home's last node is wrong, and agrees with its two copies, which makes three. The nodes that
     /// are `silent` have yielded no digest for a long time since. Returns the commit that differs.
