@@ -67,3 +67,17 @@ With `g++ -O2`, in one run each, a file that only includes the header went from 
 `holdfast show` decodes by these layouts alone. A layout knows a standard container only by its name, size and elements, and a ported solver keeps nearly everything in those.
 So `show` knows libstdc++'s nodes, which its ABI fixes, and prints bytes for a container of any unexpected size. Writing that found two gaps in the check itself: an element's
 alignment moves it within a node, and a `stack` was described without the container beneath it.
+
+## Changes to standard classes
+
+An independent check opened 23 roots as a changed type, and 8 were accepted. All 8 were classes of the standard library, which a layout knows only by name, size and contents.
+
+| change | harm | now |
+|---|---|---|
+| A hash function gains or loses `noexcept`. | libstdc++ keeps the hash in each node only without it. After one was removed, a map found 0 of its 100 keys. | Refused. |
+| `less` becomes `greater` in a `std::set` with `holdfast::allocator`. | Searches go the wrong way. Only the ready-made containers recorded their order. | Refused. Every standard class records it, by one rule. |
+| A `time_point` gets another clock, or a `bitset` another length. | The same number has another meaning. | Refused. |
+| A struct changes behind a `reference_wrapper`, or a `unique_ptr` with a deleter. | Nonsense, as behind any pointer. | Refused. |
+| A comparison's template argument changes, or a random engine's constants. | As for a change to its code. | Accepted. Compilers spell arguments differently, so comparing them would refuse harmless rebuilds. |
+
+The same check found that `slots[1]->amount = 5` compiled for a `Ptr<std::optional<Job>>`, and wrote to a temporary copy. That copy is now `const`, so the line stops the build.

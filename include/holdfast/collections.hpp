@@ -157,7 +157,7 @@ class QueueBase {
  private:
   template <class Function, class In, class... More>
   bool change(Function* function, In& in, uint64_t priority, const T& value, More... more) const {
-    static_assert(std::has_unique_object_representations_v<T>, "values are compared as bytes: leave no padding, or queue a pointer or an id");
+    static_assert(detail::compares_as_bytes<T>, "values are compared as bytes: leave no padding, or queue a pointer or an id");
     bool found;
     operate(in, Mode::writing, [&, queue = handle_, copy = bytes_of(value)](hf_section* section) {
       return function(section, &queue, priority, copy.bytes, sizeof(T), more..., &found);

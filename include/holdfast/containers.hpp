@@ -225,27 +225,11 @@ HOLDFAST_COMPARE(>)
 HOLDFAST_COMPARE(>=)
 #undef HOLDFAST_COMPARE
 
-namespace detail {
-
-// A program with another order would misread the container, so the names of these functions are part of its own.
-template <class Container, class... Functions>
-struct DescribeOrdered {
-  static LayoutText in(LayoutWriter &layout) {
-    LayoutText name = "std::" + short_name(full_name<Container>()) + " by";
-    ((name += " " + short_name(full_name<std::remove_cv_t<Functions>>())), ...);
-    return layout.opaque(name, typename ContentsOf<Container>::type{});
-  }
-};
-
-}  // namespace detail
-
 // In a root's layout, each is the standard container that it derives from.
 template <class Base, class Local>
 struct Describe<detail::Placed<Base, Local>> : Describe<Base> {};
 template <class Base, class Local, class... Functions>
-struct Describe<detail::Keyed<Base, Local, Functions...>> : detail::DescribeOrdered<Base, Functions...> {};
-template <class T, class Base, class Local, class Less>
-struct Describe<std::priority_queue<T, detail::Placed<Base, Local>, Less>> : detail::DescribeOrdered<std::priority_queue<T, Base>, Less> {};
+struct Describe<detail::Keyed<Base, Local, Functions...>> : Describe<Base> {};
 template <class Base, class Local>
 struct Describe<detail::Linked<Base, Local>> : Describe<Base> {};
 template <>

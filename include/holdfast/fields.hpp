@@ -417,6 +417,13 @@ constexpr bool have_no_raw_pointer(Types<Parts...>) {
 template <class T>
 inline constexpr bool is_plain_data = std::is_trivially_copyable_v<T> || is_just_bytes<std::remove_all_extents_t<T>>;
 
+// Whether equal values have equal bytes.
+template <class T>
+inline constexpr bool compares_as_bytes = std::has_unique_object_representations_v<T>;
+template <class First, class Second>
+inline constexpr bool compares_as_bytes<std::pair<First, Second>> =
+    compares_as_bytes<First> && compares_as_bytes<Second> && sizeof(std::pair<First, Second>) == sizeof(First) + sizeof(Second);
+
 // Saving a T that another process could not use stops the build here.
 template <class T>
 constexpr bool check_savable() {

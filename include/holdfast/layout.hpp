@@ -3,8 +3,10 @@
 #ifndef HOLDFAST_LAYOUT_HPP
 #define HOLDFAST_LAYOUT_HPP
 
+#include <bitset>
 #include <chrono>
 #include <cstdio>
+#include <functional>
 #include <memory>
 
 #include "fields.hpp"
@@ -201,6 +203,40 @@ template <class T>
 struct ContentsOf<T, std::void_t<typename T::container_type>> {
   using type = Types<typename T::container_type>;
 };
+template <class T, class Deleter>
+struct ContentsOf<std::unique_ptr<T, Deleter>> {
+  using type = Types<typename std::unique_ptr<T, Deleter>::pointer>;
+};
+template <class T>
+struct ContentsOf<std::reference_wrapper<T>> {
+  using type = Types<T *>;
+};
+
+template <class T>
+LayoutText name_of() {
+  return short_name(full_name<std::remove_cv_t<T>>());
+}
+
+// A program with another order would misread a container, so the names of its functions are part of its own.
+// Call this with 0: a map has both kinds of comparison, and the overload for `int` then wins.
+template <class T, class Less = typename T::key_compare>
+LayoutText order_of(int) {
+  return " by " + name_of<Less>();
+}
+template <class T, class Less = typename T::value_compare>
+LayoutText order_of(long) {
+  return " by " + name_of<Less>();
+}
+// libstdc++ keeps each hash in its node, unless the function is noexcept.
+template <class T, class Hash = typename T::hasher, class Equal = typename T::key_equal>
+LayoutText order_of(int) {
+  const bool is_noexcept = std::is_nothrow_invocable_v<const Hash &, const typename T::key_type &>;
+  return (is_noexcept ? " by noexcept " : " by ") + name_of<Hash>() + " " + name_of<Equal>();
+}
+template <class T>
+LayoutText order_of(...) {
+  return {};
+}
 
 }  // namespace detail
 
@@ -226,7 +262,7 @@ struct Describe {
   static LayoutText of_class(LayoutWriter &layout) {
     static_assert(detail::size_of<T> != 0, "a root leads to this type, so include its definition where the root is used");
     if constexpr (detail::is_of_standard_library<T> && !detail::lists_fields<T>) {
-      return layout.opaque("std::" + detail::short_name(detail::full_name<T>()), typename detail::ContentsOf<T>::type{});
+      return layout.opaque("std::" + detail::name_of<T>() + detail::order_of<T>(0), typename detail::ContentsOf<T>::type{});
     } else if constexpr (detail::shows_fields<T>()) {
       return layout.fields<T>();
     } else {
@@ -255,7 +291,11 @@ struct Describe<std::chrono::duration<Rep, Period>> {
 };
 template <class Clock, class Duration>
 struct Describe<std::chrono::time_point<Clock, Duration>> {
-  static LayoutText in(LayoutWriter &layout) { return layout.opaque<Duration>("std::time_point"); }
+  static LayoutText in(LayoutWriter &layout) { return layout.opaque<Duration>("std::time_point(" + detail::name_of<Clock>() + ")"); }
+};
+template <std::size_t Bits>
+struct Describe<std::bitset<Bits>> {
+  static LayoutText in(LayoutWriter &layout) { return layout.opaque<>("std::bitset(" + detail::decimal(Bits) + ")"); }
 };
 
 template <class T>

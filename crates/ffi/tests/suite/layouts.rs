@@ -16,8 +16,9 @@ All 80: numbers? 0 Numbers; node? 32 Node; standard? 56 Ptr<Standard>; collectio
 Numbers 32: is_on? 0 bool; letter? 1 char; colour? 2 u8; fixed? 4 i32; level? 8 f64; wide? 16 i128
 Node 24: value? 0 i16; next? 8 Ptr<Node>; any? 16 Ptr<void>
 Standard 216: maybe? 0 std::optional<Marked>; both? 16 pair; tuple? 32 std::tuple<i32, f32>; \
-variant? 40 std::variant<i32, Packed>; wait? 64 std::duration(1/1000 s)<i64>; count? 72 std::atomic<i32>; set? 80 std::bitset; \
-owned? 96 Ptr<Flags>; name? 104 std::basic_string<char>; children? 136 std::vector<Standard>; map? 160 std::unordered_map<pair>
+variant? 40 std::variant<i32, Packed>; wait? 64 std::duration(1/1000 s)<i64>; count? 72 std::atomic<i32>; set? 80 std::bitset(70); \
+owned? 96 Ptr<Flags>; name? 104 std::basic_string<char>; children? 136 std::vector<Standard>; \
+map? 160 std::unordered_map by noexcept hash equal_to<pair>
 Marked 8: count? 0 i32; nothing? 4 Marker
 Marker 1:
 pair 16: first 0 char; second 8 i64
@@ -151,6 +152,29 @@ fn a_type_whose_layout_cannot_be_seen_stops_the_build() {
         for complaint in complaints(&cluster, &declarations, "section.root<Shop>(\"shop\")") {
             assert!(complaint.contains(words), "{job}: {complaint}");
         }
+    }
+}
+
+#[test]
+fn a_write_into_a_temporary_copy_of_an_optional_stops_the_build() {
+    let cluster = Cluster::start(1, 1);
+    let declarations = "struct Job { long amount; }; Ptr<std::optional<Job>> slots;";
+    assert_eq!(complaints(&cluster, declarations, "slots[0] = Job{slots[1]->amount}"), ["", ""]);
+    for complaint in complaints(&cluster, declarations, "slots[1]->amount = 5") {
+        assert!(complaint.contains("read-only") || complaint.contains("a const value"), "{complaint}");
+    }
+}
+
+#[test]
+fn a_pair_is_a_key_unless_it_has_padding() {
+    let cluster = Cluster::start(1, 1);
+    let body = "Map<Key, int> map; map.insert(section, {1, 2}, 3); map.entries(section); Queue<Key>().remove(section, 0, {1, 2})";
+    assert_eq!(complaints(&cluster, "using Key = std::pair<int, int>;", body), ["", ""]);
+    for complaint in complaints(&cluster, "using Key = std::pair<int, long>;", body) {
+        assert!(
+            complaint.contains("keys are compared") && complaint.contains("values are compared"),
+            "{complaint}"
+        );
     }
 }
 

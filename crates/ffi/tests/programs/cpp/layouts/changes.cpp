@@ -1,6 +1,9 @@
 // Roots whose types have changed. It is built for Ptr, and with -DPLAIN for plain pointers. Each namespace is one release.
+#include <bitset>
 #include <holdfast/collections.hpp>
 #include <list>
+#include <queue>
+#include <unordered_set>
 #ifdef PLAIN
 #include <holdfast/containers.hpp>
 #include <holdfast/plain.hpp>
@@ -112,15 +115,33 @@ template <class T> using InMap = holdfast::Map<int, T>;
 template <class T> using InVector = std::vector<T>;
 template <class T> using InOrderedMap = std::map<int, std::optional<T>>;
 template <class T> using InVariant = std::variant<int, std::tuple<std::unique_ptr<T>>>;
+struct Keep { void operator()(void *) const {} };
+template <class T> using WithDeleter = std::unique_ptr<T, Keep>;
 #ifdef PLAIN
 template <class T> using InContainers = holdfast::unordered_map<holdfast::string, holdfast::list<holdfast::vector<T>>>;
 #endif
 
 static void a_change_is_found_behind_every_kind_of_link() {
   check_behind<Link, InArray, holdfast::Array, InMap, holdfast::Queue, holdfast::ShardedQueue, InVector, InOrderedMap, InVariant>();
+  check_behind<WithDeleter, std::reference_wrapper>();
 #ifdef PLAIN
   check_behind<InContainers>();
 #endif
+}
+
+template <bool IsNoexcept>
+struct ByZone {
+  std::size_t operator()(int zone) const noexcept(IsNoexcept) { return zone; }
+};
+
+static void a_standard_class_that_would_be_misread_is_refused() {
+  using namespace std;
+  CHECK(has(refusal_of<unordered_set<int, ByZone<true>>, unordered_set<int, ByZone<false>>>(), "by noexcept ByZone equal_to"));
+  CHECK(has(refusal_of<map<int, int>, map<int, int, greater<>>>(), "std::map by greater"));
+  CHECK(has(refusal_of<priority_queue<int>, priority_queue<int, vector<int>, greater<>>>(), "std::priority_queue by greater"));
+  CHECK(has(refusal_of<chrono::system_clock::time_point, chrono::steady_clock::time_point>(), "std::time_point(steady_clock)"));
+  CHECK(has(refusal_of<bitset<40>, bitset<10>>(), "std::bitset(10)"));
+  CHECK((refusal_of<map<int, int>, map<int, int, less<>>>().empty()));
 }
 
 using Old = Shop<Link<first::Job>>;
@@ -163,4 +184,5 @@ static void a_caught_exception_leaves_the_root_as_it_was() {
 }
 
 MAIN(CASE(each_change_is_refused_by_name), CASE(a_change_is_found_behind_every_kind_of_link),
+     CASE(a_standard_class_that_would_be_misread_is_refused),
      CASE(a_root_without_a_layout_gets_one_only_when_asked), CASE(a_caught_exception_leaves_the_root_as_it_was))
