@@ -450,7 +450,7 @@ Each verdict is by reading, and by a tester who had not written the change.
 Twice a shift of the simulator's timing made `single_faults_keep_their_bounds_after_a_replacement` fail, in seeds 63 and 231: a try was told `HF_FENCED` well after a clock had jumped. The test is unchanged, and [the library was](bug-unfenced-sleeper.md).
 
 ## Changed tests after `94057aa9`
-Someone who had written none of the changes read each against its old form, up to `f7bc8d63`: 69 tests that are gone or renamed, 105 whose bodies differ, and the helpers, models and nemesis that they use.
+Someone who had written none of the changes read each against its old form, up to `dfb94858`: 69 tests that are gone or renamed, over 100 whose bodies differ, and the helpers, models and nemesis that they use.
 **None accepts lost or wrong data.** Thirty-five are weaker on availability, as [halting](halting.md) and [forgetful-voters](forgetful-voters.md) intend. One limit of time stays raised, and one model's faults were narrowed.
 No seed or oracle changed, and every planted bug is still caught.
 
@@ -461,6 +461,7 @@ No seed or oracle changed, and every planted bug is still caught.
 | `a_replica_that_has_voted_among_other_processes_does_not_vouch_beside_an_empty_disk`, `a_voter_without_an_admission_may_have_been_admitted_by_an_election_that_no_log_shows` | Each accepted two lists of awaited nodes. | One list. |
 | The three users of `stage_a_rejected_node` | Nothing checked the staging any more. | The rejected node must have missed the write. |
 | `a_halt_does_not_end_because_every_record_of_it_in_the_logs_is_damaged` | It no longer checked that the disks were damaged. | Each log must have a hole. The old check cannot hold: a replica now counts as whole without that record. |
+| `bad_calls_are_invalid`, in C | Three bad inputs no longer went to `hf_define`. | They do again. |
 | Liveness in the model of recovery | A group might wait for any node that had forgotten its candidacy, even one with a sound disk. | Only for one that is not sound. |
 
 ### Replicas that differ (`c52ea46e`)
@@ -566,7 +567,7 @@ No seed or oracle changed, and every planted bug is still caught.
 | The model's `an_ended_admission_lets_no_empty_voter_help_an_old_disk`, `a_group_bears_its_usual_faults_beside_an_ended_admission`, `a_lone_voter_asks_a_learner_whose_admission_has_ended`, `an_ended_admission_never_keeps_the_group_from_recovering` | Deleted with the step that they tested. |
 | `a_twin_that_knows_that_it_has_slept_vouches_for_nothing`, now `a_twin_vouches_for_nothing`; `nor_a_woken_twin`, now `a_member_that_only_voted_for_the_successor_exposes_a_twin`; `the_root_bears_a_woken_twin_beside_an_old_disk` | Stricter. The last one's old scope now holds, and a larger one is expected to fail. |
 | `the_root_bears_a_woken_twin_beside_an_empty_disk` | **Weaker.** It no longer shows that its scope fails without some rule. |
-| `an_old_disk_does_not_pass_for_an_untaken_admission`, `nor_for_one_that_is_pending` | They hold as before. Slightly **weaker**: the first no longer checks its counterexample's story. |
+| `an_old_disk_does_not_pass_for_an_untaken_admission`, `nor_for_one_that_is_pending` | They hold as before. Slightly **weaker**: the first no longer checks its counterexample's story. The old story does not fit: the shortest one is now another. |
 
 **A failure without a test.** Seed 16 of `--cells` made no progress at `c52ea46e`: [a pair waited for the word](forgetful-voters.md#what-is-left). It passes at `35cde3e2`, with no fix.
 The wait is documented, but nothing stages it. Restarts at up to 60 moments of a pair's repair did not bring it back.
@@ -582,10 +583,11 @@ The wait is documented, but nothing stages it. Restarts at up to 60 moments of a
 ### The rest
 | test | verdict |
 |---|---|
-| The model's scopes with trusted disks (`f7bc8d63`) | **Weaker than their first form,** and changed after a walk had failed. With the setting off they bear only the usual faults. The walk had woken the twin of a lone voter, which nothing promises to bear, so the test was wrong. A withdrawal amid more faults is no longer explored. |
+| The model's scopes with trusted disks (`f7bc8d63`) | **Weaker than their first form,** and changed after a walk had failed. With the setting off they bear only the usual faults. The walk had woken the twin of a lone voter. The default never bore that, so the test was wrong, though no row of the known issues names that very case. A withdrawal amid more faults is no longer explored. |
 | `a_c_procedure_sees_its_callers_variables` | Stricter: no longer expected to fail. |
 | The other tests of calls, the audit's load and the two recorders | As strict. They declare their state, so their calls still run in other processes. |
-| `bad_calls_are_invalid`, in C | As strict for `hf_define_shared`. Three of its bad inputs no longer go to `hf_define`. |
+| Chaos's `an_entry_goes_bad_on_all_disks_but_one_where_places_alone_would_leave_none` | As strict. A read at a hole now returns later entries, so it looks for the lost one by its index. |
+| The tests of layouts, after `418168f4` | Stricter. |
 | `what_cannot_be_undone_stops_the_program` | As strict. `snprintf` and `strtol` work now, so it calls `printf` and `access`. |
 | The other tests of plain sections | Stricter. GCC keeps every option and case, and most run with Clang too. |
 | `the_readmes_known_issues_are_the_tests_that_are_expected_to_fail`, now `the_known_issues_are_the_tests_that_are_expected_to_fail` | As strict. |

@@ -152,6 +152,9 @@ static void bad_calls_are_invalid(void) {
   IS(HF_INVALID, hf_define(space, "", look, 8, NULL));
   IS(HF_INVALID, hf_define(space, "new", NULL, 8, NULL));
   for (int again = 0; again < 2; ++again) OK(hf_define(space, "own", look, 8, NULL));
+  IS(HF_INVALID, hf_define(space, "new", look, LARGEST + 1, NULL));
+  IS(HF_INVALID, hf_define(space, "own", next, 8, NULL));
+  IS(HF_INVALID, hf_define(space, "own", look, LARGEST, NULL));
   OK(hf_define_shared(space, "look", look, LARGEST, NULL, NULL, 0));
   /* Any address will do as a hint. */
   OK(hf_call(space, "look", 8, NULL, 0, bytes));
