@@ -325,7 +325,7 @@ mod tests {
             }
         }
         let mut opened = disks.each_ref().map(open);
-        let lacks = |storage: &mut Storage, index| matches!(storage.recall.read(GROUP, index, 1), DiskEvent::Read { entries, .. } if entries.is_empty());
+        let lacks = |storage: &mut Storage, index| matches!(storage.recall.read(GROUP, index, 1), DiskEvent::Read { entries, .. } if entries.iter().all(|it| it.at.index != index));
         (1..=ENTRIES).map(|index| opened.iter_mut().map(|it| usize::from(lacks(it, index))).sum()).collect()
     }
 
