@@ -3,6 +3,7 @@
 use std::fs;
 
 use holdfast::layout::{Field, Kind, Layout};
+use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{compile, program, run, shell};
@@ -69,6 +70,18 @@ fn every_compiler_finds_the_same_layouts() {
 fn run_changes(compiler: &str, package: &str) {
     let cluster = Cluster::start(1, 2);
     run(&cluster, &compile(&cluster, compiler, &program("cpp/layouts/changes.cpp"), package), &[]);
+}
+
+#[test]
+fn changes_that_cpp_17_does_not_show_are_refused() {
+    let cluster = Cluster::start(1, 1);
+    let binary = compile(&cluster, "g++ -std=c++17", &program("cpp/layouts/unseen.cpp"), "holdfast");
+    for case in ["swapped", "engine"] {
+        let said = run(&cluster, &binary, &[case]);
+        known_issue("unseen-layout-change", "the root opens", || {
+            assert!(said == "refused", "the root {said}")
+        });
+    }
 }
 
 #[test]
