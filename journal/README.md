@@ -39,6 +39,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [locked-directory](locked-directory.md): a volume that was mounted late lost its log's end, so files are reached by the handle
 - [kinds-of-full](kinds-of-full.md): disks that copy on write, and disks without inodes
 - [log](log.md): one log for a node, and its checkpoint files
+- [cost-of-six-rules](cost-of-six-rules.md): what closing the list of lost data cost the main job
 - [build](build.md): thin LTO, and the test tools out of the server
 - [solver-input](solver-input.md): values that are understood whole, or refused
 - [repair](repair.md): mending damaged disks by page and by entry, scrubbing, and comparing replicas
@@ -126,7 +127,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
-[16-MiB-refused](bug-16-MiB-refused.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [unseen-layout-change](bug-unseen-layout-change.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
 [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md),
 [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),
 [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),

@@ -22,4 +22,4 @@ So moving the tools and the default members took the build from 355 s (on anothe
 We had expected to lose the tenth that fat LTO [once gained](winning-back-box.md#fat-lto-with-one-codegen-unit-kept), and to need a second profile for releases.
 Our guess is that the job now waits more than it computes. Compare again once the common path is cheap: `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
 
-Thin LTO takes half as much CPU again, so on four cores a release builds no sooner than before. That is why the demo has its own profile.
+Thin LTO takes half as much CPU again, so on four cores a release builds no sooner than before. That is why the demo has its own profile. It builds in 120 s on four cores (451 CPU seconds; one run, at `c497e2ff`).
