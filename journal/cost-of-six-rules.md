@@ -14,3 +14,5 @@ Only the last row's median lies outside the range of the runs before. The stamp,
 Not timed alone: opening files by the directory's handle, the tests of a leader's reach, and the eight bytes that name a directory in each replica's message.
 
 In turn with the last row, the box yardstick made 114.3, 109.4 and 104.4, and PostgreSQL 23.0, 22.6 and 19.3. So the fast path starts from 0.32 of the yardstick, and 1.57 times PostgreSQL.
+
+One faulty run of five minutes, a few commits later, verified and passed the gates: 36,100 a second, a p99 of 45 ms, and 334 ms for the slowest section.

@@ -23,7 +23,7 @@ struct Dice {
 
 template <class Stored, class Changed>
 static bool opens(holdfast::Space &space) {
-  space.run([](holdfast::Section &section) { section.set_root("root", section.make<Stored>()); });
+  space.run([](holdfast::Section &section) { section.set_root("root", section.make(Stored{})); });
   try {
     space.run([](holdfast::Section &section) { section.root<Changed>("root"); });
     return true;
