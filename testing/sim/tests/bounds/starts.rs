@@ -273,6 +273,9 @@ fn a_draft_that_was_dropped_for_a_state_that_never_came_is_read_again() {
         replicas.iter().find(|it| it.group == GroupId::Home(0)).map_or(0, |it| it.pages)
     };
     assert!(salvaged_pages(&world) > 60 * PAGES_PER_RUN);
+    // An empty disk beside a second restart holds recovery up until the operator has given it up.
+    assert!(world.run_until(30 * SECOND, |world| world.awaited() == [1]), "{}", world.describe());
+    assert!(world.give_up(&[1], 10 * SECOND));
     assert!(world.run_until(30 * SECOND, |world| salvaged_pages(world) == 0), "{}", world.describe());
     let links = world.isolate(&[Peer::Node(0)]);
     world.stop_intercepting();
