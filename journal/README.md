@@ -25,6 +25,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [out-of-reach](out-of-reach.md): a node leads only while those who need it can dial it, and pass full packets
 - [downtime](downtime.md): rebuilding the replicas of a node that answers and cannot work
+- [check-of-ordinary-faults](check-of-ordinary-faults.md): trying to break the rules for nodes that answer and cannot serve
 - [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap
 - [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and the changes that did not help
 - [checkpoints](checkpoints.md): streams that end in the present
@@ -148,6 +149,8 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
 [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
 [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[slow-crash-loop](bug-slow-crash-loop.md), [thread-start-aborts](bug-thread-start-aborts.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md),
+[wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md),
 [versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**

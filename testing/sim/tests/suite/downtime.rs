@@ -1,6 +1,7 @@
 //! Nodes that still answer, at least now and then, and whose replicas cannot do their work.
 
 use holdfast_client::Mode;
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Wall};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::{NodeId, Peer};
@@ -13,7 +14,10 @@ const VICTIM: Peer = Peer::Node(0);
 
 /// [`X`] is 7, and a program keeps writing to both homes.
 fn busy_stage() -> (World, Peer) {
-    let mut setup = Setup::new(6, 2, 3);
+    busy_stage_with(Setup::new(6, 2, 3))
+}
+
+fn busy_stage_with(mut setup: Setup) -> (World, Peer) {
     setup.layout.timing.repair_ms = REPAIR / MILLI;
     let (mut world, a, b) = stage_with(setup);
     write(&mut world, a, X, 7);
@@ -120,4 +124,80 @@ fn nothing_moves_when_all_disks_stall_for_most_of_the_time() {
         world.run_for(1_200 * MILLI);
         assert_eq!(placement(&world), before);
     }
+}
+
+#[test]
+fn replicas_on_a_node_that_crashes_every_few_seconds_are_rebuilt_elsewhere() {
+    known_issue("slow-crash-loop", "it keeps its replicas", || {
+        let (mut world, _) = busy_stage();
+        let ends_at = world.now() + 15 * REPAIR;
+        while world.now() < ends_at && !holds_nothing(&world, 0) {
+            world.kill(VICTIM, Death::Killed);
+            world.run_for(2 * SECOND);
+            world.start(0);
+            world.run_for(5 * SECOND);
+        }
+        assert!(holds_nothing(&world, 0), "it keeps its replicas");
+    });
+}
+
+/// With segments of the real size, whose spares take a full disk's votes.
+#[test]
+fn a_power_loss_during_the_rebuild_of_a_full_disks_replicas_loses_nothing() {
+    for delay_ms in [0, 20, 300, 1_000] {
+        let storage = holdfast_storage::Config::default();
+        let (mut world, a) = busy_stage_with(Setup { storage, ..Setup::new(6, 2, 3) });
+        world.disk(0).set_capacity(world.disk(0).used_bytes());
+        world.run_for(REPAIR / 2);
+        write(&mut world, a, X, 8);
+        assert!(world.run_until(3 * REPAIR, |world| !world.view().unwrap().homes[0].wanted.contains(&0)));
+        world.run_for(delay_ms * MILLI);
+        lose_all_power(&mut world);
+        start_all(&mut world, 0..6);
+        world.run_for(5 * SECOND);
+        assert_eq!(read(&mut world, a, [X]), Ok([8]), "after {delay_ms} ms");
+        let is_rebuilt = |world: &World| holds_nothing(world, 0) && world.is_whole();
+        assert!(world.run_until(4 * REPAIR, is_rebuilt), "after {delay_ms} ms\n{}", world.describe());
+    }
+}
+
+/// The simulator's tiny segments leave a full disk no room at all.
+#[test]
+fn trusted_disks_recover_beside_one_that_cannot_be_written() {
+    known_issue("unwritable-disk-stops-recovery", "Unavailable(Root)", || {
+        let (mut world, a) = busy_stage_with(Setup { trusts_disks: true, ..Setup::new(6, 2, 3) });
+        world.disk(0).set_capacity(world.disk(0).used_bytes());
+        world.run_for(REPAIR / 2);
+        lose_all_power(&mut world);
+        start_all(&mut world, 0..6);
+        world.run_for(15 * SECOND);
+        assert_eq!(read(&mut world, a, [X]), Ok([7]));
+    });
+}
+
+#[test]
+fn so_they_do_beside_one_that_hangs_once_its_node_has_started() {
+    known_issue("unwritable-disk-stops-recovery", "Unavailable(Root)", || {
+        let storage = holdfast_storage::Config::default();
+        let (mut world, a) = busy_stage_with(Setup { trusts_disks: true, storage, ..Setup::new(6, 2, 3) });
+        lose_all_power(&mut world);
+        world.start(0);
+        world.run_for(SECOND);
+        world.drive(0).stalled_until = 3600 * SECOND;
+        start_all(&mut world, 1..6);
+        world.run_for(15 * SECOND);
+        assert_eq!(read(&mut world, a, [X]), Ok([7]));
+    });
+}
+
+#[test]
+fn nothing_moves_after_a_long_cut_of_all_links() {
+    let (mut world, _) = busy_stage();
+    let before = placement(&world);
+    let links = Vec::from_iter(world.nodes().flat_map(|node| world.links_from(&[Peer::Node(node)])));
+    world.cut(&links);
+    world.run_for(3 * REPAIR);
+    world.mend(&links);
+    world.run_for(2 * REPAIR);
+    assert_eq!(placement(&world), before);
 }

@@ -1,6 +1,7 @@
 //! Nodes that run, and that those who need them cannot get at: firewalls, and paths that lose large packets.
 
 use holdfast_client::Mode;
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Limp, Wall};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::reach::{Obstacle, Unreachable};
@@ -233,4 +234,126 @@ fn a_node_that_was_paused_is_not_taken_for_unreachable() {
         world.resume(Peer::Node(1));
         assert!(!world.run_until(4 * SECOND, |world| verdict_on(world, 1).is_some()));
     }
+}
+
+/// Whether the program writes a whole page on each home within the bound.
+fn goes_on(world: &mut World, peer: Peer) -> bool {
+    let (began, homes) = (world.now(), u64::from(world.setup.layout.homes));
+    let page: [u8; PAGE_BYTES] = std::array::from_fn(|at| (at as u64 + began) as u8 | 1);
+    let job = world.spawn(peer, async move |program| {
+        loop {
+            let result = run(&program, Mode::Writing, async |attempt| {
+                (0..homes).try_for_each(|home| attempt.write(home * RUN_BYTES, &page))
+            });
+            if result.await.is_ok() {
+                return;
+            }
+        }
+    });
+    world.run_until(BOUND, |_| job.is_done())
+}
+
+#[test]
+fn the_job_goes_on_when_a_leaders_large_packets_miss_only_its_followers() {
+    let (mut world, programs) = cluster((9, 0), 1);
+    let home = world.view().unwrap().homes[6].clone();
+    let leader = Peer::Node(home.leader.unwrap().0);
+    let followers = Vec::from_iter(home.members.into_iter().map(Peer::Node));
+    world.build_wall(Wall::LargePackets, move |from, to| from == leader && followers.contains(&to));
+    for _ in 0..20 {
+        assert!(goes_on(&mut world, programs[0]));
+        world.run_for(3 * SECOND);
+    }
+}
+
+#[test]
+fn two_nodes_that_are_out_of_reach_do_not_keep_deposing_each_other() {
+    let (mut world, programs) = cluster((3, 0), 1);
+    world.build_wall(Wall::NewConnections, |_, to| to != Peer::Node(2));
+    world.run_for(2 * BOUND);
+    assert!(verdict_on(&world, 0).is_some() && verdict_on(&world, 1).is_some());
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    assert!(goes_on(&mut world, programs[0]));
+    world.run_for(BOUND);
+    let before = terms(&world);
+    world.run_for(20 * SECOND);
+    assert_eq!(terms(&world), before);
+}
+
+#[test]
+fn the_job_goes_on_beside_a_closed_port_and_a_node_that_limps() {
+    let faults: [fn(&mut World); 3] = [
+        |world| world.disk(2).set_capacity(world.disk(2).used_bytes()),
+        |world| world.drive(2).stalled_until = 3600 * SECOND,
+        |world| world.limp(&[Peer::Node(2)], Limp::Late(150 * MILLI)),
+    ];
+    for (nth, fault) in faults.into_iter().enumerate() {
+        for node in [0, 1] {
+            let (mut world, programs) = cluster((3, 0), 1);
+            fault(&mut world);
+            rewrite(&mut world, programs[0]);
+            world.run_for(BOUND);
+            world.build_wall(Wall::ClosedPort, move |_, to| to == Peer::Node(node));
+            for round in 0..10 {
+                assert!(goes_on(&mut world, programs[0]), "fault {nth}, node {node}, round {round}");
+                world.run_for(2 * SECOND);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_job_goes_on_when_a_node_dies_beside_one_that_is_out_of_reach() {
+    known_issue("wall-beside-dead-machines", "the program still waits", || {
+        let (mut world, programs) = cluster((3, 0), 1);
+        world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(0));
+        world.run_for(2 * BOUND);
+        assert!(goes_on(&mut world, programs[0]));
+        world.kill(Peer::Node(2), Death::PowerLoss);
+        let has_gone_on = goes_on(&mut world, programs[0]);
+        assert!(world.replicas().into_keys().all(|group| world.leader(group) == Some(1)));
+        assert!(has_gone_on, "the program still waits");
+    });
+}
+
+#[test]
+fn a_closed_port_is_found_while_the_next_two_machines_are_dead() {
+    known_issue("wall-beside-dead-machines", "the program still waits", || {
+        let mut setup = Setup::new(7, 14, 3);
+        setup.layout.timing.repair_ms = 3_000;
+        setup.storage.log_limit_bytes = Some(16 << 20);
+        let (mut world, program, _) = stage_with(setup);
+        for dead in [2, 3] {
+            world.kill(Peer::Node(dead), Death::PowerLoss);
+            world.run_for(20 * SECOND);
+            await_whole(&mut world);
+        }
+        assert!(leads_anything(&world, 1) && goes_on(&mut world, program));
+        world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(1));
+        assert!(goes_on(&mut world, program), "the program still waits");
+    });
+}
+
+#[test]
+fn programs_go_on_when_half_of_them_cannot_reach_a_node() {
+    known_issue("wall-stops-some-programs", "the program still waits", || {
+        let (mut world, programs) = cluster((3, 0), 4);
+        let unlucky = programs[..2].to_vec();
+        world.build_wall(Wall::ClosedPort, move |from, to| unlucky.contains(&from) && to == Peer::Node(1));
+        assert!(goes_on(&mut world, programs[0]), "the program still waits");
+    });
+}
+
+#[test]
+fn so_they_do_when_any_thirteen_of_twenty_cannot() {
+    known_issue("wall-stops-some-programs", "the program still waits", || {
+        for first in 0..20 {
+            let (mut world, mut most) = cluster((3, 0), 20);
+            most.rotate_left(first);
+            most.truncate(13);
+            let program = most[0];
+            world.build_wall(Wall::ClosedPort, move |from, to| most.contains(&from) && to == Peer::Node(1));
+            assert!(goes_on(&mut world, program), "from program {first} on: the program still waits");
+        }
+    });
 }
