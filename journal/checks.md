@@ -591,6 +591,7 @@ The wait is documented, but nothing stages it. Restarts at up to 60 moments of a
 | `what_cannot_be_undone_stops_the_program` | As strict. `snprintf` and `strtol` work now, so it calls `printf` and `access`. |
 | The other tests of plain sections | Stricter. GCC keeps every option and case, and most run with Clang too. |
 | `the_readmes_known_issues_are_the_tests_that_are_expected_to_fail`, now `the_known_issues_are_the_tests_that_are_expected_to_fail` | As strict. |
+| `a_draft_that_was_dropped_for_a_state_that_never_came_is_read_again` | As strict, by a second checker. It now demands the wait for exactly the empty disk, and gives that up. Every earlier assertion and limit stays. |
 | Chaos's `full-disk`; `the_systemd_unit_keeps_the_marker_where_it_lasts`; all others | As strict. They follow a new field, argument or name, or have more cases. |
 
 ### Attempts to break the six rules
