@@ -128,7 +128,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
-[16-MiB-refused](bug-16-MiB-refused.md), [unseen-layout-change](bug-unseen-layout-change.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [unseen-layout-change](bug-unseen-layout-change.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
 [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md),
 [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),
 [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
@@ -142,7 +142,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
 [narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
-[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
+[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
@@ -154,6 +154,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
+[procedure-reads-globals](bug-procedure-reads-globals.md),
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
 [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),
 [array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md),
@@ -197,7 +198,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [lost-home-allocs](bug-lost-home-allocs.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
 [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md),
 [mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md),
-[move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
 [narrow-reader](bug-narrow-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
 [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
 [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
