@@ -128,7 +128,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
-[16-MiB-refused](bug-16-MiB-refused.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [unseen-layout-change](bug-unseen-layout-change.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
 [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md),
 [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),
 [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
@@ -144,7 +144,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
-[ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [refound-from-first-file](bug-refound-from-first-file.md),
+[ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [unseen-layout-change](bug-unseen-layout-change.md), [refound-from-first-file](bug-refound-from-first-file.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
 [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
 [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),

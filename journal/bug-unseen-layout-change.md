@@ -1,9 +1,20 @@
-# Two kinds of changed C++ type still open their root
+# Changed C++ types that opened their root
 
-**Open.** Found by changing 23 stored types as a user might.
+Found by changing 23 stored types as a user might. One kind is fixed, and the other is a **limit**.
 
-- **Fields of one type change places,** and either program is built as C++17, which is GCC 12's default. Each is then read as the other. C++17 has no way to learn a field's name,
-  so the two [layouts](layouts.md) are equal. C++20 shows the names, except in structs with bit-fields and, with GCC, in packed ones. `HOLDFAST_FIELDS` always does.
-- **A comparison or a random engine differs only in a template's argument.** Compilers spell arguments differently, so comparing them would refuse harmless rebuilds.
+## Fixed: a comparison or an engine with another template argument
+We had left arguments out, because compilers spell them differently: `long unsigned int` and `unsigned long`, `{anonymous}::` and `(anonymous namespace)::`, `f` and `&f`.
+Matching templates by their parameters' kinds cannot cover every mixture of types and values, nor a comparison nested in a template. So the compiler's text is hashed, less those differences.
+A spelling that we have not met refuses a harmless rebuild, which is the safe side, and `forget_layout` undoes it. The hash is the type's tag, which is compared only where both
+[layouts](layouts.md) have one, so earlier roots open.
 
-Not tried: for plain pointers the compiler's pass knows the names, and could supply them. Demanding C++20 or an annotation for every struct would break programs that are right today.
+## Limit: fields of one type change places, and the language shows no names
+In C++17 every type, size and offset is then as before. The program compiles to the same code as one that kept the struct and swapped its uses of the two fields, which no check of types could refuse.
+C++20 shows the names, except in structs with bit-fields and, with GCC, in packed ones. `HOLDFAST_FIELDS` always does.
+
+| option | result |
+|---|---|
+| A field's address as a template's argument, as in C++20 | GCC 12 and Clang 14 refuse all five forms that we tried in C++17. |
+| Clang's `__builtin_dump_struct` | Gives the names with Clang 14, within undocumented format strings, while it reads the object. GCC has nothing like it, so the limit would stay. Not taken. |
+| Names from the compiler's pass | Only programs with plain pointers have the pass. Not tried. |
+| Demand C++20, or an annotation on every struct | Breaks programs that are right. |

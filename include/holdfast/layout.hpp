@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 
+#include "arguments.hpp"
 #include "fields.hpp"
 
 namespace holdfast {
@@ -119,7 +120,9 @@ class LayoutWriter {
   LayoutText index_of() {
     using T = std::remove_cv_t<Qualified>;
     using Bytes = std::conditional_t<std::is_reference_v<T>, void *, T>;
-    return index_of(&identity<T>, Describe<T>::in, {detail::size_of<Bytes>, detail::align_of<Bytes>, detail::tag_of<T>});
+    Measures measures{detail::size_of<Bytes>, detail::align_of<Bytes>, detail::tag_of<T>};
+    if constexpr (detail::is_of_standard_library<T>) measures.tag = detail::deciding_arguments<T>(0);
+    return index_of(&identity<T>, Describe<T>::in, measures);
   }
 
   LayoutText index_of(const void *type, LayoutText (*describe)(LayoutWriter &), const Measures &measures) {

@@ -76,11 +76,18 @@ fn run_changes(compiler: &str, package: &str) {
 fn changes_that_cpp_17_does_not_show_are_refused() {
     let cluster = Cluster::start(1, 1);
     let binary = compile(&cluster, "g++ -std=c++17", &program("cpp/layouts/unseen.cpp"), "holdfast");
-    for case in ["swapped", "engine"] {
-        let said = run(&cluster, &binary, &[case]);
-        known_issue("unseen-layout-change", "the root opens", || {
-            assert!(said == "refused", "the root {said}")
-        });
+    assert_eq!(run(&cluster, &binary, &["engine"]), "refused");
+    let said = run(&cluster, &binary, &["swapped"]);
+    known_issue("unseen-layout-change", "the root opens", || assert!(said == "refused", "the root {said}"));
+}
+
+#[test]
+fn a_changed_template_argument_is_refused_and_another_compiler_is_not() {
+    let cluster = Cluster::start(1, 1);
+    // The first to run stores the roots.
+    for compiler in ["g++ -std=c++17", "clang++ -std=c++20"] {
+        let binary = compile(&cluster, compiler, &program("cpp/layouts/arguments.cpp"), "holdfast");
+        assert_eq!(run(&cluster, &binary, &[]), "opens refused;".repeat(11), "{compiler}");
     }
 }
 

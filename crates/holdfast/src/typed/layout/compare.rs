@@ -32,7 +32,8 @@ impl Layout {
                 ));
             }
             if ours.tag.zip(theirs.tag).is_some_and(|(ours, theirs)| ours != theirs) {
-                return Some(format!("{} has another holdfast_tag in the space", self.spell(pair.ours)));
+                let what = if ours.name.starts_with("std::") { "template argument" } else { "holdfast_tag" };
+                return Some(format!("{} has another {what} in the space", self.spell(pair.ours)));
             }
             if let (Kind::Struct { fields }, Kind::Struct { fields: stored_fields }) =
                 (&ours.kind, &theirs.kind)
