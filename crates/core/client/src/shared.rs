@@ -31,6 +31,8 @@ pub struct Shared {
     epoch: AtomicU64,
     /// All that it has had.
     epochs: Mutex<BTreeSet<Epoch>>,
+    /// By the latest view: the cluster's live epochs in order, and the next to begin.
+    members: Mutex<(Vec<Epoch>, Epoch)>,
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
     latest: AtomicU64,
     tries: AtomicU64,
@@ -109,6 +111,7 @@ impl Shared {
             slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
             epoch: AtomicU64::new(0),
             epochs: Mutex::default(),
+            members: Mutex::default(),
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
             shut_out: AtomicBool::new(false),
@@ -192,7 +195,21 @@ impl Shared {
         self.totals.count(|stats| stats.fences = 1);
     }
 
+    /// Whether this epoch, of any compute node, is known to have ended.
+    pub fn is_fenced(&self, epoch: Epoch) -> bool {
+        let (live, next) = &*self.members.lock().unwrap_or_else(PoisonError::into_inner);
+        epoch < *next && live.binary_search(&epoch).is_err()
+    }
+
+    /// How many of the cluster's epochs are.
+    pub fn fenced_count(&self) -> u64 {
+        let (live, next) = &*self.members.lock().unwrap_or_else(PoisonError::into_inner);
+        next.saturating_sub(1 + live.len() as u64)
+    }
+
     pub(super) fn follow_map(&self, view: &View) {
+        *self.members.lock().unwrap_or_else(PoisonError::into_inner) =
+            (view.computes.keys().copied().collect(), view.next_epoch);
         let mut slot_map = self.slot_map.write().unwrap_or_else(PoisonError::into_inner);
         if slot_map.map_version != view.map_version {
             *slot_map =

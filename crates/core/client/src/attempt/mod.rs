@@ -9,6 +9,7 @@ mod caching;
 mod committing;
 mod confirming;
 mod history;
+mod moments;
 mod reading;
 mod scanning;
 mod scouting;
@@ -29,6 +30,7 @@ use rustc_hash::FxHashMap;
 
 use self::cached_lines::LineUse;
 use self::history::History;
+pub use self::moments::Moment;
 pub use self::scanning::{Changes, Copied, Copier};
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
@@ -83,6 +85,8 @@ pub struct Try<P: Port> {
     born: Time,
     /// Reads and prefetches are steps of one of the program's calls, and share its deadline.
     joins_calls: bool,
+    /// In the process's totals.
+    is_counted: bool,
     /// A home that the section's last try touched: a witness that this one will probably need anyway.
     last_home: Option<HomeId>,
     /// Of all the section's tries, if the process has a slow log.
@@ -215,6 +219,7 @@ impl<P: Port> Try<P> {
             began,
             born: this.caller.age.born,
             joins_calls: false,
+            is_counted: true,
             this,
             timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),
             port,
@@ -339,7 +344,9 @@ impl<P: Port> Try<P> {
 
     /// Call when the program can no longer take the try's id.
     fn let_go(&mut self) {
-        self.shared.totals.add(take(&mut self.this.stats));
+        if self.is_counted {
+            self.shared.totals.add(take(&mut self.this.stats));
+        }
         self.end();
         self.report_gains();
         if self.this.state == State::Failed(Failure::Unknown)

@@ -1,0 +1,59 @@
+//! Choosing the time at which a try reads: an earlier one for a snapshot, and a later one for a load.
+
+use holdfast_wire::ids::Epoch;
+use holdfast_wire::time::{Now, Time};
+
+use super::{Mode, Try};
+use crate::port::{Failure, Port};
+
+/// A read-only try's stamp, at which later ones of the same coordinator may read too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment {
+    /// Its place in the serial order.
+    pub stamp: Time,
+    /// The stamp was asked for no earlier, so it follows every commit that had returned by then.
+    pub asked_at: Now,
+}
+
+impl<P: Port> Try<P> {
+    /// Has a read-only try take its stamp, unless it has. The homes keep their versions of that time while the try is open.
+    /// Not for a try that has called [`Try::read_as_of`].
+    pub async fn moment(&mut self) -> Result<Moment, Failure> {
+        self.begin_call()?;
+        let stamp = self.stamp(false).await.map_err(|failure| self.fail(failure))?;
+        Ok(Moment { stamp, asked_at: self.this.began })
+    }
+
+    /// Has a read-only try that has just begun read at another's stamp. It asks nobody about the pages that the cache has for
+    /// that time, and sees no later commit.
+    pub fn read_as_of(&mut self, moment: Moment) {
+        assert!(
+            self.mode() == Mode::ReadOnly && self.this.stamp.is_none(),
+            "only a new reader can take a stamp over"
+        );
+        self.this.slot_map = self.this.slot_map.as_of(moment.stamp, &self.shared.slot_map());
+        self.this.stamp = Some(moment.stamp);
+    }
+
+    /// Has a writing try see every commit that has returned by now. It fails if one has changed what the try has read.
+    pub async fn catch_up(&mut self) -> Result<(), Failure> {
+        self.begin_call()?;
+        let stamp = self.stamp(true).await.map_err(|failure| self.fail(failure))?;
+        self.this.reads.drop_pieces();
+        self.confirm_up_to(stamp).await.map_err(|failure| self.fail(failure))?;
+        let reads = &mut self.this.reads;
+        reads.span.from = reads.span.from.max(stamp);
+        reads.newest = reads.newest.max(stamp);
+        Ok(())
+    }
+
+    /// The try can commit only while this lasts.
+    pub fn epoch(&self) -> Epoch {
+        self.this.caller.epoch
+    }
+
+    /// Keeps the section out of the process's [`Stats`](crate::Stats), for one that the program has not caused.
+    pub fn leave_uncounted(&mut self) {
+        self.is_counted = false;
+    }
+}
