@@ -109,7 +109,7 @@ pub struct Label {
 
 #[inline]
 fn checksum(encoded: &[u8]) -> [u8; 4] {
-    (xxhash_rust::xxh3::xxh3_64(encoded) as u32).to_le_bytes()
+    (crate::checksum::sum(encoded) as u32).to_le_bytes()
 }
 
 /// What an envelope holds.
