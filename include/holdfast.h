@@ -95,6 +95,11 @@ hf_status hf_add(hf_section *section, hf_addr addr, int64_t delta);
  * HF_INVALID if the try has read nothing, or at over 4,096 homes. */
 hf_status hf_wait_for_change(hf_section *section, uint32_t ms, int *changed);
 
+/* Names the section, for the slow log, `holdfast conflicts` and `holdfast watch`. The name lasts
+ * through retries, and is cut to 64 bytes. It leaves the process only if the section is retried,
+ * waits in line or is slow. */
+hf_status hf_set_name(hf_section *section, const char *name);
+
 /* Zeroed memory, 16-byte aligned; from one page up, page aligned, and striped over the homes in
  * runs of at most 64 KiB. Any size up to the free space, at no cost per byte. `near` is a
  * placement hint, or 0. Undone if the try fails. What freed memory reads as is unspecified. */

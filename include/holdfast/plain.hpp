@@ -44,6 +44,7 @@ void holdfast_plain_deallocate(void *block) noexcept;
 void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept;
 void holdfast_plain_prefetch(const void *start, std::size_t len) noexcept;
 void holdfast_plain_restart_on_change() noexcept;
+void holdfast_plain_set_name(const char *name) noexcept;
 // These two run the original of the function that they are given, and not its twin.
 void *holdfast_plain_root(const char *name, holdfast::detail::GetRoot get) noexcept;
 void holdfast_plain_set_root(const char *name, const void *to, holdfast::detail::ChangeRoot change) noexcept;
@@ -71,6 +72,8 @@ inline void add(std::int64_t *counter, std::int64_t delta) noexcept { detail::ho
 inline void prefetch(const void *start, std::size_t len) noexcept { detail::holdfast_plain_prefetch(start, len); }
 // Sleeps until something that the section has read changes, and then starts the section again.
 inline void restart_on_change() noexcept { detail::holdfast_plain_restart_on_change(); }
+// Names the whole section, for the slow log, `holdfast conflicts` and `holdfast watch`.
+inline void set_name(const char *name) noexcept { detail::holdfast_plain_set_name(name); }
 
 // Each of these does what holdfast::Section's function of the same name does.
 template <class T>

@@ -35,6 +35,10 @@ class Section:
         """How many tries the section has begun, this one included."""
         return self._attempt.tries()
 
+    def set_name(self, name: str) -> None:
+        """Names the section, for the slow log, `holdfast conflicts` and `holdfast watch`."""
+        self._attempt.set_name(str.encode(name, errors="backslashreplace").decode())
+
     def id(self) -> bytes:
         """This try's name, for `Space.outcome`."""
         return self._attempt.id()

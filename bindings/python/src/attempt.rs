@@ -90,6 +90,13 @@ impl Try {
         step!(py, self, |section| Ok(section.tries()))
     }
 
+    fn set_name(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        step!(py, self, |section| {
+            section.set_name(name);
+            Ok(())
+        })
+    }
+
     fn id(&self, py: Python<'_>) -> PyResult<[u8; 32]> {
         step!(py, self, |section| Ok(section.id().0))
     }

@@ -6,7 +6,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import attach
+from conftest import attach, wait_until
 
 import holdfast
 from holdfast import Array, Cell, Map, OutsideTry, Ptr, Queue, Struct, i64
@@ -230,3 +230,16 @@ def test_a_forked_child_attaches_anew(cluster, space, name):
     process.join()
     assert process.exitcode == 0
     assert space.run(increase, name) == 2
+
+
+def test_a_slow_section_is_listed_by_its_name(cluster, space, name):
+    def dawdle(section):
+        section.set_name("dawdle\n")
+        time.sleep(0.1)
+        increase(section, name)
+
+    def is_listed():
+        space.run(dawdle)
+        return '"dawdle\\n"' in cluster.run("holdfast", "conflicts", "--cluster", cluster.file)
+
+    wait_until(is_listed)

@@ -5,6 +5,7 @@ use std::time::Duration;
 use holdfast_transport::Refusal;
 use holdfast_wire::reach::Unreachable;
 use holdfast_wire::status::NodeStatus;
+use holdfast_wire::troubles::{Trouble, Troubles};
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
 
@@ -51,6 +52,13 @@ impl Survey {
     /// For how long the node has lately been unable to work, by the root's count.
     pub fn downtime_of(&self, node: NodeId) -> Duration {
         self.by_the_root(|status| Some(status.downtime.iter().find(|it| it.0 == node)?.1)).unwrap_or_default()
+    }
+
+    /// What has held up named sections since the root's leader was elected, the worst first.
+    pub fn troubles(&self) -> Vec<Trouble> {
+        let mut all = Troubles::default();
+        self.statuses().for_each(|status| all.add(&status.activity.troubles));
+        all.worst_first()
     }
 
     /// Every node has the root's last word, but one that is cut off has an old one.

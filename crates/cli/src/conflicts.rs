@@ -9,6 +9,7 @@ use holdfast_admin::{Holdup, Surveyor};
 use holdfast_wire::GroupId;
 use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES};
 use holdfast_wire::status::ReplicaStatus;
+use holdfast_wire::troubles::{SLOW, Trouble};
 
 use crate::options::ClusterOption;
 
@@ -59,6 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut text = format!(
         "Since their elections, the homes' leaders have counted {conflicts} conflicts and {commits} commits.\n"
     );
+    let troubles = survey.troubles();
     if !hottest.is_empty() {
         let owners = Space::attach(&args.cluster.path)?.run_read_only(|section| {
             let roots = section.roots()?;
@@ -71,7 +73,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         )?;
         for (&Line { offset, group, conflicts, waiting }, owner) in hottest.iter().zip(owners) {
             let (addr, group) = (SPACE_BASE + offset, group.to_string());
-            writeln!(text, "{conflicts:>9}  {waiting:>7}  {addr:#x}  {group:<9}  {owner}")?;
+            let names = names_at(offset, &troubles);
+            writeln!(text, "{conflicts:>9}  {waiting:>7}  {addr:#x}  {group:<9}  {owner}{names}")?;
+        }
+    }
+    if !troubles.is_empty() {
+        writeln!(
+            text,
+            "\nNamed sections that were held up. A slow one took {} ms or more.",
+            SLOW.as_millis()
+        )?;
+        writeln!(text, "{:>9}  {:>7}  {:>10}  name", "retries", "slow", "slowest")?;
+        for Trouble { name, retries, slow, slowest_ms, .. } in troubles.iter().take(args.top) {
+            let slowest = if *slow == 0 { "-".into() } else { format!("{slowest_ms} ms") };
+            writeln!(text, "{retries:>9}  {slow:>7}  {slowest:>10}  {name}")?;
         }
     }
     if let Some(line) =
@@ -88,6 +103,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         writeln!(text, "{FIND_THE_THREAD}")?;
     }
     crate::print(&text)
+}
+
+fn names_at(offset: u64, troubles: &[Trouble]) -> String {
+    let names: Vec<String> =
+        troubles.iter().filter(|it| it.has_line(offset)).map(|it| it.name.to_string()).collect();
+    if names.is_empty() { String::new() } else { format!("; it holds up {}", names.join(", ")) }
 }
 
 fn lines_of(replica: &ReplicaStatus) -> Vec<Line> {

@@ -1,6 +1,6 @@
 //! The life of an `hf_section`, and its reads and writes.
 
-use std::ffi::{c_int, c_uint, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::ptr::null_mut;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::cancellation::uncancellable;
 use crate::handle::{
     Event, Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, is_lending, lend,
-    null, with_section, with_section_briefly,
+    null, string, with_section, with_section_briefly,
 };
 use crate::observer::{tell, tell_after};
 use crate::status::{Status, report};
@@ -83,6 +83,17 @@ pub unsafe extern "C" fn hf_begin(
         *section = Box::into_raw(Handle::new(OpenSection::owned(begun)));
         Ok(())
     })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_set_name(section: *const SectionHandle, name: *const c_char) -> Status {
+    let set = |section: &mut Section| {
+        // SAFETY: see the crate's rule.
+        section.set_name(&String::from_utf8_lossy(unsafe { string(name, "name") }?));
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section_briefly(section, set) }
 }
 
 #[unsafe(no_mangle)]

@@ -5,6 +5,7 @@ use std::time::{Instant, SystemTime};
 
 use holdfast_admin::{Status, Survey};
 use holdfast_wire::activity::Activity;
+use holdfast_wire::troubles::Trouble;
 use holdfast_wire::{Layout, NodeId};
 use serde::Serialize;
 
@@ -30,6 +31,7 @@ pub struct History {
     /// How many sections each home has taken part in lately, each second.
     home_rates: Vec<f64>,
     timeline: Timeline,
+    troubles: Vec<Trouble>,
     #[serde(skip)]
     pub surveyed_at: Instant,
     /// Since the watch began.
@@ -48,6 +50,7 @@ impl History {
             samples: VecDeque::new(),
             home_rates: vec![0.0; status.homes.len()],
             timeline: Timeline::new(&status, unix_ms()),
+            troubles: survey.troubles(),
             surveyed_at: Instant::now(),
             activity: Activity::default(),
             counted: BTreeMap::new(),
@@ -81,6 +84,7 @@ impl History {
         });
         self.home_rates = rates.collect();
         self.timeline.add(&self.status, &status, unix_ms);
+        self.troubles = survey.troubles();
         self.verdict = status.verdict();
         self.status = status;
         self.surveyed_at = began;

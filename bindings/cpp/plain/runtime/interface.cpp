@@ -43,6 +43,7 @@ void *holdfast_plain_allocate(std::size_t, const void *) noexcept { stop_outside
 void *holdfast_plain_root(const char *, GetRoot) noexcept { stop_outside(); }
 void holdfast_plain_set_root(const char *, const void *, ChangeRoot) noexcept { stop_outside(); }
 void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
+void holdfast_plain_set_name(const char *) noexcept { stop_outside(); }
 void holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
 bool holdfast_plain_is_temporary(const void *) noexcept { stop_outside(); }
 void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, bool) noexcept { stop_outside(); }
@@ -73,6 +74,7 @@ static void *allocate(std::size_t len, const void *near) { return Block::current
 static void *root(const char *name, GetRoot get) { return Block::current().root(name, get); }
 static void set_root(const char *name, const void *to, ChangeRoot change) { Block::current().set_root(name, to, change); }
 static void restart_on_change() { Block::current().restart_on_change(); }
+static void set_name(const char *name) { Block::current().set_name(name); }
 static void add(std::int64_t *counter, std::int64_t delta) { Block::current().add(counter, delta); }
 static void borrow(const void *allocator, int change) { Block::current().count_borrower(allocator, change); }
 static bool is_temporary(const void *at) { return Block::current().is_in_own_frames(at); }
@@ -105,6 +107,7 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_root", inside::root},
       {"holdfast_plain_set_root", inside::set_root},
       {"holdfast_plain_restart_on_change", inside::restart_on_change},
+      {"holdfast_plain_set_name", inside::set_name},
       {"holdfast_plain_add", inside::add},
       {"holdfast_plain_prefetch", inside::prefetch},
       {"holdfast_plain_borrow", inside::borrow},

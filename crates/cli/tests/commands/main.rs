@@ -19,6 +19,7 @@ mod mistakes;
 mod moved;
 mod names;
 mod resize;
+mod section_names;
 mod show;
 mod status;
 mod trust_disks;

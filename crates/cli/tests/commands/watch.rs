@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::{Background, assert_contains, attach, count, eventually};
 
-const WATCH: &str = "watch --cluster cluster.toml --listen 127.0.0.1:0";
+pub const WATCH: &str = "watch --cluster cluster.toml --listen 127.0.0.1:0";
 
 fn request(address: &str, head: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
@@ -16,7 +16,7 @@ fn request(address: &str, head: &str) -> String {
     response
 }
 
-fn get(address: &str, path: &str) -> String {
+pub fn get(address: &str, path: &str) -> String {
     let response = request(address, &format!("GET {path} HTTP/1.1\r\nHost: {address}"));
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     response.split_once("\r\n\r\n").unwrap().1.into()

@@ -4,7 +4,9 @@ use std::fmt::{self, Display, Write};
 use std::time::Duration;
 
 use holdfast_wire::ids::HomeId;
+use holdfast_wire::space::{MAX_SPACE_BYTES, SPACE_BASE};
 use holdfast_wire::time::Now;
+use holdfast_wire::troubles::SectionName;
 
 use crate::port::{Failure, Query, Task};
 
@@ -25,6 +27,40 @@ impl SlowLog {
     pub(crate) fn report<D: Display>(&self, what: &str, took: Duration, details: impl FnOnce() -> D) {
         if took >= self.threshold {
             (self.write)(&format!("{what} took {} ms{}", took.as_millis(), details()));
+        }
+    }
+
+    /// Reports a section that has just ended, if it has taken long.
+    pub(crate) fn report_section(
+        &self,
+        name: Option<&SectionName>,
+        is_call: bool,
+        timeline: &Timeline,
+        now: Now,
+    ) {
+        let took = timeline.age(now);
+        if took < self.threshold {
+            return;
+        }
+        let what = match (name, is_call) {
+            (None, false) => "a section".into(),
+            (None, true) => "a call, in its caller,".into(),
+            (Some(name), false) => format!("the section {name}"),
+            (Some(name), true) => format!("the call {name}, in its caller,"),
+        };
+        let own_ms = took.saturating_sub(timeline.waited).as_millis();
+        self.report(&what, took, || format!(" ({own_ms} in the program){timeline}"));
+    }
+}
+
+/// An offset, shown as the address by which the program knows it.
+struct Place(u64);
+
+impl Display for Place {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        match self.0 {
+            offset @ ..MAX_SPACE_BYTES => write!(to, "{:#x}", SPACE_BASE + offset),
+            offset => write!(to, "offset {offset:#x} (the heap's metadata, or the roots)"),
         }
     }
 }
@@ -73,18 +109,18 @@ impl Step {
 
 impl Display for Step {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Step::Read { home, offset } => write!(to, "reading offset {offset:#x} at home {home}"),
+        match *self {
+            Step::Read { home, offset } => write!(to, "reading {} at home {home}", Place(offset)),
             Step::Ask(home) => write!(to, "confirming its reads at home {home}"),
             Step::Stamp => write!(to, "waiting for the root"),
             Step::Notices => write!(to, "bringing the cache up to date"),
             Step::Commit => write!(to, "committing"),
             Step::BackOff => write!(to, "backing off"),
-            Step::Failed(Failure::Conflict(Some(offset))) => write!(to, "lost on offset {offset:#x}"),
-            Step::Failed(Failure::Busy(offset)) => write!(to, "met the busy line at offset {offset:#x}"),
+            Step::Failed(Failure::Conflict(Some(offset))) => write!(to, "lost on {}", Place(offset)),
+            Step::Failed(Failure::Busy(offset)) => write!(to, "met the busy line at {}", Place(offset)),
             Step::Failed(failure) => write!(to, "failed: {failure:?}"),
             Step::Turn => write!(to, "waiting for its turn to run"),
-            Step::Line(offset) => write!(to, "waiting for the line at offset {offset:#x}"),
+            Step::Line(offset) => write!(to, "waiting for the line at {}", Place(offset)),
             Step::Session(home) => write!(to, "waiting for home {home}"),
             Step::Heap => write!(to, "waiting for the heap to find room"),
             Step::Batch => write!(to, "in a batch"),
@@ -99,6 +135,8 @@ pub(crate) struct Timeline {
     /// Each with its beginning and its length.
     steps: Vec<(Step, Now, Duration)>,
     count: usize,
+    /// The length of all steps, the dropped ones too.
+    waited: Duration,
 }
 
 impl Timeline {
@@ -117,6 +155,7 @@ impl Timeline {
     pub fn add(&mut self, step: Step, from: Now, until: Now) {
         let took = until.saturating_sub(from);
         self.count += 1;
+        self.waited += took;
         match self.steps.last_mut() {
             Some((last, _, length)) if *last == step => *length += took,
             _ => self.steps.push((step, from, took)),

@@ -5,9 +5,12 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::troubles::{SectionName, Trouble, Troubles};
 
 /// Latencies fall into buckets, four to each doubling, from 64 us to a minute. The last has no limit.
 const BUCKETS: usize = 82;
@@ -38,6 +41,8 @@ pub struct Activity {
     pub total_us: u64,
     /// Tries that failed and were followed by another of the same section.
     pub retries: u64,
+    /// Of the sections that have names.
+    pub troubles: Troubles,
 }
 
 impl Activity {
@@ -55,9 +60,10 @@ impl Activity {
             .for_each(|(count, more)| *count = count.wrapping_add(*more));
         self.total_us = self.total_us.wrapping_add(other.total_us);
         self.retries = self.retries.wrapping_add(other.retries);
+        self.troubles.add(&other.troubles);
     }
 
-    /// What was added since `earlier`; or everything, if the count has started afresh.
+    /// What was added since `earlier`, without the troubles; or everything, if the count has started afresh.
     pub fn since(&self, earlier: &Activity) -> Activity {
         let difference = || {
             let counts = (0..BUCKETS).map(|bucket| self.count(bucket).checked_sub(earlier.count(bucket)));
@@ -65,6 +71,7 @@ impl Activity {
                 counts: counts.collect::<Option<_>>()?,
                 total_us: self.total_us.checked_sub(earlier.total_us)?,
                 retries: self.retries.checked_sub(earlier.retries)?,
+                troubles: Troubles::default(),
             })
         };
         difference().unwrap_or_else(|| self.clone())
@@ -101,11 +108,17 @@ pub struct Tally {
     counts: [AtomicU64; BUCKETS],
     total_us: AtomicU64,
     retries: AtomicU64,
+    troubles: Mutex<Troubles>,
 }
 
 impl Default for Tally {
     fn default() -> Tally {
-        Tally { counts: [const { AtomicU64::new(0) }; BUCKETS], total_us: 0.into(), retries: 0.into() }
+        Tally {
+            counts: [const { AtomicU64::new(0) }; BUCKETS],
+            total_us: 0.into(),
+            retries: 0.into(),
+            troubles: Mutex::default(),
+        }
     }
 }
 
@@ -122,11 +135,26 @@ impl Tally {
         self.retries.fetch_add(1, Relaxed);
     }
 
+    /// Lets `count` add to what has held up the sections of this name.
+    #[cold]
+    pub fn count_trouble(&self, name: &SectionName, count: impl FnOnce(&mut Trouble)) {
+        count(self.troubles().of(name));
+    }
+
+    fn troubles(&self) -> MutexGuard<'_, Troubles> {
+        self.troubles.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Returns what was counted since the last call.
     pub fn take(&self) -> Activity {
         let mut counts: Vec<u64> = self.counts.iter().map(|count| count.swap(0, Relaxed)).collect();
         counts.truncate(counts.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1));
-        Activity { counts, total_us: self.total_us.swap(0, Relaxed), retries: self.retries.swap(0, Relaxed) }
+        Activity {
+            counts,
+            total_us: self.total_us.swap(0, Relaxed),
+            retries: self.retries.swap(0, Relaxed),
+            troubles: std::mem::take(&mut self.troubles()),
+        }
     }
 }
 

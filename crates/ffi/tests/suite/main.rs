@@ -9,6 +9,8 @@ mod collections;
 mod containers;
 mod cpp;
 mod guides;
+#[cfg(target_arch = "x86_64")]
+mod inside;
 mod layouts;
 #[cfg(target_arch = "x86_64")]
 mod linked;

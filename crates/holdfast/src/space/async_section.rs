@@ -122,6 +122,14 @@ impl AsyncSection {
         self.attempt.mode() == Mode::ReadOnly
     }
 
+    /// Names the section, for the slow log, `holdfast conflicts` and `holdfast watch`. The name lasts through retries, and is cut
+    /// to 64 bytes. It leaves the process only if the section is retried, waits in line or is slow.
+    pub fn set_name(&mut self, name: &str) {
+        if self.in_executor.is_none() {
+            self.attempt.set_section_name(name);
+        }
+    }
+
     /// How many tries the section has begun, the present one included.
     pub fn tries(&self) -> u32 {
         self.tries

@@ -26,6 +26,11 @@ impl Section {
         self.0.is_read_only()
     }
 
+    /// Names the section, for the slow log, `holdfast conflicts` and `holdfast watch`. See [`AsyncSection::set_name`].
+    pub fn set_name(&mut self, name: &str) {
+        self.0.set_name(name)
+    }
+
     /// How many tries the section has begun, the present one included.
     pub fn tries(&self) -> u32 {
         self.0.tries()

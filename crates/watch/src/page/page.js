@@ -135,6 +135,13 @@ function drawTimeline({ timeline }) {
   byId("timeline").replaceChildren(...timeline.events.map(row).reverse());
 }
 
+function drawTroubles({ troubles }) {
+  const cells = ({ name, retries, slow, slowest_ms }) => [name, whole(retries), whole(slow), slow ? whole(slowest_ms) : "–"];
+  const row = (trouble) => html("tr", {}, ...cells(trouble).map((text) => html("td", {}, text)));
+  byId("named").hidden = troubles.length == 0;
+  byId("troubles").replaceChildren(...troubles.map(row));
+}
+
 function draw(state) {
   const [word, detail] = state.verdict.split(/: (.*)/);
   drawBanner(word, detail[0].toUpperCase() + detail.slice(1), word.toLowerCase());
@@ -144,6 +151,7 @@ function draw(state) {
   drawNodes(state);
   drawHomes(state);
   drawTimeline(state);
+  drawTroubles(state);
 }
 
 async function refresh() {

@@ -73,7 +73,11 @@ impl<P: Port> Try<P> {
     }
 
     fn note_committed(&mut self) {
-        self.shared.tally.count_commit(self.port.now().saturating_sub(self.began));
+        let took = self.port.now().saturating_sub(self.began);
+        self.shared.tally.count_commit(took);
+        if took >= holdfast_wire::troubles::SLOW {
+            self.count_trouble(|trouble| trouble.count_slow(took));
+        }
         self.this.state = State::Committed;
         // The witness does not keep the salt of a try without a name.
         self.this.salt.take_if(|_| !self.this.is_named);

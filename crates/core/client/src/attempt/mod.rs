@@ -26,6 +26,7 @@ use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
 use holdfast_wire::prefetch::warm;
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Now, Time};
+use holdfast_wire::troubles::{SectionName, Trouble};
 use rustc_hash::FxHashMap;
 
 use self::cached_lines::LineUse;
@@ -91,6 +92,7 @@ pub struct Try<P: Port> {
     last_home: Option<HomeId>,
     /// Of all the section's tries, if the process has a slow log.
     timeline: Option<Box<Timeline>>,
+    section_name: Option<SectionName>,
     this: Progress,
 }
 
@@ -222,6 +224,7 @@ impl<P: Port> Try<P> {
             is_counted: true,
             this,
             timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),
+            section_name: None,
             port,
             shared,
             history: History::default(),
@@ -274,6 +277,17 @@ impl<P: Port> Try<P> {
         self.this.caller.age = self.age().of_call();
     }
 
+    /// Names the section for the slow log and the operator, from now on. An empty name is none.
+    pub fn set_section_name(&mut self, name: &str) {
+        self.section_name = (!name.is_empty()).then(|| SectionName::new(name));
+    }
+
+    fn count_trouble(&self, count: impl FnOnce(&mut Trouble)) {
+        if let Some(name) = &self.section_name {
+            self.shared.tally.count_trouble(name, count);
+        }
+    }
+
     /// Some of what the try has read, as a hint for an executor.
     pub fn lines_read(&self) -> Vec<Lines> {
         self.this.reads.read().take(MAX_CALL_HINTS).collect()
@@ -304,6 +318,7 @@ impl<P: Port> Try<P> {
             }
             if let Failure::Conflict(Some(offset)) | Failure::Busy(offset) = failure {
                 self.note_loss(offset / PAGE_BYTES as u64);
+                self.count_trouble(|trouble| trouble.count_line(offset));
             }
             if matches!(failure, Failure::Conflict(Some(_))) && self.deserves_longer_claims() {
                 self.history.lapses += 1;
@@ -511,6 +526,7 @@ impl<P: Port> Try<P> {
             (self.history, self.began) = (History::default(), self.port.now());
         } else {
             self.shared.tally.count_retry();
+            self.count_trouble(|trouble| trouble.retries += 1);
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
@@ -615,9 +631,8 @@ impl<P: Port> Try<P> {
         let (Some(log), Some(timeline)) = (self.shared.slow_log, &mut self.timeline) else { return };
         let now = self.port.now();
         let timeline = std::mem::replace(&mut **timeline, Timeline::new(now));
-        let what = if self.age().is_of_call() { "a call, in its caller," } else { "a section" };
         if timeline.has_steps() && !self.this.woken {
-            log.report(what, timeline.age(now), || &timeline);
+            log.report_section(self.section_name.as_ref(), self.age().is_of_call(), &timeline, now);
         }
     }
 
@@ -702,6 +717,9 @@ impl<P: Port> Try<P> {
         for question in questions {
             if let Query::Read(read) = &question.query {
                 read.extents.iter().for_each(|&extent| self.history.note_queued(extent.into()));
+                self.count_trouble(|trouble| {
+                    read.extents.iter().for_each(|it| trouble.count_line(it.offset()))
+                });
             }
         }
     }

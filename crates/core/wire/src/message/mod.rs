@@ -35,7 +35,7 @@ pub use section::*;
 pub use crate::ops::MAX_TRY_BYTES;
 
 /// Raised whenever the encoding of a message changes.
-pub const WIRE_VERSION: u32 = 39;
+pub const WIRE_VERSION: u32 = 40;
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 

@@ -1,0 +1,163 @@
+//! What has held up the sections that programs have named.
+//!
+//! It travels as a part of an [`Activity`](crate::activity::Activity), so no request carries a name, and a section that meets no
+//! trouble is never mentioned. Nothing depends on it.
+
+use std::cmp::Reverse;
+use std::fmt::{self, Display};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::space::LINE_BYTES;
+
+/// A section that takes this long to commit is slow.
+pub const SLOW: Duration = Duration::from_millis(100);
+const MAX_NAME_BYTES: usize = 64;
+const MAX_NAMES: usize = 32;
+const MAX_LINES: usize = 16;
+
+/// What a program calls a section. It may hold any character, so it is displayed in quotes, with escapes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "String")]
+pub struct SectionName(String);
+
+impl SectionName {
+    /// Keeps the first 64 bytes.
+    pub fn new(name: &str) -> SectionName {
+        let fits = |&end: &usize| name.is_char_boundary(end);
+        SectionName(name[..(0..=MAX_NAME_BYTES).rfind(fits).unwrap_or(0)].into())
+    }
+}
+
+impl From<String> for SectionName {
+    fn from(name: String) -> SectionName {
+        SectionName::new(&name)
+    }
+}
+
+impl Display for SectionName {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        write!(to, "{:?}", self.0)
+    }
+}
+
+/// What has held up the sections of one name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trouble {
+    /// Their name.
+    pub name: SectionName,
+    /// Tries that failed and were followed by another.
+    pub retries: u64,
+    /// Sections that were [`SLOW`].
+    pub slow: u64,
+    /// The longest of those.
+    pub slowest_ms: u64,
+    /// The lines that they have most often lost on or waited for: offsets, with weights.
+    lines: Vec<(u64, u64)>,
+}
+
+impl Trouble {
+    /// Counts a section that was [`SLOW`].
+    pub fn count_slow(&mut self, took: Duration) {
+        self.slow += 1;
+        self.slowest_ms = self.slowest_ms.max(took.as_millis() as u64);
+    }
+
+    /// Counts a loss or a wait at the line that holds `offset`.
+    pub fn count_line(&mut self, offset: u64) {
+        self.weigh_line(offset - offset % LINE_BYTES as u64, 1);
+    }
+
+    /// Whether the line that starts at `offset` is among those that hold them up.
+    pub fn has_line(&self, offset: u64) -> bool {
+        self.lines.iter().any(|line| line.0 == offset)
+    }
+
+    /// Misra and Gries's rule: the frequent lines stay, however many rare ones pass.
+    fn weigh_line(&mut self, offset: u64, weight: u64) {
+        match self.lines.iter_mut().find(|line| line.0 == offset) {
+            Some(line) => line.1 = line.1.saturating_add(weight),
+            None => self.lines.push((offset, weight)),
+        }
+        if self.lines.len() > MAX_LINES {
+            let least = self.lines.iter().map(|line| line.1).min().unwrap_or(0);
+            self.lines.retain_mut(|line| {
+                line.1 -= least;
+                line.1 > 0
+            });
+        }
+    }
+}
+
+/// The troubles of the names that have had any most lately.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Troubles {
+    /// The latest last. At most [`MAX_NAMES`].
+    by_name: Vec<Trouble>,
+}
+
+impl Troubles {
+    /// The record to count into. A new one may push out the name that has been quiet for longest.
+    pub fn of(&mut self, name: &SectionName) -> &mut Trouble {
+        let trouble = match self.by_name.iter().position(|known| known.name == *name) {
+            Some(place) => self.by_name.remove(place),
+            None => Trouble { name: name.clone(), ..Trouble::default() },
+        };
+        if self.by_name.len() >= MAX_NAMES {
+            self.by_name.remove(0);
+        }
+        self.by_name.push(trouble);
+        self.by_name.last_mut().expect("it was just pushed")
+    }
+
+    /// Merges in another's counts, which may come from a peer.
+    pub fn add(&mut self, other: &Troubles) {
+        for more in other.by_name.iter().take(MAX_NAMES) {
+            let trouble = self.of(&more.name);
+            trouble.retries = trouble.retries.saturating_add(more.retries);
+            trouble.slow = trouble.slow.saturating_add(more.slow);
+            trouble.slowest_ms = trouble.slowest_ms.max(more.slowest_ms);
+            for &(offset, weight) in more.lines.iter().take(MAX_LINES) {
+                trouble.weigh_line(offset, weight);
+            }
+        }
+    }
+
+    /// The slowest first, and then those with the most retries.
+    pub fn worst_first(mut self) -> Vec<Trouble> {
+        self.by_name.sort_by_key(|trouble| Reverse((trouble.slowest_ms, trouble.retries)));
+        self.by_name
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::activity::Tally;
+
+    #[test]
+    fn a_name_is_cut_between_characters_and_shown_as_text() {
+        assert_eq!(SectionName::new(&"€".repeat(30)).0, "€".repeat(21));
+        assert_eq!(SectionName::new("a\n\x1b[2J\"é").to_string(), r#""a\n\u{1b}[2J\"é""#);
+        let from_peer = postcard::to_allocvec(&"x".repeat(999)).unwrap();
+        assert_eq!(postcard::from_bytes::<SectionName>(&from_peer).unwrap().0.len(), MAX_NAME_BYTES);
+    }
+
+    #[test]
+    fn a_frequent_name_and_line_outlast_any_number_of_rare_ones() {
+        let (tally, mut total) = (Tally::default(), Troubles::default());
+        let plan = SectionName::new("plan");
+        for nth in 1..=1000 {
+            tally.count_trouble(&SectionName::new(&nth.to_string()), |trouble| trouble.retries += 1);
+            tally.count_trouble(&plan, |trouble| {
+                trouble.retries += 1;
+                trouble.count_line(if nth % 5 == 0 { 8 } else { nth * 64 });
+            });
+            total.add(&tally.take().troubles);
+        }
+        let worst = total.worst_first();
+        assert_eq!((worst.len(), &worst[0].name, worst[0].retries), (MAX_NAMES, &plan, 1000));
+        assert!(worst[0].has_line(0) && worst[0].lines.len() <= MAX_LINES);
+    }
+}
