@@ -1,7 +1,7 @@
 //! What an executor shows its procedures, and what its batches commit.
 //!
 //! There are two lines, each at a home of its own. One executor runs two calls, a batch for each, so the second may run on the
-//! first's unsaved writes. Other tries write the lines blindly. Holds are advisory, so the model has none: any prepare may
+//! first's unsaved writes. If neither writes a line of the other's, both batches may be in flight. Other tries write the lines blindly. Holds are advisory, so the model has none: any prepare may
 //! come at any time. A home's events reach the executor in order and however late. Its orders arrive at once, which leaves out
 //! the race between a release and a prepare.
 //!
@@ -33,11 +33,17 @@ pub enum Rule {
     EarlyLineIsInvisible,
     /// A batch that has not been sent is undone when it loses a line.
     RevocationUndoesTheBatch,
-    /// Nothing runs while a batch that has been sent has lost a line.
+    /// If a batch that has been sent loses a line, no run uses what it has written until it is decided.
     LostLineAwaitsTheDecision,
+    /// Nor is a line that it has written fetched again before that.
+    DoubtfulLineIsNotFetched,
+    /// A batch is not sent before the one that it ran on has committed.
+    BatchAwaitsItsPredecessor,
+    /// A batch is validated from a time that all its homes have vouched for.
+    HomesVouchForTheReadTime,
     /// A batch is undone with the one that it ran on.
     AbortUndoesTheNextBatch,
-    /// A batch is sent only once the executor's time has reached its predecessor's commit.
+    /// A batch is validated from no earlier than its predecessor's commit.
     BatchAwaitsItsPredecessorsTime,
 }
 
@@ -123,10 +129,14 @@ enum Line {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Sealed {
+struct Batch {
     run: Run,
     /// Its place among the tries, once it has been sent.
     place: Option<usize>,
+    /// It shares a line with the other batch, which is earlier and undecided, and one of them writes that line.
+    is_dependent: bool,
+    /// The lines that it has lost since it was sent.
+    lost: [bool; LINES],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -134,12 +144,10 @@ struct Executor {
     lines: [Line; LINES],
     until: [Time; LINES],
     time: Time,
-    open: Option<Run>,
-    sealed: Option<Sealed>,
-    is_awaiting_decision: bool,
-    /// The run that it has committed first, and when.
-    saved: Option<(Run, Time)>,
-    is_done: [bool; CALLS],
+    /// By call.
+    batches: [Option<Batch>; CALLS],
+    /// By call: the run that has committed, and when.
+    saved: [Option<(Run, Time)>; CALLS],
     runs: u8,
 }
 
@@ -152,7 +160,7 @@ pub struct World {
     ticks: u8,
     has_shown_no_state: bool,
     has_lost_to_predecessor: bool,
-    has_run_on_unsaved: bool,
+    has_overlapped: bool,
 }
 
 /// One move from a state to the next. A counterexample is a list of these. Tries are named by the order in which they were sent.
@@ -168,10 +176,10 @@ pub enum Step {
     Hear(usize),
     /// It runs this call.
     Run(usize),
-    /// It sends the sealed batch.
-    Send,
+    /// It sends this call's batch.
+    Send(usize),
     /// It learns that batch's decision.
-    Learn,
+    Learn(usize),
     /// A try's prepare reaches a home.
     Prepare(usize, usize),
     /// A home learns the decision of the try that has its line locked.
@@ -226,26 +234,31 @@ impl Scope {
 impl Executor {
     fn lose_line(&mut self, line: usize, scope: &Scope) {
         self.lines[line] = Line::Absent;
-        let touches = |run: &Run| scope.touches(run.call, line);
-        let undoes = scope.has(Rule::RevocationUndoesTheBatch);
-        match self.sealed {
-            Some(Sealed { run, place: Some(_) }) if touches(&run) => {
-                self.open = None;
-                self.is_awaiting_decision = scope.has(Rule::LostLineAwaitsTheDecision);
+        for call in (0..CALLS).filter(|&call| scope.touches(call, line)) {
+            let Some(batch) = &mut self.batches[call] else { continue };
+            if batch.place.is_some() {
+                batch.lost[line] = true;
+            } else if scope.has(Rule::RevocationUndoesTheBatch) {
+                self.batches[call] = None;
+            } else {
+                continue;
             }
-            Some(Sealed { run, place: None }) if touches(&run) && undoes => {
-                self.open = None;
-                self.sealed = None;
-            }
-            _ => _ = self.open.take_if(|run| touches(run) && undoes),
+            self.batches[1 - call].take_if(|other| other.is_dependent && other.place.is_none());
         }
+    }
+
+    /// The latest undecided batch that has written the line.
+    fn writer_of(&self, line: usize, scope: &Scope) -> Option<Batch> {
+        let writers = self.batches.into_iter().flatten().filter(|batch| scope.writes(batch.run.call, line));
+        writers.max_by_key(|batch| batch.run.number)
+    }
+
+    fn is_in_doubt(&self, line: usize, scope: &Scope) -> bool {
+        self.writer_of(line, scope).is_some_and(|batch| batch.lost.contains(&true))
     }
 
     /// What it does by itself in every round.
     fn work(&mut self, latest: Time, scope: &Scope) {
-        if self.is_awaiting_decision {
-            return;
-        }
         let untils = (0..LINES).filter(|&line| self.lines[line] != Line::Absent).map(|line| self.until[line]);
         let vouched = if scope.has(Rule::TimeAwaitsEveryHome) { untils.min() } else { untils.max() };
         self.time = self.time.max(vouched.unwrap_or(latest));
@@ -257,9 +270,6 @@ impl Executor {
                 *line = Line::Ready(version);
             }
         }
-        if self.sealed.is_none() {
-            self.sealed = self.open.take().map(|run| Sealed { run, place: None });
-        }
     }
 
     /// None if the call would miss a line.
@@ -267,28 +277,36 @@ impl Executor {
         let mut saw = [0; LINES];
         for &line in scope.programs[call].reads {
             let Line::Ready(version) = self.lines[line] else { return None };
-            let writer = self.sealed.filter(|sealed| scope.writes(sealed.run.call, line));
-            saw[line] = writer.map_or(version, |sealed| sealed.run.number);
+            if self.is_in_doubt(line, scope) && scope.has(Rule::LostLineAwaitsTheDecision) {
+                return None;
+            }
+            saw[line] = self.writer_of(line, scope).map_or(version, |batch| batch.run.number);
         }
         self.runs += 1;
-        self.open = Some(Run { call, number: self.runs, saw });
-        self.open
+        let run = Run { call, number: self.runs, saw };
+        let clashes = |other: Batch, line: usize| {
+            let is_shared = scope.touches(call, line) && scope.touches(1 - call, line) && !other.lost[line];
+            is_shared && (scope.writes(call, line) || scope.writes(1 - call, line))
+        };
+        let is_dependent =
+            self.batches[1 - call].is_some_and(|other| (0..LINES).any(|line| clashes(other, line)));
+        self.batches[call] = Some(Batch { run, place: None, is_dependent, lost: [false; LINES] });
+        Some(run)
     }
 
-    fn keep(&mut self, run: Run, time: Time, scope: &Scope) {
-        for &line in scope.programs[run.call].writes {
+    fn keep(&mut self, Batch { run, lost, .. }: Batch, time: Time, scope: &Scope) {
+        for &line in scope.programs[run.call].writes.iter().filter(|&&line| !lost[line]) {
             if let Line::Ready(version) = &mut self.lines[line] {
                 *version = run.number;
             }
         }
-        self.is_done[run.call] = true;
-        self.saved.get_or_insert((run, time));
+        self.saved[run.call] = Some((run, time));
     }
 }
 
 impl World {
     fn latest(&self) -> Time {
-        let saved_at = self.executor.saved.map(|(_, time)| time);
+        let saved_at = self.executor.saved.iter().flatten().map(|&(_, time)| time);
         self.homes.iter().map(|home| home.clock).chain(saved_at).max().unwrap_or(0)
     }
 
@@ -326,29 +344,38 @@ impl World {
         Some(())
     }
 
-    fn learn(&mut self, scope: &Scope) -> Option<()> {
+    fn learn(&mut self, call: usize, scope: &Scope) -> Option<()> {
         let executor = &mut self.executor;
-        let Sealed { run, place } = executor.sealed.take()?;
-        let sent = &self.tries[place?];
-        executor.is_awaiting_decision = false;
+        let batch = executor.batches[call].take()?;
+        let sent = &self.tries[batch.place?];
         if !sent.is_refused {
-            executor.keep(run, scope.commit_time(sent)?, scope);
+            executor.keep(batch, scope.commit_time(sent)?, scope);
         } else if scope.has(Rule::AbortUndoesTheNextBatch) {
-            executor.open = None;
+            executor.batches[1 - call].take_if(|other| other.is_dependent && other.place.is_none());
+        }
+        if let Some(other) = &mut executor.batches[1 - call] {
+            other.is_dependent = false;
         }
         Some(())
     }
 
-    fn send(&mut self, scope: &Scope) -> Option<()> {
+    fn send(&mut self, call: usize, scope: &Scope) -> Option<()> {
         let executor = &mut self.executor;
-        let sealed = executor.sealed.as_mut().filter(|sealed| sealed.place.is_none())?;
-        let not_before = executor.saved.map_or(0, |(_, time)| time);
-        if executor.time < not_before && scope.has(Rule::BatchAwaitsItsPredecessorsTime) {
+        self.has_overlapped |= executor.batches[1 - call].is_some_and(|other| other.place.is_some());
+        let batch = executor.batches[call].as_mut().filter(|batch| batch.place.is_none())?;
+        if batch.is_dependent && scope.has(Rule::BatchAwaitsItsPredecessor) {
             return None;
         }
-        sealed.place = Some(self.tries.len());
-        let Run { call, number, saw } = sealed.run;
-        self.tries.push(Sent { saw, read_at: executor.time, ..Sent::new(call, number) });
+        let Run { number, saw, .. } = batch.run;
+        let predecessor = executor.saved[1 - call].filter(|(run, _)| saw.contains(&run.number));
+        let predecessor = predecessor.filter(|_| scope.has(Rule::BatchAwaitsItsPredecessorsTime));
+        let read_at = executor.time.max(predecessor.map_or(0, |(_, time)| time));
+        let is_vouched_for = scope.programs[call].reads.iter().all(|&line| executor.until[line] >= read_at);
+        if !is_vouched_for && scope.has(Rule::HomesVouchForTheReadTime) {
+            return None;
+        }
+        batch.place = Some(self.tries.len());
+        self.tries.push(Sent { saw, read_at, ..Sent::new(call, number) });
         Some(())
     }
 
@@ -383,13 +410,14 @@ impl World {
             },
             Step::Run(call) => {
                 let executor = &mut self.executor;
-                let earlier = executor.sealed.map(|sealed| sealed.run).or(executor.saved.map(|(run, _)| run));
+                let unsaved = executor.batches[1 - call].map(|batch| batch.run);
+                let earlier = unsaved.or(executor.saved[1 - call].map(|(run, _)| run));
                 let run = executor.run(call, scope)?;
-                self.has_run_on_unsaved |= executor.sealed.is_some_and(|it| run.saw.contains(&it.run.number));
+                self.has_overlapped |= unsaved.is_some_and(|it| run.saw.contains(&it.number));
                 self.has_shown_no_state |= !scope.is_one_state(run, earlier, &self.tries);
             }
-            Step::Send => self.send(scope)?,
-            Step::Learn => self.learn(scope)?,
+            Step::Send(call) => self.send(call, scope)?,
+            Step::Learn(call) => self.learn(call, scope)?,
             Step::Prepare(place, line) => self.prepare(place, line, scope),
             Step::Decide(line) => self.decide(line, scope)?,
         }
@@ -420,7 +448,8 @@ impl Model for Scope {
             let has_room = home.events.len() < MAX_EVENTS;
             let is_absent = executor.lines[line] == Line::Absent;
             offer(world.ticks < self.ticks, Step::Tick(line));
-            offer(has_room && is_absent && !executor.is_awaiting_decision, Step::Fetch(line));
+            let must_wait = executor.is_in_doubt(line, self) && self.has(Rule::DoubtfulLineIsNotFetched);
+            offer(has_room && is_absent && !must_wait, Step::Fetch(line));
             offer(has_room && !is_absent, Step::Sync(line));
             offer(!home.events.is_empty(), Step::Hear(line));
             offer(home.lock.is_some(), Step::Decide(line));
@@ -429,13 +458,14 @@ impl Model for Scope {
                 offer(is_due && !sent.is_refused, Step::Prepare(place, line));
             }
         }
-        let may_run = executor.runs < self.runs && executor.open.is_none() && !executor.is_awaiting_decision;
-        for call in 0..CALLS {
-            let is_sealed = executor.sealed.is_some_and(|sealed| sealed.run.call == call);
-            offer(may_run && !is_sealed && !executor.is_done[call], Step::Run(call));
+        for (call, batch) in executor.batches.iter().enumerate() {
+            offer(
+                executor.runs < self.runs && batch.is_none() && executor.saved[call].is_none(),
+                Step::Run(call),
+            );
+            offer(batch.is_some(), Step::Send(call));
+            offer(batch.is_some(), Step::Learn(call));
         }
-        offer(executor.sealed.is_some(), Step::Send);
-        offer(executor.sealed.is_some(), Step::Learn);
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -457,10 +487,10 @@ impl Model for Scope {
                 !world.has_lost_to_predecessor
             }),
             Property::sometimes(
-                "a run on unsaved writes commits, and so do all others",
+                "all commit, after a run on unsaved writes or with both batches in flight",
                 |scope: &Scope, world: &World| {
                     let committed = world.tries.iter().filter_map(|sent| scope.commit_time(sent));
-                    world.has_run_on_unsaved && committed.count() == scope.programs.len()
+                    world.has_overlapped && committed.count() == scope.programs.len()
                 },
             ),
         ]

@@ -28,8 +28,8 @@ pub struct Leader {
     /// The whole log, applied: the leader acts on its entries as soon as it appends them.
     pub latest: Ledger,
     pub clock: Time,
-    /// In memory only: it accepts no try before this one.
-    pub next_order: usize,
+    /// In memory only: it accepts no try before this one. The second is for last votes.
+    pub next_orders: [usize; 2],
     pub marks: Settled,
     pub knows_fence: bool,
 }
@@ -43,7 +43,7 @@ impl Leader {
             tail: Vec::new(),
             latest: ledger,
             clock,
-            next_order: 0,
+            next_orders: [0; 2],
             marks,
             knows_fence,
         }
@@ -55,18 +55,26 @@ impl Leader {
     }
 
     /// `valid` stands for validation against other sections, which may come out either way.
-    pub fn prepare(&mut self, scope: &Scope, attempt: usize, term: usize, valid: bool) -> Reception {
+    pub fn prepare(
+        &mut self,
+        scope: &Scope,
+        home: usize,
+        attempt: usize,
+        term: usize,
+        valid: bool,
+    ) -> Reception {
         if term != self.term && scope.obeys(Rule::PrepareIsBoundToItsTerm) {
             return Reception::Unsure;
         }
         if self.knows_fence && !scope.obeys(Rule::OrderIsCheckedBeforeFence) {
             return Reception::No;
         }
-        let repeated = attempt < self.next_order && scope.obeys(Rule::PreparesComeInRisingOrder);
+        let next_order = &mut self.next_orders[usize::from(scope.votes_last(home, attempt))];
+        let repeated = attempt < *next_order && scope.obeys(Rule::PreparesComeInRisingOrder);
         if repeated || self.latest.records[attempt] != Record::None {
             return Reception::Unsure;
         }
-        self.next_order = attempt + 1;
+        *next_order = attempt + 1;
         let bits = self.latest.bits[attempt];
         let closed = bits.closed && scope.obeys(Rule::WitnessRefusesClosedIds);
         let forgotten = bits.forgotten && scope.obeys(Rule::WitnessRefusesForgottenIds);
@@ -112,7 +120,9 @@ impl Leader {
             Record::None if is_settled && scope.obeys(Rule::InquiryBelowTheMarkIsIgnored) => None,
             Record::None => {
                 if self.term == term && scope.obeys(Rule::InquiryUsesUpTheOrder) {
-                    self.next_order = self.next_order.max(attempt + 1);
+                    for next_order in &mut self.next_orders[..=usize::from(!scope.last_votes.is_empty())] {
+                        *next_order = (attempt + 1).max(*next_order);
+                    }
                 }
                 Some(Testimony::Decided(Decision::Abort))
             }

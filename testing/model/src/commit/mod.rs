@@ -91,13 +91,18 @@ pub struct Scope {
     pub forgetting: bool,
     /// How many marks with exceptions the other homes may give the first.
     pub asked_marks: usize,
-    /// Whether the witness votes last, as in a batch of calls that need different homes. Its yes then brings the decision along.
-    pub votes_last: bool,
+    /// The tries on which the witness votes last, as on a batch of calls that need different homes. Its yes then brings the decision
+    /// along. It takes those prepares in an order of their own.
+    pub last_votes: &'static [usize],
     /// A rule to leave out, to see the counterexample that it prevents.
     pub without: Option<Rule>,
 }
 
 impl Scope {
+    fn votes_last(&self, home: usize, attempt: usize) -> bool {
+        home == world::WITNESS && self.last_votes.contains(&attempt)
+    }
+
     fn obeys(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }

@@ -9,7 +9,7 @@ use super::ledger::{ASKER, Decision, Entry, Ledger, MAX_HOMES, MAX_TRIES, Record
 use super::marks::{Mark, Marks};
 use super::{Rule, Scope};
 
-const WITNESS: usize = 0;
+pub const WITNESS: usize = 0;
 /// Each election takes a new stamp, which is above every time so far.
 const STAMP_STEP: Time = 8;
 
@@ -142,7 +142,7 @@ impl World {
         if let Entry::Yes(attempt, proposal) = entry {
             self.tries[attempt].logged[home] = Some(proposal);
             self.tries[attempt].sent.insert(Message::Yes { home, proposal });
-            if scope.votes_last && home == WITNESS {
+            if scope.votes_last(home, attempt) {
                 let decision = Decision::Commit(proposal);
                 leader.durable.apply(scope, Entry::Decide(attempt, decision));
                 leader.latest = leader.durable;
@@ -173,7 +173,7 @@ impl World {
                 if home == WITNESS {
                     leader.clock = leader.clock.max(*after);
                 }
-                match leader.prepare(scope, attempt, terms[home], act != Act::Refuse(attempt)) {
+                match leader.prepare(scope, home, attempt, terms[home], act != Act::Refuse(attempt)) {
                     Reception::Accepted => {
                         self.fence_ignored |= self.fenced && term >= self.terms_after_fence[home];
                         if !scope.obeys(Rule::VoteWaitsForTheLog) {
@@ -332,7 +332,7 @@ impl Model for Scope {
         }
         for attempt in 0..world.tries.len() {
             steps.push(Step::Conclude(attempt));
-            if self.votes_last {
+            if self.votes_last(WITNESS, attempt) {
                 steps.push(Step::AskLast(attempt));
             }
             if self.outcomes {
@@ -363,7 +363,8 @@ impl Model for Scope {
         let mut world = before.clone();
         match step {
             Step::Send(terms) => {
-                let holds_back = self.votes_last && self.obeys(Rule::LastVoterIsAskedLast);
+                let holds_back =
+                    self.votes_last(WITNESS, world.tries.len()) && self.obeys(Rule::LastVoterIsAskedLast);
                 let asked = (0..self.homes).filter(|&home| home != WITNESS || !holds_back);
                 let sent = asked.map(|home| Message::Prepare { home }).collect();
                 world.tries.push(Try { terms, sent, ..Try::default() });

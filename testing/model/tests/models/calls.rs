@@ -76,6 +76,14 @@ mod view {
     const BENEATH: Scope = scope(&[call(&[0]), call(&[0]), foreign(&[1])]);
     /// The second call does not touch the line on which the first loses.
     const APART: Scope = scope(&[call(&[0]), Program { reads: &[0], writes: &[0] }, foreign(&[1])]);
+    /// Each call has a line to itself.
+    const INDEPENDENT: Scope = scope(&[
+        Program { reads: &[0], writes: &[0] },
+        Program { reads: &[1], writes: &[1] },
+        foreign(&[0, 1]),
+    ]);
+    /// The calls share a line that they only read.
+    const READING: Scope = scope(&[call(&[0]), Program { reads: &[1], writes: &[] }, foreign(&[1])]);
 
     #[test]
     fn every_run_sees_one_state() {
@@ -83,10 +91,23 @@ mod view {
     }
 
     #[test]
+    fn so_it_does_with_both_batches_in_flight() {
+        [INDEPENDENT, READING].into_iter().for_each(|scope| holds(Scope { ticks: 0, ..scope }, 2));
+    }
+
+    /// The first loses at one home. The second still validates at the other, which has never seen a change.
+    #[test]
+    fn a_batch_that_is_sent_beside_the_one_that_it_ran_on_commits_a_false_read() {
+        let found = fails(Scope { without: Some(Rule::BatchAwaitsItsPredecessor), ..APART });
+        assert_eq!(found.property, COMMITTED_RUN_WAS_CURRENT);
+    }
+
+    #[test]
     #[ignore = "takes minutes; run with --release"]
     fn larger_scopes_hold() {
         [BENEATH, APART].into_iter().for_each(|scope| holds(Scope { runs: 3, ..scope }, 4));
         holds(Scope { runs: 3, ticks: 0, ..BOTH }, 4);
+        [INDEPENDENT, READING].into_iter().for_each(|scope| holds(scope, 4));
     }
 
     #[test]
@@ -120,6 +141,11 @@ mod view {
             (Rule::RevocationUndoesTheBatch, BENEATH),
             (Rule::LostLineAwaitsTheDecision, BENEATH),
             (Rule::AbortUndoesTheNextBatch, APART),
+            (Rule::DoubtfulLineIsNotFetched, BOTH),
+            (
+                Rule::HomesVouchForTheReadTime,
+                scope(const { &[Program { reads: &[0], writes: &[0] }, call(&[0]), foreign(&[1])] }),
+            ),
         ] {
             let found = fails(Scope { without: Some(rule), ..scope });
             assert!(
@@ -133,7 +159,7 @@ mod view {
     fn running_on_would_mix_a_doomed_call_with_what_doomed_it() {
         let found = fails(Scope { without: Some(Rule::LostLineAwaitsTheDecision), ..BENEATH });
         assert_eq!(found.property, EVERY_RUN_SEES_ONE_STATE);
-        assert_story!(found, Step::Run(_), Step::Send, Step::Fetch(1), Step::Run(_));
+        assert_story!(found, Step::Run(_), Step::Send(_), Step::Fetch(1), Step::Run(_));
     }
 
     #[test]

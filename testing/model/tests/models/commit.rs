@@ -13,14 +13,14 @@ const PLAIN: Scope = Scope {
     copies: false,
     forgetting: false,
     asked_marks: 0,
-    votes_last: false,
+    last_votes: &[],
     without: None,
 };
 const FENCING: Scope = Scope { fencing: true, ..PLAIN };
 const OUTCOMES: Scope = Scope { outcomes: true, ..PLAIN };
 const FORGETTING: Scope = Scope { forgetting: true, ..PLAIN };
 const ASKING: Scope = Scope { asked_marks: 2, ..PLAIN };
-const VOTING_LAST: Scope = Scope { votes_last: true, ..PLAIN };
+const VOTING_LAST: Scope = Scope { last_votes: &[0, 1], ..PLAIN };
 
 #[test]
 fn commit_and_fencing_hold() {
@@ -57,6 +57,11 @@ fn a_last_vote_holds() {
     holds(Scope { asked_marks: 2, ..VOTING_LAST }, 2);
     holds(Scope { homes: 3, elections: 0, ..VOTING_LAST }, 2);
     holds(Scope { tries: 2, elections: 0, ..VOTING_LAST }, 2);
+}
+
+#[test]
+fn a_plain_try_may_overtake_a_last_vote() {
+    holds(Scope { tries: 2, elections: 0, last_votes: &[0], ..PLAIN }, 2);
 }
 
 #[test]
