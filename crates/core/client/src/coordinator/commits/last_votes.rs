@@ -1,7 +1,7 @@
 //! Holding back the prepare of a home that [votes last](holdfast_wire::message::BatchPart::votes_last).
 //!
-//! A home takes a program's prepares only in the order of their keys. So later ones for the same home wait behind it, and one of them
-//! may vote last too. None waits for a later one, and to the protocol each is only a slow message, or a lost one.
+//! A home takes a program's last votes in the order of their keys, so later ones for the same home wait behind it. Other prepares
+//! have an order of their own, and never wait. To the protocol each is only a slow message, or a lost one.
 
 use holdfast_wire::ids::{HomeId, TryKey};
 use holdfast_wire::message::{HomeRequest, Prepare};
@@ -21,8 +21,7 @@ struct Held {
 }
 
 impl HeldBack {
-    /// Whether a prepare for the home would have to wait.
-    pub fn delays(&self, home: HomeId) -> bool {
+    fn delays(&self, home: HomeId) -> bool {
         self.0.iter().any(|held| held.home == home)
     }
 
@@ -36,7 +35,7 @@ impl HeldBack {
     ) -> Option<u32> {
         let votes_last = prepare.batch.as_ref().is_some_and(|batch| batch.votes_last);
         let awaits_votes = votes_last && prepare.participants.iter().any(|other| other.home != home);
-        if !awaits_votes && !self.delays(home) {
+        if !votes_last || (!awaits_votes && !self.delays(home)) {
             return router.send(home, HomeRequest::Prepare(prepare), clock);
         }
         self.0.push(Held { home, prepare, awaits_votes });
@@ -59,6 +58,9 @@ impl HeldBack {
 
     /// Sends those that need wait no longer.
     pub fn release(&mut self, clock: &Clock, router: &mut Router) {
+        if self.0.iter().all(|held| held.awaits_votes) {
+            return;
+        }
         for held in std::mem::take(&mut self.0) {
             if held.awaits_votes || self.delays(held.home) {
                 self.0.push(held);

@@ -148,8 +148,7 @@ impl<T> Voting<T> {
         // An executor has seen to it that its batches are quick, and could not spare the round trip.
         let is_large = ops.len() >= LARGE_BYTES && shares.len() > 1 && batch.is_empty();
         let echoes = !is_large && (!self.is_narrow || self.staged.is_empty());
-        let is_delayed = shares.iter().any(|&(home, _)| self.held_back.delays(home));
-        let later_rounds = u8::from(is_delayed) + u8::from(batch.iter().any(|part| part.votes_last));
+        let later_rounds = u8::from(batch.iter().any(|part| part.votes_last));
         let mut batch = batch.into_iter().map(Box::new);
         let read_at = read_at.unwrap_or(stamp);
         let after = read_at.max(stamp);
@@ -220,7 +219,7 @@ impl<T> Voting<T> {
             buffer: if ops.len() < LARGE_BYTES { ops } else { Vec::new() },
             time: stamp,
             sent_at: clock.now(),
-            settle_at: clock.now() + timeout * (1 + u32::from(is_delayed)),
+            settle_at: clock.now() + timeout,
             timeout,
             is_large,
             asked: None,
