@@ -36,7 +36,8 @@ pub enum Access {
 }
 
 /// The zeroes come last.
-pub fn accesses(ops: &Ops) -> impl Iterator<Item = Access> {
+#[inline]
+pub fn accesses<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Access> {
     let mut ops = ops.iter();
     let mut zeroed = Vec::new();
     std::iter::from_fn(move || {
