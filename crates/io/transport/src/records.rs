@@ -1,4 +1,5 @@
-//! Records, sealed and opened in place with the keys that rustls agreed. rustls keeps the key schedule, and ring does the AEAD.
+//! Records, sealed and opened in place with the keys that rustls agreed. rustls keeps the key schedule, and aws-lc does the AEAD.
+//! Randomness and the handshake stay with ring, which asks the kernel each time: aws-lc keeps a generator in the process.
 //!
 //! They differ from TLS 1.3's (RFC 8446, section 5) because a process may be [copied](holdfast_wire::copies) with its keys:
 //!
@@ -10,7 +11,7 @@
 //!
 //! A listener's first record is TLS's own, so that every release can read the wire version in it. All copies say the same there.
 
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::rand::{SecureRandom, SystemRandom};
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
