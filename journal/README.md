@@ -50,6 +50,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
+- [interrupt-core](interrupt-core.md): the core that busy threads must leave to the disk
 - [nonce](nonce.md): the cipher's library
 - [contention](contention.md): queueing, backing off, and how many tries to let in
 - [fair-waiting](fair-waiting.md): a busy line holds up only those who need it
