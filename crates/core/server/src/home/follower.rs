@@ -44,7 +44,7 @@ impl Due<'_> {
     fn enact(&mut self, state: &mut State) {
         self.commits.iter().for_each(|(source, _)| warm(source.ops().packed()));
         self.commits.iter().for_each(|(source, _)| self.extents.extend(written(&source.ops())));
-        state.pages.warm(self.extents.iter().copied(), Time::MAX);
+        state.pages.warm(self.extents.iter().copied());
         self.extents.clear();
         self.commits.drain(..).for_each(|(source, time)| state.enact(source.ops(), time));
     }

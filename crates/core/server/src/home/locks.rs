@@ -1,17 +1,15 @@
 //! The locks of a home's prepared tries, by line. Reads share with reads, and adds with adds.
 
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::ranges::PageRanges;
-use super::warming::warm;
+use super::page_map::PageMap;
+use super::ranges::{ByPage, PageRanges};
 use super::wide_locks::WideLocks;
 
 /// Each costs every look-up a search.
@@ -74,7 +72,7 @@ struct SharedLock {
 
 #[derive(Debug, Default)]
 pub struct Locks {
-    holds: FxHashMap<PageNo, SmallVec<[SharedLock; 1]>>,
+    holds: PageMap<SmallVec<[SharedLock; 1]>>,
     /// One for each try that has any.
     zeroes: Vec<(PageRanges, Time)>,
     /// At most [`MAX_WIDE_TRIES`]. Their lines are not in `holds`.
@@ -82,12 +80,21 @@ pub struct Locks {
 }
 
 impl Locks {
+    #[inline]
     pub fn warm(&self, page: PageNo) {
-        self.holds.get(&page).into_iter().for_each(warm);
+        self.holds.warm(page);
     }
 
+    /// Nearly every page that is asked about has no lock at all.
+    #[inline]
+    fn may_cover(&self, page: PageNo) -> bool {
+        !(self.holds.get(page).is_none() && self.zeroes.is_empty() && self.wide.is_empty())
+    }
+
+    #[inline]
     pub fn blocks(&self, lines: Lines, mode: Mode) -> bool {
-        self.overlapping(lines).any(|(held, _)| held != mode || mode == Mode::Write)
+        self.may_cover(lines.page)
+            && self.overlapping(lines).any(|(held, _)| held != mode || mode == Mode::Write)
     }
 
     /// A locked page in the ranges, if there is one.
@@ -99,7 +106,7 @@ impl Locks {
     }
 
     pub fn pages(&self) -> impl Iterator<Item = PageNo> + '_ {
-        self.holds.keys().copied().chain(self.wide.iter().flat_map(WideLocks::pages))
+        self.holds.pages().chain(self.wide.iter().flat_map(WideLocks::pages))
     }
 
     /// The earliest proposal of the tries that have locked a page, or are to zero a range, that matters.
@@ -108,7 +115,7 @@ impl Locks {
         page_matters: impl Fn(PageNo) -> bool,
         range_matters: impl Fn(Range<PageNo>) -> bool,
     ) -> Option<Time> {
-        let holds = self.holds.iter().filter(|(page, _)| page_matters(**page)).flat_map(|(_, holds)| holds);
+        let holds = self.holds.iter().filter(|(page, _)| page_matters(*page)).flat_map(|(_, holds)| holds);
         let zeroes = self.zeroes.iter().filter(|(ranges, _)| ranges.iter().any(&range_matters));
         let wide = self.wide.iter().filter(|wide| wide.pages().any(&page_matters)).map(|wide| wide.proposal);
         holds.map(|hold| hold.proposals[0]).chain(zeroes.map(|(_, proposal)| *proposal)).chain(wide).min()
@@ -123,12 +130,20 @@ impl Locks {
     }
 
     /// The earliest time at which a prepared try may change these lines.
+    #[inline]
     pub fn earliest_write(&self, lines: Lines) -> Option<Time> {
+        if !self.may_cover(lines.page) {
+            return None;
+        }
         self.overlapping(lines).filter(|(mode, _)| *mode != Mode::Read).map(|(_, proposal)| proposal).min()
     }
 
     /// The page's lines that a prepared try may change.
+    #[inline]
     pub fn written_lines(&self, page: PageNo) -> LineMask {
+        if !self.may_cover(page) {
+            return 0;
+        }
         if self.is_zeroing(page) {
             return LineMask::MAX;
         }
@@ -138,7 +153,7 @@ impl Locks {
     /// The page's line locks, each with its earliest proposal.
     #[inline]
     fn on_page(&self, page: PageNo) -> impl Iterator<Item = (LineMask, Mode, Time)> {
-        let holds = self.holds.get(&page).into_iter().flatten();
+        let holds = self.holds.get(page).into_iter().flatten();
         let wide = self.wide.iter();
         let wide = wide.flat_map(move |it| it.on_page(page).map(|(mask, mode)| (mask, mode, it.proposal)));
         holds.map(|hold| (hold.mask, hold.mode, hold.proposals[0])).chain(wide)
@@ -179,13 +194,7 @@ impl Locks {
             Access::Lines { lines, mode, .. } => (lines, mode),
         };
         let sole = || SharedLock { mode, mask, proposals: SmallVec::from_buf_and_len([proposal; 2], 1) };
-        let holds = match self.holds.entry(page) {
-            Entry::Vacant(vacant) => {
-                vacant.insert(SmallVec::from_buf([sole()]));
-                return;
-            }
-            Entry::Occupied(occupied) => occupied.into_mut(),
-        };
+        let holds = self.holds.entry_or(page, SmallVec::new);
         match holds.iter_mut().find(|hold| (hold.mode, hold.mask) == (mode, mask)) {
             Some(hold) => {
                 hold.proposals.insert(hold.proposals.partition_point(|&held| held <= proposal), proposal)
@@ -203,13 +212,12 @@ impl Locks {
                 self.zeroes.swap_remove(at);
             }
             Access::Lines { lines, mode, .. } => {
-                let Entry::Occupied(mut page) = self.holds.entry(lines.page) else { panic!("{HELD}") };
-                let holds = page.get_mut();
+                let holds = self.holds.get_mut(lines.page).expect(HELD);
                 let at =
                     holds.iter().position(|hold| (hold.mode, hold.mask) == (*mode, lines.mask)).expect(HELD);
                 let nth = holds[at].proposals.binary_search(&proposal).expect(HELD);
                 match (holds.len(), holds[at].proposals.len()) {
-                    (1, 1) => drop(page.remove()),
+                    (1, 1) => drop(self.holds.remove(lines.page)),
                     (_, 1) => drop(holds.swap_remove(at)),
                     _ => _ = holds[at].proposals.remove(nth),
                 }

@@ -5,6 +5,43 @@ use std::ops::Range;
 use holdfast_wire::space::PageNo;
 use rustc_hash::FxHashMap;
 
+use super::page_map::PageMap;
+
+/// A map whose keys are pages.
+pub trait ByPage {
+    fn count(&self) -> usize;
+    fn has(&self, page: PageNo) -> bool;
+    fn pages(&self) -> impl Iterator<Item = PageNo>;
+}
+
+impl<V> ByPage for FxHashMap<PageNo, V> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    fn has(&self, page: PageNo) -> bool {
+        self.contains_key(&page)
+    }
+
+    fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.keys().copied()
+    }
+}
+
+impl<V> ByPage for PageMap<V> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    fn has(&self, page: PageNo) -> bool {
+        self.get(page).is_some()
+    }
+
+    fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.iter().map(|(page, _)| page)
+    }
+}
+
 /// Ascending, apart, and none of them empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageRanges(Vec<Range<PageNo>>);
@@ -44,11 +81,11 @@ impl PageRanges {
     }
 
     /// The keys of `map` that lie in the ranges, in order, found by walking whichever of the two is smaller.
-    pub fn keys_of<V>(&self, map: &FxHashMap<PageNo, V>) -> Vec<PageNo> {
-        if self.iter().map(|range| range.end - range.start).sum::<u64>() <= map.len() as u64 {
-            return self.iter().flatten().filter(|page| map.contains_key(page)).collect();
+    pub fn keys_of(&self, map: &impl ByPage) -> Vec<PageNo> {
+        if self.iter().map(|range| range.end - range.start).sum::<u64>() <= map.count() as u64 {
+            return self.iter().flatten().filter(|&page| map.has(page)).collect();
         }
-        let mut keys: Vec<PageNo> = map.keys().copied().filter(|&page| self.contains(page)).collect();
+        let mut keys: Vec<PageNo> = map.pages().filter(|&page| self.contains(page)).collect();
         keys.sort_unstable();
         keys
     }

@@ -8,10 +8,8 @@
 use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::prefetch::prefetch;
-use holdfast_wire::space::{Extent, LINE_BYTES, PageNo};
-use holdfast_wire::time::Time;
+use holdfast_wire::space::{Extent, LINE_BYTES};
 
-use super::pages::Pages;
 use super::state::State;
 
 /// Beyond this, the processor sees the pattern by itself.
@@ -28,30 +26,6 @@ pub fn warm<T: ?Sized>(value: &T) {
     while line < end {
         prefetch(line);
         line = line.wrapping_add(LINE_BYTES);
-    }
-}
-
-impl Pages {
-    #[inline]
-    pub fn warm_record(&self, page: PageNo) {
-        // Half of the records straddle two lines.
-        let record = std::ptr::from_ref(self.get(page));
-        prefetch(record);
-        prefetch(record.wrapping_add(1).wrapping_byte_sub(1));
-    }
-
-    /// Fetches the extents' bytes, and their lines' times in the pages that were written after `recent`.
-    pub fn warm(&self, extents: impl Iterator<Item = Extent> + Clone, recent: Time) {
-        extents.clone().for_each(|extent| self.warm_record(extent.page));
-        for extent in extents {
-            let page = self.get(extent.page);
-            warm(page.unchecked(extent));
-            if page.written_at > recent
-                && let Some(time) = page.history.first_line(extent)
-            {
-                prefetch(time);
-            }
-        }
     }
 }
 

@@ -96,7 +96,7 @@ impl Source<'_> {
                 break;
             }
         }
-        state.pages.warm(read.extents.iter().copied(), Time::MAX);
+        state.pages.warm(read.extents.iter().copied());
         let HomeReply::Data { request, bytes, .. } = self.read(waiter, &read, false, state, cx)? else {
             unreachable!("a read is answered with data")
         };

@@ -182,7 +182,7 @@ impl Reads {
     pub fn serve_fresh_reads(&mut self, source: &mut Source, state: &State, cx: &mut Host) {
         let mut reads = std::mem::take(&mut self.fresh_reads);
         let extents = reads.iter().flat_map(|(_, read)| &read.extents).copied();
-        state.pages.warm(extents.filter(|extent| extent.is_valid()), source.versions.horizon());
+        state.pages.warm(extents.filter(|extent| extent.is_valid()));
         for (waiter, read) in reads.drain(..) {
             self.handle_read(waiter, HomeRequest::Read(waiter.1, read), source, state, cx);
         }

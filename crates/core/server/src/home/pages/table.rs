@@ -9,8 +9,9 @@ use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
 use super::Page;
+use crate::home::page_map::PageMap;
 
-/// A hash table grows by moving all that it holds, so each is for one region of the space. This size makes that a few milliseconds.
+/// A map grows by moving all that it holds, so each is for one region of the space. This size makes that a few milliseconds.
 const PAGES_PER_REGION: u64 = 1 << 16;
 
 /// Pages by their places, with a bit for each page of a run.
@@ -53,7 +54,7 @@ impl PlaceSet {
 
 #[derive(Debug, Default)]
 pub struct Table {
-    regions: FxHashMap<u64, FxHashMap<PageNo, Page>>,
+    regions: FxHashMap<u64, PageMap<Page>>,
     /// The records that hold bytes. Only a page's first write and its zeroing touch this.
     pub held: PlaceSet,
     /// All the other records.
@@ -79,7 +80,14 @@ impl Table {
 
     #[inline]
     pub fn get(&self, page: PageNo) -> Option<&Page> {
-        self.regions.get(&(page / PAGES_PER_REGION))?.get(&page)
+        self.regions.get(&(page / PAGES_PER_REGION))?.get(page)
+    }
+
+    #[inline]
+    pub fn warm(&self, page: PageNo) {
+        if let Some(region) = self.regions.get(&(page / PAGES_PER_REGION)) {
+            region.warm(page);
+        }
     }
 
     /// The first record from this place on.
@@ -90,9 +98,11 @@ impl Table {
     /// A record that is missing is made first, as of a page that was `untouched_since` then.
     #[inline]
     pub fn change(&mut self, number: PageNo, untouched_since: Time, change: impl FnOnce(&mut Page)) {
-        let entry = self.regions.entry(number / PAGES_PER_REGION).or_default().entry(number);
-        let is_new = matches!(entry, Entry::Vacant(_));
-        let page = entry.or_insert_with(|| Page::untouched_since(untouched_since));
+        let mut is_new = false;
+        let page = self.regions.entry(number / PAGES_PER_REGION).or_default().entry_or(number, || {
+            is_new = true;
+            Page::untouched_since(untouched_since)
+        });
         let was_held = page.is_held();
         change(page);
         let is_held = page.is_held();
@@ -117,7 +127,7 @@ impl Table {
         let Entry::Occupied(mut region) = self.regions.entry(page / PAGES_PER_REGION) else {
             panic!("only a record can be forgotten")
         };
-        region.get_mut().remove(&page);
+        region.get_mut().remove(page);
         if region.get().is_empty() {
             region.remove();
         }
@@ -126,7 +136,7 @@ impl Table {
 
     /// Frees a page, or a run's entry in a set, with each step.
     pub fn dismantle(self) -> impl Iterator<Item = ()> + Send {
-        let pages = self.regions.into_values().flat_map(FxHashMap::into_values).map(drop);
+        let pages = self.regions.into_values().flat_map(PageMap::into_values).map(drop);
         pages.chain(self.held.runs.into_iter().chain(self.emptied.runs).map(drop))
     }
 }

@@ -1,10 +1,12 @@
 use std::collections::BTreeMap;
 
 use holdfast_wire::message::decode;
+use holdfast_wire::space::PAGE_BYTES;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::home::versions::Versions;
 
 const SLOTS: usize = 4;
 const PAGES: u64 = 3 * FEW_RUNS * PAGES_PER_RUN;
@@ -197,6 +199,37 @@ fn a_bit_that_flips_in_memory_is_neither_served_nor_copied_nor_summed_anew() {
             }
             let used = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| use_it(&mut pages)));
             assert_eq!(used.is_err(), is_flipped, "use {nth}");
+        }
+    }
+}
+
+/// A write of whole parts does not look at the bytes that it replaces.
+#[test]
+#[should_panic(expected = "has changed in memory")]
+fn nor_is_it_served_as_an_old_version() {
+    let mut pages = Pages::new(SLOTS);
+    let mut versions = Versions::new(Time::ZERO, usize::MAX, &pages);
+    let extent = Extent { page: 7, start: 512, len: 512 };
+    versions.write(&mut pages, extent, &[1; 512], None, Time(1));
+    pages.table.change(7, Time::ZERO, |page| page.bytes.as_mut().unwrap().flip_a_bit(600));
+    versions.write(&mut pages, extent, &[2; 512], None, Time(3));
+    versions.read_past(extent, Time(2), &pages, &mut Vec::new());
+}
+
+#[test]
+fn a_lines_time_is_exact_unless_it_is_ages_before_its_pages_and_is_never_too_early() {
+    let line = |nth: u16| Extent { page: 7, start: 64 * nth, len: 64 };
+    for first in [5, (1 << 56) - 1, 1 << 63] {
+        for (gap, is_exact) in
+            [(0, true), (9, true), ((1 << 56) - 1, true), (1 << 56, false), (1 << 60, false)]
+        {
+            let mut pages = Pages::new(SLOTS);
+            let mut versions = Versions::new(Time::ZERO, usize::MAX, &pages);
+            versions.write(&mut pages, line(1), &[1; 64], None, Time(first));
+            versions.write(&mut pages, line(2), &[2; 64], None, Time(first + gap));
+            let [earlier, later] = [1, 2].map(|nth| pages.get(7).changed_at(1 << nth, Time::ZERO).0);
+            assert!((first..=later).contains(&earlier));
+            assert_eq!((earlier == first, later), (is_exact, first + gap));
         }
     }
 }

@@ -1,0 +1,115 @@
+//! One page's record: its bytes, and when each of its lines last changed.
+
+use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, PAGE_BYTES, each_line};
+use holdfast_wire::time::Time;
+
+use super::content::{Content, checksum};
+
+/// In place of an undo record's number, for a write that the replica's [versions](crate::home::versions) have not seen.
+pub const NO_UNDO: u64 = 0;
+
+static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
+#[derive(Debug)]
+pub struct Page {
+    /// None once the page is zeroed: it then only remembers when.
+    pub(super) bytes: Option<Content>,
+    /// No byte of the page has changed since.
+    pub written_at: Time,
+    /// The number of the undo record of its last write, which is no part of the replicated state. With [`NO_UNDO`], every line
+    /// has the page's own time.
+    pub last_undo: u64,
+}
+
+impl Page {
+    pub(super) fn untouched_since(written_at: Time) -> Page {
+        Page { bytes: None, written_at, last_undo: NO_UNDO }
+    }
+
+    #[inline]
+    pub fn is_held(&self) -> bool {
+        self.bytes.is_some()
+    }
+
+    #[inline]
+    pub fn read(&self, extent: Extent) -> &[u8] {
+        self.bytes.as_ref().map_or(&ZEROES[extent.bytes()], |content| content.read(extent.bytes()))
+    }
+
+    /// Bytes to be kept, and the [`checksum`] by which they must be checked before they are used.
+    #[inline]
+    pub fn with_checksum(&self, extent: Extent) -> (&[u8], u32) {
+        match &self.bytes {
+            Some(content) => content.with_checksum(extent.bytes()),
+            None => (self.read(extent), checksum(self.read(extent))),
+        }
+    }
+
+    /// The content, if its lines have times of their own.
+    #[inline]
+    fn dated(&self) -> Option<&Content> {
+        self.bytes.as_ref().filter(|_| self.last_undo != NO_UNDO)
+    }
+
+    /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves a cache miss.
+    #[inline]
+    pub fn changed_at(&self, lines: LineMask, early_enough: Time) -> Time {
+        match self.dated() {
+            Some(content) if self.written_at > early_enough && lines != LineMask::MAX => each_line(lines)
+                .map(|line| content.time_of(line, self.written_at))
+                .fold(Time::ZERO, Time::max),
+            _ => self.written_at,
+        }
+    }
+
+    /// The lines that may have changed after `time`.
+    pub fn changed_lines(&self, time: Time) -> LineMask {
+        match self.dated() {
+            _ if self.written_at <= time => 0,
+            Some(content) => {
+                let has_changed = |line| content.time_of(line, self.written_at) > time;
+                (0..64).fold(0, |mask, line| mask | u64::from(has_changed(line)) << line)
+            }
+            None => LineMask::MAX,
+        }
+    }
+
+    /// With no bytes, it is zeroed.
+    #[inline]
+    pub(super) fn write(&mut self, start: usize, bytes: &[u8], time: Time, undo: u64) {
+        let before = self.written_at;
+        // Adds are decided out of order.
+        self.written_at = before.max(time);
+        let was_dated = self.dated().is_some();
+        self.last_undo = undo;
+        if bytes.is_empty() {
+            self.bytes = None;
+            return;
+        }
+        let content = self.bytes.get_or_insert_with(Content::zeroed);
+        content.write(start, bytes);
+        if undo == NO_UNDO {
+            return;
+        }
+        if bytes.len() == PAGE_BYTES {
+            return content.set_all_times(self.written_at);
+        }
+        if !was_dated {
+            content.set_all_times(before);
+        }
+        for line in start / LINE_BYTES..(start + bytes.len()).div_ceil(LINE_BYTES) {
+            if time >= before || time > content.time_of(line, before) {
+                content.set_time_of(line, time);
+            }
+        }
+    }
+
+    /// Starts to fetch what a read or a write of the extent needs. It need not be valid.
+    #[inline]
+    pub(super) fn warm(&self, extent: Extent) {
+        if let Some(content) = &self.bytes {
+            content.warm_labels(extent.bytes());
+            content.warm_bytes(extent.bytes());
+        }
+    }
+}
