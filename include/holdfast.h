@@ -173,13 +173,20 @@ hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
  * *space_bytes is hf_space_bytes, which a procedure has no other way to ask. */
 typedef enum hf_event {
   HF_BEFORE_ACCESS, /* hf_read, hf_write or hf_add of this range */
-  HF_AFTER_CHANGE,  /* hf_write or hf_add */
+  HF_AFTER_CHANGE,  /* hf_write or hf_add, or the zeroing of a new block */
   HF_AFTER_FREE,    /* of this block, or of the array that had it */
   HF_BEFORE_COMMIT, /* by hf_commit or hf_finish; no range */
   HF_AFTER_RETRY    /* by hf_retry or hf_finish; no range */
 } hf_event;
 typedef void (*hf_observer)(hf_event event, hf_addr addr, size_t len, void *arg);
 hf_status hf_observe(hf_section *section, hf_observer observer, void *arg, uint64_t *space_bytes);
+/* For a binding that reads without calls: the page that holds addr, if a read-only try has read
+ * from it and holds all of it. Otherwise NULL, as also after 65,536 pages in one try. The bytes are
+ * good until the next try begins or the section ends. Other threads share them: never write there. */
+const void *hf_borrow_page(hf_section *section, hf_addr addr);
+/* For the same: a byte that is nonzero once a call has failed or ended the try, until the next try
+ * begins. It lasts as long as the section. */
+const unsigned char *hf_over_flag(const hf_section *section);
 /* Nonzero while this thread is in a body of hf_run or in a procedure. A section that begins there is
  * no part of that one, so interfaces whose sections nest refuse to begin. */
 int hf_is_in_body(void);
@@ -224,6 +231,28 @@ hf_status hf_call(hf_space *space, const char *name, hf_addr about, const void *
  * under way; that run does not count, and no other begins. Otherwise this process executes no calls,
  * and its own run in their threads, at the pace of hf_run. */
 int hf_hears_of_exit(void);
+
+/* ThreadSanitizer sees the library's calls of malloc and memcpy but none of its locks, so it is
+ * told to ignore them. A program that defines this function itself defines HF_OWN_TSAN_SUPPRESSIONS,
+ * and adds this line to its own. */
+#if defined(__SANITIZE_THREAD__)
+#define HF_UNDER_TSAN
+#elif defined(__has_feature)
+#if __has_feature(thread_sanitizer)
+#define HF_UNDER_TSAN
+#endif
+#endif
+#if defined(HF_UNDER_TSAN) && defined(__x86_64__) && !defined(HF_OWN_TSAN_SUPPRESSIONS)
+/* Every file has it, but a weak definition would lose to the one in Clang's own runtime. */
+__asm__(".ifndef __tsan_default_suppressions\n"
+        ".pushsection .text.hf_suppressions, \"axG\", @progbits, hf_suppressions, comdat\n"
+        ".globl __tsan_default_suppressions\n"
+        ".type __tsan_default_suppressions, @function\n"
+        "__tsan_default_suppressions: lea 1f(%rip), %rax; ret\n"
+        "1: .asciz \"called_from_lib:libholdfast.so\\n\"\n"
+        ".popsection\n"
+        ".endif");
+#endif
 
 #ifdef __cplusplus
 }

@@ -21,14 +21,16 @@ CLANG_HEADERS = $(abspath $(shell $(CLANGXX) -print-resource-dir)/../../../inclu
 # Programs of both compilers link to one runtime, which either can build.
 RUNTIME_BY ?= gcc
 TO := $(abspath $(DESTDIR)$(PREFIX))
+# gdb runs a library's script unasked only if it lies under this folder.
+GDB_AUTO_LOAD ?= /usr/share/gdb/auto-load
 
 # $(call configure,FILE,FOLDER) installs a file of package/.
 configure = install -d "$(TO)/lib/$(2)" && sed 's|@PREFIX@|$(abspath $(PREFIX))|; s|@VERSION@|$(VERSION)|' package/$(1) >"$(TO)/lib/$(2)/$(1)"
 
-.PHONY: install install-library install-gcc install-clang install-runtime FORCE
+.PHONY: install install-library install-gdb install-gcc install-clang install-runtime FORCE
 
 # An earlier installation's passes and runtime would not fit the new headers.
-install: install-library
+install: install-library install-gdb
 	rm -rf "$(TO)/lib/holdfast/"holdfast_plain* "$(TO)/lib/libholdfast_plain.a" "$(TO)/lib/pkgconfig/holdfast-plain.pc"
 	@by=gcc; lacking=; \
 	$(MAKE) --no-print-directory install-gcc || { by=clang; lacking="$(GXX)"; }; \
@@ -42,6 +44,16 @@ install-library:
 	$(call configure,holdfast.pc,pkgconfig)
 	$(call configure,HoldfastConfig.cmake,cmake/Holdfast)
 	$(call configure,HoldfastConfigVersion.cmake,cmake/Holdfast)
+
+# Beside the library gdb finds the script too, and tells the user how to allow it.
+install-gdb: SCRIPT = $(abspath $(PREFIX))/lib/libholdfast.so-gdb.py
+install-gdb:
+	@if [ -n "$(DESTDIR)" ] || [ -w "$(GDB_AUTO_LOAD)" ]; then \
+	  rm -f "$(DESTDIR)$(SCRIPT)" && install -v -D -m 644 gdb/holdfast.py "$(DESTDIR)$(GDB_AUTO_LOAD)$(SCRIPT)"; \
+	else \
+	  install -D -m 644 gdb/holdfast.py "$(SCRIPT)" && \
+	  echo "For gdb to print shared objects, add this line to ~/.gdbinit: add-auto-load-safe-path $(SCRIPT)" >&2; \
+	fi
 
 install-gcc install-clang: install-%: $(OUT)/holdfast_plain_%.so install-runtime
 	install -D -t "$(TO)/lib/holdfast" $<

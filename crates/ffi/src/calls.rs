@@ -6,6 +6,7 @@ use holdfast::{Addr, RawProcedure, Section};
 
 use crate::exits::hf_hears_of_exit;
 use crate::handle::{Handle, SectionHandle, SpaceHandle, array, buffer, lend, null, string};
+use crate::races::{meeting_executor, running_procedure};
 use crate::section::result_of_body;
 use crate::status::{Status, report};
 
@@ -34,7 +35,8 @@ fn raw_procedure(
         let (from, into) = (its_input.as_ptr().cast(), its_output.as_mut_ptr().cast());
         let arg = std::ptr::with_exposed_provenance_mut(arg);
         // SAFETY: the header allows a procedure to be called on any thread until its space is detached.
-        let status = lend(section, |handle| unsafe { procedure(handle, from, input.len(), into, arg) });
+        let run = |handle| unsafe { procedure(handle, from, input.len(), into, arg) };
+        let status = running_procedure(|| lend(section, run));
         output.copy_from_slice(&holdfast::bytemuck::cast_slice(&its_output)[..output.len()]);
         result_of_body(section, status)
     };
@@ -55,7 +57,7 @@ pub unsafe extern "C" fn hf_define(
     report(|| {
         // SAFETY: see the crate's rule.
         let (space, name) = unsafe { (Handle::open(space, "space")?, string(name, "name")?) };
-        space.define_raw(name, raw_procedure(procedure, output_len, arg)?)
+        meeting_executor(|| space.define_raw(name, raw_procedure(procedure, output_len, arg)?))
     })
 }
 
@@ -74,7 +76,7 @@ pub unsafe extern "C" fn hf_define_shared(
         let (space, name, state) = unsafe {
             (Handle::open(space, "space")?, string(name, "name")?, array(state, state_len, "state")?)
         };
-        space.define_raw_shared(name, state, raw_procedure(procedure, output_len, arg)?)
+        meeting_executor(|| space.define_raw_shared(name, state, raw_procedure(procedure, output_len, arg)?))
     })
 }
 
@@ -95,6 +97,7 @@ pub unsafe extern "C" fn hf_call(
         // SAFETY: see the crate's rule.
         let input = smallvec::SmallVec::<[u8; 128]>::from_slice(unsafe { array(input, input_len, "input") }?);
         // SAFETY: see the crate's rule.
-        space.call_raw(name, about, &input, |len| unsafe { buffer(output, len, "output") })
+        let room = |len| unsafe { buffer(output, len, "output") };
+        meeting_executor(|| space.call_raw(name, about, &input, room))
     })
 }

@@ -10,7 +10,8 @@ use holdfast::collections::raw::{self, Contents, Handle, MAX_ITEM_BYTES, whole};
 use holdfast::{Addr, AsyncSection, Error, Result, block_on};
 use smallvec::SmallVec;
 
-use crate::handle::{Event, Out, SectionHandle, array, buffer, cleared, null, with_section};
+use crate::handle::{Event, Out, SectionHandle, array, beside_section, buffer, cleared, null, with_section};
+use crate::heap::after_alloc;
 use crate::observer::tell_after;
 use crate::status::Status;
 
@@ -72,6 +73,43 @@ unsafe fn show(
     Ok(())
 }
 
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_array_create(
+    section: *const SectionHandle,
+    element_len: usize,
+    count: u64,
+    created: Out<Handle>,
+) -> Status {
+    let mut block = Addr::NULL;
+    let create = async |section: &mut AsyncSection| {
+        let created = cleared(created, "array", Handle::zeroed())?;
+        *created = raw::array::create(section, element_len, count).await?;
+        block = created.addr();
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe {
+        after_alloc(operate(section, create), section, block, element_len.saturating_mul(count as usize))
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_array_locate(
+    section: *const SectionHandle,
+    collection: Option<&Handle>,
+    element_len: usize,
+    start: u64,
+    count: u64,
+    addr: Out<u64>,
+) -> Status {
+    let locate = async |_: &mut AsyncSection| {
+        let addr = cleared(addr, "addr", 0)?;
+        raw::array::locate(given(collection)?, element_len, start, count).map(|found| *addr = found.0)
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { operate(section, locate) }
+}
+
 /// An array is the one collection whose memory a program reads and writes itself, and so may have copies of.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_destroy(
@@ -94,24 +132,16 @@ macro_rules! export {
         #[unsafe(no_mangle)]
         pub unsafe extern "C" fn $name(section: *const SectionHandle $(, $arg: $type)*) -> Status {
             // SAFETY: the caller's promise covers the section, and every pointer that the body follows.
-            unsafe { operate(section, async move |$section| $body) }
+            unsafe {
+                let status = operate(section, async move |$section| $body);
+                beside_section(section, |open| open.written.after_collection());
+                status
+            }
         }
     )*};
 }
 
 export! {
-    fn hf_array_create(section, element_len: usize, count: u64, created: Out<Handle>) {
-        let created = cleared(created, "array", Handle::zeroed())?;
-        raw::array::create(section, element_len, count).await.map(|handle| *created = handle)
-    }
-
-    fn hf_array_locate(
-        _section, collection: Option<&Handle>, element_len: usize, start: u64, count: u64, addr: Out<u64>
-    ) {
-        let addr = cleared(addr, "addr", 0)?;
-        raw::array::locate(given(collection)?, element_len, start, count).map(|found| *addr = found.0)
-    }
-
     fn hf_map_create(section, key_len: usize, value_len: usize, expected: u64, created: Out<Handle>) {
         let created = cleared(created, "map", Handle::zeroed())?;
         raw::map::create(section, key_len, value_len, expected).await.map(|handle| *created = handle)

@@ -3,18 +3,21 @@
 //! A forked child has copies of its parent's handles but none of the threads behind them, so using one would
 //! hang. Each handle records the process that made it, and is refused anywhere else.
 
-use std::cell::{Cell, UnsafeCell};
+use std::cell::{Cell, RefCell, UnsafeCell};
 use std::ffi::{CStr, c_char, c_void};
 use std::mem::MaybeUninit;
 
-use holdfast::{Addr, Error, Process, Result, Section, Space};
+use holdfast::{Addr, Error, PinnedPage, Process, Result, Section, Space};
 
 use crate::cancellation::uncancellable;
+use crate::debugger::{Change, Changes};
+use crate::races::Written;
 use crate::status::{Status, contain, report_briefly};
 
+#[repr(C)]
 pub struct Handle<T> {
-    process: Process,
     pub value: T,
+    process: Process,
 }
 
 /// `hf_space`.
@@ -22,9 +25,17 @@ pub type SpaceHandle = Handle<Space>;
 /// `hf_section`.
 pub type SectionHandle = Handle<OpenSection>;
 
+#[repr(C)]
 pub struct OpenSection {
+    /// A debugger finds these at the handle's own address.
+    changes: Changes,
     held: Held,
     pub observer: Cell<Option<Observer>>,
+    pub written: Written,
+    /// From `hf_borrow_page`.
+    pub lent_pages: RefCell<Vec<PinnedPage>>,
+    /// Behind `hf_over_flag`.
+    pub is_over: Cell<bool>,
 }
 
 enum Held {
@@ -55,8 +66,36 @@ pub struct Observer {
 }
 
 impl OpenSection {
+    fn new(held: Held) -> OpenSection {
+        OpenSection {
+            changes: Changes::default(),
+            held,
+            observer: Cell::new(None),
+            written: Written::default(),
+            lent_pages: RefCell::default(),
+            is_over: Cell::new(false),
+        }
+    }
+
     pub fn owned(section: Section) -> OpenSection {
-        OpenSection { held: Held::Owned(Box::new(section.into())), observer: Cell::new(None) }
+        OpenSection::new(Held::Owned(Box::new(section.into())))
+    }
+
+    /// For a debugger and a sanitizer.
+    #[inline]
+    pub fn note(&self, addr: Addr, change: Change) {
+        self.changes.note(addr, change);
+        match change {
+            Change::Write(bytes) => self.written.note(addr, bytes.len()),
+            Change::Add(_) => self.written.note(addr, size_of::<i64>()),
+            Change::Zero(_) => {}
+        }
+    }
+
+    pub fn begin_next_try(&self) {
+        self.changes.clear();
+        self.lent_pages.borrow_mut().clear();
+        self.is_over.set(false);
     }
 
     pub fn is_lent(&self) -> bool {
@@ -83,11 +122,12 @@ pub fn is_lending() -> bool {
 
 /// Gives `work` a handle to the section, which is good until it returns.
 pub fn lend<T>(section: &mut Section, work: impl FnOnce(*mut SectionHandle) -> T) -> T {
-    let value = OpenSection { held: Held::Lent(section), observer: Cell::new(None) };
+    let value = OpenSection::new(Held::Lent(section));
     let mut handle = Handle { process: Process::current(), value };
     let was_lending = IS_LENDING.replace(true);
     let result = work(&raw mut handle);
     IS_LENDING.set(was_lending);
+    handle.value.written.before_commit();
     result
 }
 
@@ -131,11 +171,35 @@ pub unsafe fn with_section_briefly(
     pointer: *const SectionHandle,
     work: impl FnOnce(&mut Section) -> Result<()>,
 ) -> Status {
+    // SAFETY: the caller's promise.
+    unsafe { with_open_section(pointer, |_, section| work(section)) }
+}
+
+/// Like [`with_section_briefly`], for `work` that also needs what the handle keeps.
+#[inline]
+pub unsafe fn with_open_section(
+    pointer: *const SectionHandle,
+    work: impl FnOnce(&OpenSection, &mut Section) -> Result<()>,
+) -> Status {
     report_briefly(|| {
+        // SAFETY: the caller's promise.
+        let open = unsafe { Handle::open(pointer, "section") }?;
         // SAFETY: the caller's promise makes this the only reference.
-        let section = unsafe { &mut *Handle::open(pointer, "section")?.get() };
-        contain(|| work(section)).map_err(|error| section.fail(error))
+        let section = unsafe { &mut *open.get() };
+        contain(|| work(open, section)).map_err(|error| {
+            open.is_over.set(true);
+            section.fail(error)
+        })
     })
+}
+
+/// Visits what a handle keeps beside its section. `pointer` must be null or a live section.
+#[inline]
+pub unsafe fn beside_section(pointer: *const SectionHandle, visit: impl FnOnce(&OpenSection)) {
+    // SAFETY: the caller's promise.
+    if let Some(handle) = unsafe { pointer.as_ref() } {
+        visit(&handle.value);
+    }
 }
 
 pub fn null(name: &str) -> Error {

@@ -6,7 +6,8 @@ use std::mem::MaybeUninit;
 use holdfast::{Addr, Section, block_on};
 
 use crate::cancellation::uncancellable;
-use crate::handle::{Event, Out, SectionHandle, cleared, null, string, with_section};
+use crate::debugger::Change;
+use crate::handle::{Event, Out, SectionHandle, beside_section, cleared, null, string, with_section};
 use crate::observer::tell_after;
 use crate::status::Status;
 
@@ -17,12 +18,26 @@ pub unsafe extern "C" fn hf_alloc(
     near: Addr,
     addr: Out<Addr>,
 ) -> Status {
+    let mut block = Addr::NULL;
     let alloc = |section: &mut Section| {
         let addr = cleared(addr, "addr", Addr::NULL)?;
-        section.alloc(len, near).map(|block| *addr = block)
+        block = section.alloc(len, near)?;
+        *addr = block;
+        Ok(())
     };
     // SAFETY: see the crate's rule.
-    unsafe { with_section(section, alloc) }
+    unsafe { after_alloc(with_section(section, alloc), section, block, len) }
+}
+
+/// Tells those who keep copies that a new block is zero, if `status` says that there is one. `section` must be null or live.
+pub unsafe fn after_alloc(status: Status, section: *const SectionHandle, block: Addr, len: usize) -> Status {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if status == Status::OK {
+            beside_section(section, |open| open.note(block, Change::Zero(len)));
+        }
+        tell_after(status, section, Event::AfterChange, block, len)
+    }
 }
 
 #[unsafe(no_mangle)]

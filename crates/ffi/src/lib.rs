@@ -13,13 +13,17 @@
 mod calls;
 mod cancellation;
 mod collections;
+mod debugger;
 mod exits;
 mod handle;
 mod heap;
 mod observer;
+mod pages;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod plain;
+mod races;
 mod section;
 mod space;
 mod status;
 mod typed_roots;
+mod weak;

@@ -5,8 +5,9 @@
 //! the runtime, and a loader bring it later. Only a sanitizer's `malloc` is used, since that has to see all blocks.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::arch::asm;
 use std::ffi::c_int;
+
+use crate::weak::weak;
 
 /// What the C library gives to any block that is at least so long.
 const LEAST_ALIGNMENT: usize = 16;
@@ -19,19 +20,8 @@ unsafe extern "C" {
     fn __libc_free(block: *mut u8);
 }
 
-/// The loader settles this before any of the library's code runs, and for good.
 fn has_sanitizer() -> bool {
-    let function: usize;
-    // SAFETY: it reads the loader's entry for a weak name, which is null if nothing defines that.
-    unsafe {
-        asm!(
-            ".weak __sanitizer_get_allocated_size",
-            "mov {}, qword ptr [rip + __sanitizer_get_allocated_size@GOTPCREL]",
-            out(reg) function,
-            options(pure, nomem, nostack, preserves_flags),
-        );
-    }
-    function != 0
+    !weak!("__sanitizer_get_allocated_size").is_null()
 }
 
 #[used]

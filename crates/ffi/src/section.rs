@@ -8,11 +8,13 @@ use holdfast::{Addr, Error, Result, Section, SectionId, block_on};
 use smallvec::SmallVec;
 
 use crate::cancellation::uncancellable;
+use crate::debugger::Change;
 use crate::handle::{
-    Event, Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, is_lending, lend,
-    null, string, with_section, with_section_briefly,
+    Event, Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, beside_section, buffer, cleared,
+    is_lending, lend, null, string, with_open_section, with_section, with_section_briefly,
 };
 use crate::observer::{tell, tell_after};
+use crate::races;
 use crate::status::{Status, report};
 
 const READ_ONLY: c_uint = 1;
@@ -106,7 +108,11 @@ pub unsafe extern "C" fn hf_read(
     let read = |section: &mut Section| {
         // SAFETY: see the crate's rule.
         let into = unsafe { buffer(into, len, "into") }?;
-        if section.read_at_hand(addr, into)? { Ok(()) } else { fetch_and_read(section, addr, into) }
+        if !section.read_at_hand(addr, into)? {
+            fetch_and_read(section, addr, into)?;
+        }
+        races::after_read(addr, len);
+        Ok(())
     };
     // SAFETY: see the crate's rule.
     unsafe {
@@ -134,16 +140,18 @@ pub unsafe extern "C" fn hf_prefetch(
 
 /// Like [`with_section_briefly`], for `work` that changes this range.
 #[inline]
-unsafe fn change(
+unsafe fn change<'a>(
     section: *const SectionHandle,
     addr: Addr,
     len: usize,
-    work: impl FnOnce(&mut Section) -> Result<()>,
+    work: impl FnOnce(&mut Section) -> Result<Change<'a>>,
 ) -> Status {
+    let noted =
+        |open: &OpenSection, section: &mut Section| work(section).map(|change| open.note(addr, change));
     // SAFETY: the caller's promise.
     unsafe {
         tell(section, Event::BeforeAccess, addr, len);
-        tell_after(with_section_briefly(section, work), section, Event::AfterChange, addr, len)
+        tell_after(with_open_section(section, noted), section, Event::AfterChange, addr, len)
     }
 }
 
@@ -154,14 +162,20 @@ pub unsafe extern "C" fn hf_write(
     from: *const u8,
     len: usize,
 ) -> Status {
+    let write = |section: &mut Section| {
+        // SAFETY: see the crate's rule.
+        let from = unsafe { array(from, len, "from") }?;
+        section.write(addr, from).map(|()| Change::Write(from))
+    };
     // SAFETY: see the crate's rule.
-    unsafe { change(section, addr, len, |section| section.write(addr, array(from, len, "from")?)) }
+    unsafe { change(section, addr, len, write) }
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_add(section: *const SectionHandle, addr: Addr, delta: i64) -> Status {
+    let add = |section: &mut Section| section.add(addr, delta).map(|()| Change::Add(delta));
     // SAFETY: see the crate's rule.
-    unsafe { change(section, addr, size_of::<i64>(), |section| section.add(addr, delta)) }
+    unsafe { change(section, addr, size_of::<i64>(), add) }
 }
 
 #[unsafe(no_mangle)]
@@ -170,20 +184,43 @@ pub unsafe extern "C" fn hf_wait_for_change(
     ms: u32,
     changed: Out<c_int>,
 ) -> Status {
-    let wait = |section: &mut Section| {
+    let wait = |open: &OpenSection, section: &mut Section| {
         let changed = cleared(changed, "changed", 0)?;
         *changed = section.wait_for_change(Duration::from_millis(ms.into()))?.into();
+        open.is_over.set(*changed != 0);
         Ok(())
     };
     // SAFETY: see the crate's rule.
-    unsafe { with_section(section, wait) }
+    uncancellable(|| unsafe { with_open_section(section, wait) })
+}
+
+/// Call before a try ends. `section` must be null or live.
+unsafe fn end_try(section: *const SectionHandle, may_commit: bool) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if may_commit {
+            tell(section, Event::BeforeCommit, Addr::NULL, 0);
+            beside_section(section, |open| open.written.before_commit());
+        }
+        beside_section(section, |open| open.is_over.set(true));
+    }
+}
+
+/// Call when the next try has begun. `section` must be live.
+unsafe fn begin_next_try(section: *const SectionHandle) -> Status {
+    // SAFETY: the caller's promise.
+    unsafe {
+        beside_section(section, OpenSection::begin_next_try);
+        tell(section, Event::AfterRetry, Addr::NULL, 0);
+    }
+    Status::OK
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_commit(section: *const SectionHandle) -> Status {
     // SAFETY: see the crate's rule.
     unsafe {
-        tell(section, Event::BeforeCommit, Addr::NULL, 0);
+        end_try(section, true);
         as_owner(section, Section::commit)
     }
 }
@@ -191,7 +228,12 @@ pub unsafe extern "C" fn hf_commit(section: *const SectionHandle) -> Status {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_retry(section: *const SectionHandle) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { tell_after(as_owner(section, Section::retry), section, Event::AfterRetry, Addr::NULL, 0) }
+    unsafe {
+        match as_owner(section, Section::retry) {
+            Status::OK => begin_next_try(section),
+            failed => failed,
+        }
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -200,10 +242,8 @@ pub unsafe extern "C" fn hf_finish(
     body_status: Status,
     again: Out<c_int>,
 ) -> Status {
-    if body_status == Status::OK {
-        // SAFETY: see the crate's rule.
-        unsafe { tell(section, Event::BeforeCommit, Addr::NULL, 0) }
-    }
+    // SAFETY: see the crate's rule.
+    unsafe { end_try(section, body_status == Status::OK) };
     let mut result = Ok(());
     let mut has_begun_next = false;
     let turn = |section: &mut Section| {
@@ -216,9 +256,7 @@ pub unsafe extern "C" fn hf_finish(
     // SAFETY: see the crate's rule.
     match unsafe { as_owner(section, turn) } {
         // SAFETY: see the crate's rule.
-        Status::OK if has_begun_next => unsafe {
-            tell_after(Status::OK, section, Event::AfterRetry, Addr::NULL, 0)
-        },
+        Status::OK if has_begun_next => unsafe { begin_next_try(section) },
         Status::OK => report(|| result),
         refused => refused,
     }

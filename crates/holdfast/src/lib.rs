@@ -55,3 +55,7 @@ pub fn prepare_thread() {
     space::siblings::prepare_thread();
     wait::prepare_thread();
 }
+
+/// A page of a snapshot. It never changes.
+#[doc(hidden)]
+pub type PinnedPage = bytes::Bytes;

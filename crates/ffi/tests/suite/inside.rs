@@ -2,7 +2,7 @@
 
 use holdfast_testbed::Cluster;
 
-use crate::tools::{compile, program, shell};
+use crate::tools::{compile, in_repository, prefix, program, shell};
 
 #[track_caller]
 fn assert_says(said: &str, part: &str) {
@@ -16,5 +16,63 @@ fn the_slow_log_names_sections() {
     let said = shell(&cluster, "HOLDFAST_LOG_SLOW_MS=0 ./names cluster.toml 2>&1");
     for name in [&"x".repeat(64), "plain", "c\\n\u{fffd}"] {
         assert_says(&said, &format!("the section \"{name}\" took"));
+    }
+}
+
+/// Runs the commands that follow `// gdb: ` in the program, and expects what follows ` => ` of each.
+fn check_in_gdb(compiler: &str, name: &str, package: &str) {
+    let cluster = Cluster::start(1, 2);
+    let source = program(&format!("cpp/inside/{name}.cpp"));
+    compile(&cluster, compiler, &source, package);
+    let text = std::fs::read_to_string(source).unwrap();
+    let steps = text.lines().filter_map(|line| line.trim().strip_prefix("// gdb: "));
+    let steps: Vec<_> = steps.map(|step| step.split_once(" => ").unwrap_or((step, ""))).collect();
+    let commands: String =
+        steps.iter().map(|(command, _)| format!(" -ex 'echo @@' -ex '{command}'")).collect();
+
+    // A copy of gdb's own folder, so that the test installs nothing for the whole machine.
+    let (makefile, prefix) = (in_repository("bindings/cpp"), prefix().display());
+    let install = format!("make -C '{}' install-gdb PREFIX='{prefix}' DESTDIR=", makefile.display());
+    shell(&cluster, "mkdir -p data/auto-load && ln -s /usr/share/gdb/python data/");
+    shell(&cluster, &format!("{install} GDB_AUTO_LOAD=\"$PWD/data/auto-load\""));
+    let gdb = "DEBUGINFOD_URLS= gdb -nx -batch --data-directory=\"$PWD/data\"";
+    let said = shell(&cluster, &format!("{gdb}{commands} --args ./{name} cluster.toml 2>&1"));
+    let answers: Vec<&str> = said.split("@@").skip(1).collect();
+    assert_eq!(answers.len(), steps.len(), "{said}");
+    for ((command, expected), answer) in steps.iter().zip(answers) {
+        assert!(answer.contains(expected), "`{command}` did not say `{expected}`:\n{said}");
+    }
+}
+
+#[test]
+fn gdb_follows_plain_pointers() {
+    for compiler in ["g++ -g", "clang++ -std=c++17 -g"] {
+        check_in_gdb(compiler, "gdb_plain", "holdfast-plain");
+    }
+}
+
+#[test]
+fn gdb_follows_a_ptr() {
+    for compiler in ["g++ -g", "clang++ -std=c++17 -g"] {
+        check_in_gdb(compiler, "gdb_ptr", "holdfast");
+    }
+}
+
+#[test]
+fn thread_sanitizer_reports_only_real_races() {
+    let cluster = Cluster::start(1, 2);
+    for compiler in ["g++ -O1", "clang++ -std=c++17"] {
+        let compiler = format!("{compiler} -g -fsanitize=thread");
+        compile(&cluster, &compiler, &program("cpp/inside/races.cpp"), "holdfast");
+        // Older sanitizers cannot start with as many random bits of address as newer kernels give.
+        let run =
+            |case| shell(&cluster, &format!("setarch -R ./races cluster.toml {case} 2>&1; echo status $?"));
+        for case in ["threads_share_data", "sections_hand_over_local_data", "calls_read_a_global"] {
+            assert_eq!(run(case), format!("{case}\nstatus 0\n"));
+        }
+        let said = run("a_race_beside_sections");
+        assert_says(&said, "ThreadSanitizer: data race");
+        assert_says(&said, "global 'unguarded'");
+        assert_says(&said, "status 66");
     }
 }

@@ -146,6 +146,12 @@ impl AsyncSection {
         self.inside(addr, into.len()).is_some_and(|offset| self.attempt.read_pinned(offset, into))
     }
 
+    /// For bindings: the whole page at `addr`, if a read-only try holds it already.
+    #[doc(hidden)]
+    pub fn pinned_page(&self, addr: Addr) -> Option<crate::PinnedPage> {
+        self.attempt.pinned_page(self.inside(addr, 1)?).cloned()
+    }
+
     /// Reads if that needs no waiting, and says whether it did.
     pub(crate) fn read_at_hand(&mut self, addr: Addr, into: &mut [u8]) -> Result<bool> {
         let offset = self.offset_of(addr, into.len())?;

@@ -46,6 +46,11 @@ impl<P: Port> Try<P> {
             .is_some()
     }
 
+    /// The whole page at `offset`, if a read-only try holds it.
+    pub fn pinned_page(&self, offset: u64) -> Option<&Bytes> {
+        self.this.pinned.get(&(offset / PAGE_BYTES as u64))
+    }
+
     /// Reads if that needs no waiting. Otherwise `into` holds nothing of meaning, and [`Try::read`] is next.
     pub fn read_at_hand(&mut self, offset: u64, into: &mut [u8]) -> Result<bool, Failure> {
         self.note_leaps();

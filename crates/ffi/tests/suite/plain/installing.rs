@@ -32,6 +32,7 @@ fn without_a_pass_the_rest_is_installed_and_nothing_is_fetched() {
             .env("GXX", folder.join("compiler"))
             .env("CLANGXX", folder.join("compiler"));
         make.env("BUILT", prefix().parent().unwrap()).env("OUT", folder.join("out"));
+        make.env("GDB_AUTO_LOAD", folder);
         let output = make.env("PREFIX", folder.join("prefix")).output().unwrap();
 
         let said = String::from_utf8_lossy(&output.stderr);

@@ -1,0 +1,48 @@
+// What gdb prints of objects behind plain pointers. The test runs the commands in the comments.
+#include <holdfast/plain.hpp>
+
+namespace plain = holdfast::plain;
+
+struct Shipment {
+  std::int64_t id, kilos;
+  Shipment *next;
+};
+
+// Far more than is brought in ahead.
+constexpr long count = 1 << 22;
+long *numbers;
+
+void look(Shipment *shipment) {}
+
+int main(int, char **argv) {
+  const holdfast::Space space(argv[1]);
+  plain::use(space);
+  Shipment *const shipment = plain::atomically([] {
+    numbers = static_cast<long *>(plain::allocate(count * sizeof(long)));
+    numbers[count - 1] = 99;
+    return new (plain::shared) Shipment{7, 1200, new (plain::shared) Shipment{8, 30, nullptr}};
+  });
+  // gdb: break look
+  // gdb: run
+  // gdb: print shipment->next->kilos + 1 => = 31
+  // gdb: print *shipment => = {id = 7, kilos = 1200, next = 0x2
+  // gdb: print numbers[4194303] => = 99
+  look(shipment);
+
+  try {
+    plain::atomically([=] {
+      shipment->id = 70;
+      plain::add(&shipment->kilos, -200);
+      // gdb: continue
+      // gdb: print *shipment => = {id = 70, kilos = 1000,
+      // gdb: delete
+      look(shipment);
+      throw 0;
+    });
+  } catch (int) {
+  }
+  // What gdb has brought in is still closed to the program.
+  // gdb: continue => SIGSEGV
+  // gdb: print *shipment => = {id = 7, kilos = 1200,
+  return shipment->id;
+}
