@@ -14,11 +14,13 @@
 //! - `uplink`: a compute node's part. It talks to one node only, and takes another when that fails it
 //! - `relay`: one gateway of each cell merges the cell's stamps, beats and reports for the root
 //! - `stamps`: when the root's answers add up to a stamp, for a relay and for whoever asks directly
+//! - `bypass`: the only use of envelopes in a cluster without cells, by a program that cannot dial some node
 //!
 //! All of it may lose, delay, repeat and reorder messages, as any network may, and can do nothing worse.
 
 #![deny(missing_docs)]
 
+mod bypass;
 mod links;
 mod receipts;
 mod relay;
@@ -29,6 +31,7 @@ mod stragglers;
 mod timetable;
 mod uplink;
 
+pub use self::bypass::{Bypasses, Forwarder};
 pub use self::relay::Relay;
 pub use self::router::Router;
 pub use self::stamps::Tally;

@@ -142,6 +142,11 @@ impl Links {
         link.receipts.iter_mut().for_each(|it| it.note_echo(Now::from_micros(message_batch.echo_us), now));
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.links.is_empty()
+    }
+
     /// The connection has closed.
     pub fn lose(&mut self, peer: Peer) {
         if let Some(link) = self.links.get_mut(&peer) {

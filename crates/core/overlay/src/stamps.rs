@@ -44,6 +44,12 @@ impl Tally {
             .then(|| (*leader, self.with_readings(grant.clone())))
     }
 
+    /// The voters that the grant names, and that have not answered. There are none before a grant has come.
+    pub fn silent_voters(&self) -> impl Iterator<Item = NodeId> {
+        let voters = self.grant.iter().flat_map(|(.., grant)| &grant.voters).map(|&(voter, _)| voter);
+        voters.filter(|&voter| self.mandates.iter().all(|&(node, _)| node != voter))
+    }
+
     /// One that comes from a relay has them already.
     fn with_readings(&self, mut grant: Grant) -> Grant {
         if grant.readings.is_empty() {

@@ -2,6 +2,7 @@
 //!
 //! A failed dial may be the dialler's fault: its own link may be bad, or its machine too busy. So when a dial is overdue, the process
 //! also dials two *controls* on other machines. It blames the node only if one of those answers promptly.
+//! A program that needs the node then goes through a control that has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -15,8 +16,6 @@ use holdfast_wire::timers::Timers;
 use holdfast_wire::view::View;
 use rustc_hash::FxBuildHasher;
 
-/// One of them may be down.
-const CONTROLS: usize = 2;
 /// A dial fails once it has got no further for this many times what a control may take in all. One that is only slow does not.
 const PATIENCE_IN_STALLS: u32 = 3;
 /// A process that misses more nodes than this is probably cut off itself.
@@ -31,6 +30,9 @@ pub struct Tester {
     timers: Timers,
     /// The nodes that this process has reasons of its own to test, and until when.
     own_targets: BTreeMap<NodeId, Now>,
+    /// The nodes that have lately kept this program waiting, and when they last did.
+    awaited: BTreeMap<NodeId, Now>,
+    ways_round: BTreeMap<NodeId, NodeId>,
     dials: Vec<TestDial>,
     /// The last dial to each node, for as long as it may be another's control.
     results: BTreeMap<NodeId, DialResult>,
@@ -55,6 +57,7 @@ fn is_one_machine(view: &View) -> bool {
 }
 
 /// One node of each machine but those of `node` and `local`, going round from `node`. Where all share a machine, each counts as one.
+/// Those that lead something come first, since a dead machine leads nothing.
 fn others(view: &View, node: NodeId, local: Option<NodeId>) -> impl Iterator<Item = NodeId> {
     let is_one_machine = is_one_machine(view);
     let machine = move |node: NodeId| {
@@ -62,7 +65,10 @@ fn others(view: &View, node: NodeId, local: Option<NodeId>) -> impl Iterator<Ite
     };
     let mut taken = BTreeSet::from([machine(node), local.and_then(machine)]);
     let later = view.node_ids().filter(move |&it| it > node);
-    later.chain(view.node_ids()).filter(move |&it| taken.insert(machine(it)))
+    let leaders = BTreeSet::from_iter(view.groups().filter_map(|(_, group)| Some(group.leader?.0)));
+    let mut nodes = Vec::from_iter(later.chain(view.node_ids().filter(|&it| it < node)));
+    nodes.sort_by_key(|it| !leaders.contains(it));
+    nodes.into_iter().filter(move |&it| taken.insert(machine(it)))
 }
 
 impl Tester {
@@ -82,6 +88,8 @@ impl Tester {
             local,
             timers,
             own_targets: BTreeMap::new(),
+            awaited: BTreeMap::new(),
+            ways_round: BTreeMap::new(),
             dials: Vec::new(),
             results: BTreeMap::new(),
             told: Vec::new(),
@@ -102,20 +110,43 @@ impl Tester {
         }
     }
 
+    /// The node that this program has [taken up](Tester::take_up) still keeps it waiting. It tests that node, in the sample or not.
+    pub fn seek_way_to(&mut self, node: NodeId, now: Now) {
+        if self.own_targets.contains_key(&node) {
+            self.awaited.insert(node, now);
+        }
+    }
+
+    /// Each node that this program needs and cannot dial, and the one to go through.
+    pub fn ways_round(&self) -> &BTreeMap<NodeId, NodeId> {
+        &self.ways_round
+    }
+
     /// Call at least once a beat. Returns what the root is to be told, if that has changed or may have been lost.
     pub fn advance(&mut self, suspects: &Suspects, view: &View, now: Now) -> Option<Findings> {
         self.own_targets.retain(|_, until| now < *until);
+        self.awaited.retain(|_, at| now < *at + self.timers.probation);
+        // A node that the root does not hear is no suspect, so no way is kept to a dead one.
+        let is_suspect = |node: NodeId| suspects.nodes().any(|it| it == node);
+        self.ways_round.retain(|node, _| self.own_targets.contains_key(node) || is_suspect(*node));
         self.end_dials(view, now);
         let assigned = suspects.nodes().filter(|&node| self.is_in_sample(node, view));
-        let targets: BTreeSet<NodeId> = assigned.chain(self.own_targets.keys().copied()).collect();
+        let targets: BTreeSet<NodeId> =
+            assigned.chain(self.own_targets.keys().chain(self.ways_round.keys()).copied()).collect();
         let mut nodes = Vec::new();
         for node in targets {
             let finding = match self.id {
                 // After a node's pause, every program has missed it.
-                TesterId::Program(_) if !self.is_in_sample(node, view) => Some(Finding::Missed),
+                TesterId::Program(_) if !self.is_in_sample(node, view) => {
+                    let is_under_way = self.dials.iter().any(|it| it.node == node);
+                    if is_under_way || self.awaits(node, now) || self.ways_round.contains_key(&node) {
+                        self.test(node, view, now);
+                    }
+                    Some(Finding::Missed)
+                }
                 _ => self.test(node, view, now),
             };
-            let is_news = |it: &Finding| *it != Finding::Reached || suspects.nodes().any(|it| it == node);
+            let is_news = |it: &Finding| *it != Finding::Reached || is_suspect(node);
             nodes.extend(finding.filter(is_news).map(|finding| (node, finding)));
         }
         if nodes.is_empty() || nodes == self.told && now < self.tell_again_at {
@@ -142,13 +173,37 @@ impl Tester {
         let due = self.dials.iter().find(|it| it.node == node).map(|it| it.began + self.timers.stall);
         let overdue_since = due.filter(|&due| now >= due);
         if let Some(since) = overdue_since {
-            for control in others(view, node, self.local).take(CONTROLS) {
+            for control in self.controls(node, since, view) {
                 self.dial_unless_since(control, since, now);
             }
         }
         // The root takes a failure for recent.
         let result = self.results.get(&node).filter(|it| now < it.ended + self.timers.outage);
         result.and_then(|it| it.finding).or(overdue_since.map(|_| Finding::Missed))
+    }
+
+    /// The likeliest to answer may be down or behind the same wall, so each test draws a second.
+    fn controls(&self, node: NodeId, since: Now, view: &View) -> Vec<NodeId> {
+        let mut others = others(view, node, self.local);
+        let likeliest = others.next();
+        let drawn = others.min_by_key(|&it| FxBuildHasher.hash_one((it, since)));
+        likeliest.into_iter().chain(drawn).collect()
+    }
+
+    fn awaits(&self, node: NodeId, now: Now) -> bool {
+        self.awaited.get(&node).is_some_and(|&at| now < at + self.timers.failover)
+    }
+
+    /// A dial to the node has failed. If the program needs a way there, or its way is of no use, it takes the next that has answered.
+    fn choose_way(&mut self, node: NodeId, began: Now, now: Now) {
+        let former = self.ways_round.get(&node).copied();
+        let has_answered = |it: &DialResult| it.finding == Some(Finding::Reached) && it.ended > began;
+        let answered = self.results.iter().filter(|(_, it)| has_answered(it)).map(|(&way, _)| way);
+        let ways = BTreeSet::from_iter(answered.chain(self.local).filter(|&way| way != node));
+        let is_needed = self.awaits(node, now) || former.is_none() && self.awaited.contains_key(&node);
+        if is_needed && let Some(&way) = ways.iter().find(|&&way| Some(way) > former).or(ways.first()) {
+            self.ways_round.insert(node, way);
+        }
     }
 
     fn dial_unless_since(&mut self, node: NodeId, since: Now, now: Now) {
@@ -172,7 +227,9 @@ impl Tester {
         let has_ended = |it: &mut TestDial| {
             it.progress == DialProgress::Answered || now >= it.seen.1 + stall * PATIENCE_IN_STALLS
         };
-        for TestDial { node, began, progress, is_local, .. } in self.dials.extract_if(.., has_ended) {
+        for TestDial { node, began, progress, is_local, .. } in
+            Vec::from_iter(self.dials.extract_if(.., has_ended))
+        {
             if is_local && !is_one_machine(view) {
                 self.local = Some(node);
             }
@@ -180,7 +237,7 @@ impl Tester {
                 it.finding == Some(Finding::Reached) && it.began > began && it.ended <= it.began + stall
             };
             let is_own_fault = || {
-                let mut controls = others(view, node, self.local).take(CONTROLS);
+                let mut controls = others(view, node, self.local);
                 !controls.any(|control| self.results.get(&control).is_some_and(was_prompt))
             };
             let finding = match progress {
@@ -193,6 +250,11 @@ impl Tester {
                 DialProgress::Dialling => Some(Finding::Blocked(Obstacle::NoConnection)),
             };
             self.results.insert(node, DialResult { began, ended: now, finding });
+            if finding == Some(Finding::Reached) {
+                self.ways_round.remove(&node);
+            } else {
+                self.choose_way(node, began, now);
+            }
         }
         self.results.retain(|_, it| now < it.ended + probation);
     }

@@ -1,7 +1,6 @@
 //! Nodes that run, and that those who need them cannot get at: firewalls, and paths that lose large packets.
 
 use holdfast_client::Mode;
-use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Limp, Wall};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::reach::{Obstacle, Unreachable};
@@ -304,56 +303,127 @@ fn the_job_goes_on_beside_a_closed_port_and_a_node_that_limps() {
 
 #[test]
 fn the_job_goes_on_when_a_node_dies_beside_one_that_is_out_of_reach() {
-    known_issue("wall-beside-dead-machines", "the program still waits", || {
-        let (mut world, programs) = cluster((3, 0), 1);
-        world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(0));
-        world.run_for(2 * BOUND);
-        assert!(goes_on(&mut world, programs[0]));
-        world.kill(Peer::Node(2), Death::PowerLoss);
-        let has_gone_on = goes_on(&mut world, programs[0]);
-        assert!(world.replicas().into_keys().all(|group| world.leader(group) == Some(1)));
-        assert!(has_gone_on, "the program still waits");
-    });
+    let (mut world, programs) = cluster((3, 0), 1);
+    world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(0));
+    world.run_for(2 * BOUND);
+    assert!(goes_on(&mut world, programs[0]));
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    let has_gone_on = goes_on(&mut world, programs[0]);
+    assert!(world.replicas().into_keys().all(|group| world.leader(group) == Some(1)));
+    assert!(has_gone_on, "the program still waits");
 }
 
 #[test]
 fn a_closed_port_is_found_while_the_next_two_machines_are_dead() {
-    known_issue("wall-beside-dead-machines", "the program still waits", || {
-        let mut setup = Setup::new(7, 14, 3);
-        setup.layout.timing.repair_ms = 3_000;
-        setup.storage.log_limit_bytes = Some(16 << 20);
-        let (mut world, program, _) = stage_with(setup);
-        for dead in [2, 3] {
-            world.kill(Peer::Node(dead), Death::PowerLoss);
-            world.run_for(20 * SECOND);
-            await_whole(&mut world);
-        }
-        assert!(leads_anything(&world, 1) && goes_on(&mut world, program));
-        world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(1));
-        assert!(goes_on(&mut world, program), "the program still waits");
-    });
+    let mut setup = Setup::new(7, 14, 3);
+    setup.layout.timing.repair_ms = 3_000;
+    setup.storage.log_limit_bytes = Some(16 << 20);
+    let (mut world, program, _) = stage_with(setup);
+    for dead in [2, 3] {
+        world.kill(Peer::Node(dead), Death::PowerLoss);
+        world.run_for(20 * SECOND);
+        await_whole(&mut world);
+    }
+    assert!(leads_anything(&world, 1) && goes_on(&mut world, program));
+    world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(1));
+    assert!(goes_on(&mut world, program), "the program still waits");
 }
 
 #[test]
 fn programs_go_on_when_half_of_them_cannot_reach_a_node() {
-    known_issue("wall-stops-some-programs", "the program still waits", || {
-        let (mut world, programs) = cluster((3, 0), 4);
-        let unlucky = programs[..2].to_vec();
-        world.build_wall(Wall::ClosedPort, move |from, to| unlucky.contains(&from) && to == Peer::Node(1));
-        assert!(goes_on(&mut world, programs[0]), "the program still waits");
-    });
+    let (mut world, programs) = cluster((3, 0), 4);
+    let unlucky = programs[..2].to_vec();
+    world.build_wall(Wall::ClosedPort, move |from, to| unlucky.contains(&from) && to == Peer::Node(1));
+    assert!(goes_on(&mut world, programs[0]), "the program still waits");
 }
 
 #[test]
 fn so_they_do_when_any_thirteen_of_twenty_cannot() {
-    known_issue("wall-stops-some-programs", "the program still waits", || {
-        for first in 0..20 {
-            let (mut world, mut most) = cluster((3, 0), 20);
-            most.rotate_left(first);
-            most.truncate(13);
-            let program = most[0];
-            world.build_wall(Wall::ClosedPort, move |from, to| most.contains(&from) && to == Peer::Node(1));
-            assert!(goes_on(&mut world, program), "from program {first} on: the program still waits");
+    for first in 0..20 {
+        let (mut world, mut most) = cluster((3, 0), 20);
+        most.rotate_left(first);
+        most.truncate(13);
+        let program = most[0];
+        world.build_wall(Wall::ClosedPort, move |from, to| most.contains(&from) && to == Peer::Node(1));
+        assert!(goes_on(&mut world, program), "from program {first} on: the program still waits");
+    }
+}
+
+/// The node may lead the root, and the program may have yet to attach.
+#[test]
+fn one_program_behind_a_wall_goes_through_another_node() {
+    for (shape, node) in SHAPES.into_iter().flat_map(|shape| [(shape, 0), (shape, 2)]) {
+        for (wall, is_inward) in
+            [(Wall::ClosedPort, true), (Wall::LargePackets, true), (Wall::LargePackets, false)]
+        {
+            let (mut world, programs) = cluster(shape, 12);
+            let before = terms(&world);
+            let lucky = programs[1..].to_vec();
+            world.build_wall(wall, move |from, to| {
+                let (program, end) = if is_inward { (from, to) } else { (to, from) };
+                end == Peer::Node(node) && is_program(program) && !lucky.contains(&program)
+            });
+            let new = world.attach();
+            for program in [new, programs[0]] {
+                assert!(rewrite(&mut world, program) < BOUND, "{shape:?}, node {node}, {wall:?}");
+            }
+            for _ in 0..10 {
+                world.run_for(700 * MILLI);
+                let took = rewrite(&mut world, new);
+                assert!(took < 2 * SECOND, "{shape:?}, node {node}, {wall:?}: {took} us");
+            }
+            assert_eq!(terms(&world), before);
         }
-    });
+    }
+}
+
+#[test]
+fn a_program_takes_another_way_when_the_node_in_between_fails_it() {
+    let faults: [fn(&mut World, Peer, Peer); 2] = [
+        |world, _, way| world.kill(way, Death::PowerLoss),
+        |world, program, way| {
+            world.build_wall(Wall::ClosedPort, move |from, to| (from, to) == (program, way))
+        },
+    ];
+    for (fault, way) in faults.into_iter().flat_map(|fault| [0, 2, 3, 4].map(|way| (fault, way))) {
+        let (mut world, programs) = cluster((5, 0), 4);
+        let program = programs[0];
+        world.build_wall(Wall::ClosedPort, move |from, to| (from, to) == (program, Peer::Node(1)));
+        assert!(goes_on(&mut world, program));
+        fault(&mut world, program, Peer::Node(way));
+        assert!(goes_on(&mut world, program), "after node {way} has failed");
+    }
+}
+
+#[test]
+fn a_program_goes_on_that_can_dial_only_one_node_of_three() {
+    for (open, is_for_all) in (0..3).flat_map(|open| [(open, false), (open, true)]) {
+        let (mut world, programs) = cluster((3, 0), 4);
+        let program = programs[0];
+        world.build_wall(Wall::ClosedPort, move |from, to| {
+            (is_for_all || from == program) && to != Peer::Node(open)
+        });
+        assert!(goes_on(&mut world, program), "node {open} is open, for all: {is_for_all}");
+    }
+}
+
+#[test]
+fn a_closed_port_and_a_death_in_any_order_stop_no_program() {
+    let pairs = (0..3).flat_map(|walled| [1, 2].map(|step| (walled, (walled + step) % 3)));
+    for ((walled, dead), is_death_first) in pairs.flat_map(|pair| [(pair, false), (pair, true)]) {
+        let (mut world, programs) = cluster((3, 0), 2);
+        for is_death in [is_death_first, !is_death_first] {
+            match is_death {
+                true => world.kill(Peer::Node(dead), Death::PowerLoss),
+                false => world.build_wall(Wall::ClosedPort, move |_, to| to == Peer::Node(walled)),
+            }
+            assert!(
+                goes_on(&mut world, programs[0]),
+                "{walled} is walled, {dead} dies first: {is_death_first}"
+            );
+            world.run_for(BOUND);
+        }
+        let new = world.attach();
+        assert!(rewrite(&mut world, new) < BOUND);
+    }
 }

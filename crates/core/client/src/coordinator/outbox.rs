@@ -3,7 +3,7 @@
 //! The coordinator does no I/O: a round's messages gather here until its owner drains them. In a cluster with cells they
 //! are then packed into message batches for a gateway, so that a compute node needs a few connections and not one to each node.
 
-use holdfast_overlay::Uplink;
+use holdfast_overlay::{Bypasses, Uplink};
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::message::{Message, RequestId};
 use holdfast_wire::time::Now;
@@ -20,6 +20,7 @@ pub struct Outbox {
     pub backlog: Backlog,
     /// There is one exactly if the cluster has cells.
     pub uplink: Option<Uplink>,
+    pub bypasses: Bypasses,
     /// Never reset, so an answer that outlives an epoch matches no later request.
     requests: u64,
     /// Drawn for this round. A [copy](holdfast_wire::copies) of the process counts alike, but draws other bits.
@@ -29,7 +30,15 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(uplink: Option<Uplink>, timers: Timers) -> Outbox {
         let backlog = Backlog::new(timers);
-        Outbox { messages: Vec::new(), direct_messages: Vec::new(), backlog, uplink, requests: 0, random: 0 }
+        Outbox {
+            messages: Vec::new(),
+            direct_messages: Vec::new(),
+            backlog,
+            uplink,
+            bypasses: Bypasses::new(&timers),
+            requests: 0,
+            random: 0,
+        }
     }
 
     /// A request id, with room in its low bits for the place of a question.
@@ -66,8 +75,9 @@ impl Outbox {
 
     pub fn drain(&mut self, now: Now) -> impl Iterator<Item = (Peer, Message)> {
         self.backlog.pace(&mut self.messages, || next_request(&mut self.requests, self.random), now);
-        if let Some(uplink) = &mut self.uplink {
-            uplink.pack(&mut self.messages, now);
+        match &mut self.uplink {
+            Some(uplink) => uplink.pack(&mut self.messages, now),
+            None => self.bypasses.pack(&mut self.messages, now),
         }
         self.messages.append(&mut self.direct_messages);
         self.messages.drain(..)

@@ -1,4 +1,4 @@
-//! A node's dealings with the [cells](holdfast_overlay), in a cluster that has them.
+//! A node's dealings with the [cells](holdfast_overlay), and with the envelopes of programs that cannot dial some node.
 
 use std::time::Duration;
 
@@ -69,7 +69,10 @@ impl Node {
         let heard = corrected.as_ref().unwrap_or(message_batch);
         self.post.iter_mut().for_each(|post| post.router.hear(sender, heard, now));
         for (label, body) in message_batch.envelopes() {
-            let Some(post) = &mut self.post else { return };
+            let Some(post) = &mut self.post else {
+                self.handle_bypassing(sender, label, body);
+                continue;
+            };
             let Some(Label { from, to, .. }) = post.router.sort(sender, label, body, now) else { continue };
             match (Contents::open(body), to) {
                 (Some(Contents::Message(Message::ToRoot(request))), None) => post.relay.gather(from, request),
@@ -77,6 +80,15 @@ impl Node {
                 (Some(Contents::LinkDown), Some(_)) => self.suspect(from.peer()),
                 _ => {}
             }
+        }
+    }
+
+    fn handle_bypassing(&mut self, sender: Peer, label: Label, body: &[u8]) {
+        if label.to.is_some_and(|to| (to.node as usize) < self.cx.view.nodes.len())
+            && let Some(program) = self.forwarder.sort(sender, label, body, self.cx.clock.now)
+            && let Some(Contents::Message(message)) = Contents::open(body)
+        {
+            self.dispatch(program, message);
         }
     }
 
@@ -101,7 +113,9 @@ impl Node {
 
     /// Turns the round's messages into envelopes, and those into message batches.
     pub(super) fn send_message_batches(&mut self) {
-        let Some(Post { router, relay, lag }) = &mut self.post else { return };
+        let Some(Post { router, relay, lag }) = &mut self.post else {
+            return self.forwarder.pack(&mut self.cx.outbox.messages, self.cx.inputs.clock.now);
+        };
         let cx = &mut self.cx;
         for (leader, to, reply) in relay.replies.drain(..) {
             router.forward(
