@@ -56,7 +56,7 @@ impl<T: Hash> Kept<T> {
 fn sum_of(value: &impl Hash) -> u32 {
     let mut sum = Sum(0);
     value.hash(&mut sum);
-    sum.finish() as u32
+    (sum.finish() >> u32::BITS) as u32
 }
 
 struct Sum(u64);
@@ -65,6 +65,17 @@ impl Hasher for Sum {
     #[inline]
     fn write(&mut self, bytes: &[u8]) {
         self.0 = xxh3_64_with_seed(bytes, self.0);
+    }
+
+    #[inline]
+    fn write_u64(&mut self, number: u64) {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        self.0 = (self.0.rotate_left(29) ^ number).wrapping_mul(ODD);
+    }
+
+    #[inline]
+    fn write_usize(&mut self, number: usize) {
+        self.write_u64(number as u64);
     }
 
     #[inline]

@@ -1,88 +1,62 @@
-//! Applying many entries at once, as a follower does.
+//! Applying a whole entry, as a follower does.
 //!
-//! The result is that of [`State::apply`] on each command. But most tries are prepared and decided within the same run of
-//! entries, and those never enter the state: their writes go from the log straight into the pages, a batch at a time.
+//! The result is that of [`State::apply`] on each command. But a prepare's writes stay in the entry, and decisions are put off until
+//! the memory that they need has been [fetched](super::warming) for many together.
 
 use bytes::Bytes;
-use holdfast_wire::ops::Ops;
+use holdfast_wire::ids::TryKey;
+use holdfast_wire::message::Decision;
 use holdfast_wire::space::Extent;
-use holdfast_wire::time::Time;
-use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::command::Command;
 use super::state::State;
-use super::warming::{MAX_WARMED_BYTES, warm, written};
+use super::warming::{MAX_WARMED_BYTES, warm};
 
 /// Enough to overlap their misses.
-const MAX_DUE_COMMITS: usize = 32;
+const MAX_DUE: usize = 32;
 
-/// A committed try's ops.
-enum Source<'a> {
-    Log(Ops<&'a [u8]>),
-    /// It was prepared in an earlier run.
-    Kept(Ops),
-}
-
-impl Source<'_> {
-    fn ops(&self) -> Ops<&[u8]> {
-        match self {
-            Source::Log(ops) => ops.borrowed(),
-            Source::Kept(ops) => ops.borrowed(),
-        }
-    }
-}
-
-/// The commits whose writes are still to be made, in the log's order.
+/// The decisions that are put off, in the log's order.
 #[derive(Default)]
-struct Due<'a> {
-    commits: Vec<(Source<'a>, Time)>,
-    /// Kept for its capacity.
-    extents: Vec<Extent>,
+struct Due {
+    keys: SmallVec<[TryKey; MAX_DUE]>,
+    decisions: SmallVec<[Decision; MAX_DUE]>,
 }
 
-impl Due<'_> {
-    fn enact(&mut self, state: &mut State) {
-        self.commits.iter().for_each(|(source, _)| warm(source.ops().packed()));
-        self.commits.iter().for_each(|(source, _)| self.extents.extend(written(&source.ops())));
-        state.pages.warm(self.extents.iter().copied());
-        self.extents.clear();
-        self.commits.drain(..).for_each(|(source, time)| state.enact(source.ops(), time));
+impl Due {
+    fn apply(&mut self, state: &mut State) {
+        let mut written = SmallVec::<[Extent; 4 * MAX_DUE]>::new();
+        state.warm_tries(&self.keys, &mut written);
+        state.pages.warm(written.iter().copied());
+        self.keys
+            .drain(..)
+            .zip(self.decisions.drain(..))
+            .for_each(|(key, decision)| state.decide(key, decision));
     }
 }
 
-pub fn apply_entries<'a>(state: &mut State, entries: impl Iterator<Item = &'a Bytes>) {
-    let mut undecided = FxHashMap::default();
+pub fn apply_entry(state: &mut State, entry: &Bytes) {
     let mut due = Due::default();
-    for command in entries.inspect(|entry| warm_entry(entry)).flat_map(|entry| Command::decode_all(entry)) {
+    warm_entry(entry);
+    for command in Command::decode_all(entry) {
         match command {
-            Command::Prepare(yes) => {
-                undecided.insert(yes.key, yes);
+            Command::Prepare(yes) if !due.keys.contains(&yes.key) => {
+                state.keep_with(yes, |ops| ops.within(entry))
             }
             Command::Decide(key, decision) => {
-                due.commits.extend(match undecided.remove(&key) {
-                    Some(yes) => {
-                        state.books.note_decision(yes, decision).map(|(ops, at)| (Source::Log(ops), at))
-                    }
-                    None => state.conclude(key, decision).map(|(ops, at)| (Source::Kept(ops), at)),
-                });
-                if due.commits.len() == MAX_DUE_COMMITS {
-                    due.enact(state);
+                due.keys.push(key);
+                due.decisions.push(decision);
+                if due.keys.len() == MAX_DUE {
+                    due.apply(state);
                 }
             }
-            Command::Step(step) => {
-                due.enact(state);
-                undecided.remove(&step.key).into_iter().for_each(|yes| state.keep(yes));
-                state.enact_step(step, None);
-            }
-            // None of the others looks at the prepared tries.
             other => {
-                due.enact(state);
+                due.apply(state);
                 state.apply(other);
             }
         }
     }
-    due.enact(state);
-    undecided.into_values().for_each(|yes| state.keep(yes));
+    due.apply(state);
 }
 
 /// Decoding hops from one command to the next, which the processor cannot foresee.
@@ -94,14 +68,15 @@ fn warm_entry(entry: &[u8]) {
 #[cfg(test)]
 mod tests {
     use holdfast_wire::ids::TryKey;
-    use holdfast_wire::message::{Decision, Participants, encode};
+    use holdfast_wire::message::{Participants, encode};
     use holdfast_wire::ops::{Op, OpsBuilder};
+    use holdfast_wire::time::Time;
 
     use super::*;
     use crate::home::command::Yes;
 
-    #[test]
-    fn a_run_of_entries_leaves_what_each_command_in_turn_would() {
+    /// Every tenth try is left undecided.
+    fn entry() -> Bytes {
         let mut entry = Vec::new();
         for order in 1..100 {
             let key = TryKey { epoch: 1, order, tag: 0 };
@@ -122,12 +97,29 @@ mod tests {
                 encode(&<Command>::Decide(key, Decision::Commit(Time(order))), &mut entry);
             }
         }
+        entry.into()
+    }
+
+    #[test]
+    fn a_run_of_entries_leaves_what_each_command_in_turn_would() {
+        let entry = entry();
         let mut in_turn = State::new(0, 1);
         Command::decode_all(&entry).for_each(|command| in_turn.apply(command));
         let mut at_once = State::new(0, 1);
-        apply_entries(&mut at_once, [Bytes::from(entry)].iter());
+        apply_entry(&mut at_once, &entry);
         let summary =
             |state: &State| (state.pages.digest(), state.prepared.len(), format!("{:?}", state.books));
         assert_eq!(summary(&at_once), summary(&in_turn));
+    }
+
+    #[test]
+    fn a_try_in_doubt_does_not_keep_its_entry_in_memory() {
+        let (entry, mut state) = (entry(), State::new(0, 1));
+        apply_entry(&mut state, &entry);
+        let is_free = [0, 50, 100].map(|ms| {
+            state.release_buffers(std::time::Duration::from_millis(ms));
+            entry.is_unique()
+        });
+        assert_eq!(is_free, [false, false, true]);
     }
 }

@@ -10,6 +10,7 @@ use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{Extent, LINE_BYTES};
 
+use super::prepared::likely_record;
 use super::state::State;
 
 /// Beyond this, the processor sees the pattern by itself.
@@ -37,11 +38,20 @@ pub fn written<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Extent> {
 }
 
 impl State {
+    /// Starts to fetch a prepared try's record.
+    #[inline]
+    pub fn warm_try(&self, key: &TryKey) {
+        if let Some((key, prepared)) = likely_record(&self.prepared, key) {
+            warm(prepared);
+            warm(key);
+        }
+    }
+
     /// Fetches these tries' records and ops, and adds what they write to `extents`.
-    pub fn warm_tries(&self, keys: &[TryKey], extents: &mut Vec<Extent>) {
-        let tries = keys.iter().filter_map(|key| self.prepared.get(key));
-        tries.clone().for_each(warm);
-        tries.clone().for_each(|prepared| warm(prepared.yes.ops.packed()));
-        tries.for_each(|prepared| extents.extend(written(&prepared.yes.ops)));
+    pub fn warm_tries(&self, keys: &[TryKey], extents: &mut impl Extend<Extent>) {
+        keys.iter().for_each(|key| self.warm_try(key));
+        let all_ops = keys.iter().filter_map(|key| Some(&likely_record(&self.prepared, key)?.1.yes.ops));
+        all_ops.clone().for_each(|ops| warm(ops.packed()));
+        all_ops.for_each(|ops| extents.extend(written(ops)));
     }
 }
