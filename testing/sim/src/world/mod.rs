@@ -442,8 +442,6 @@ impl World {
         let messages = node.drain_messages().filter_map(|sent| self.names.address(id, sent)).collect();
         let wake_at = clock.reaches(node.next_wake());
         let nodes = node.view().nodes.len();
-        // Chores may be left undone.
-        node.drain_tasks().filter(|(rank, _)| rank % 2 == 0).for_each(|(_, task)| task.run());
         for op in node.drain_disk().collect::<Vec<_>>() {
             self.submit(id, op);
         }
