@@ -18,6 +18,7 @@ mod forks;
 mod heap;
 mod id;
 mod lane;
+mod load;
 mod lock;
 mod options;
 mod space;

@@ -15,13 +15,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::block::{Block, HEADER_BYTES};
 use super::handle::{Contents, Handle, Kind, STORED_STRING_BYTES, STRING_KEYS, damaged};
 use super::key;
-use crate::{Addr, AsyncSection, Result, chance};
+use crate::{Addr, AsyncSection, Result, SPACE_BASE, chance};
 
 /// The buckets of every table but the first.
 pub(super) const FANOUT: u64 = 8;
 pub(super) const MIN_BUCKET_ENTRIES: usize = 8;
 const MIN_BUCKET_BYTES: usize = 256;
 const MIN_FIRST_BUCKETS: u64 = 16;
+/// Of each level's buckets, [`insert_many`] fetches this much ahead.
+const MAX_PREFETCH_BYTES: usize = 4 << 20;
 /// No space has room for a map this deep, so a deeper one is a cycle.
 pub(super) const MAX_DEPTH: u64 = 32;
 
@@ -68,6 +70,51 @@ pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &
     }
     bucket.store(section)?;
     Ok(index.is_some())
+}
+
+/// Stores each key's value, in order. All their buckets are fetched together, one level after another.
+pub async fn insert_many(section: &mut AsyncSection, map: &Handle, entries: &[(&[u8], &[u8])]) -> Result<()> {
+    map.expect(Kind::Map)?;
+    section.time_each_step();
+    let is_private = section.is_private(map.addr.wrapping_sub(SPACE_BASE));
+    let mut copy = Vec::new();
+    for entries in entries.chunks(MAX_PREFETCH_BYTES / bucket_bytes(map)) {
+        if !is_private {
+            prefetch_buckets(section, map, entries).await?;
+        }
+        for &(key, value) in entries {
+            value.clone_into(&mut copy);
+            swap(section, map, key, &mut copy).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn prefetch_buckets(
+    section: &mut AsyncSection,
+    map: &Handle,
+    entries: &[(&[u8], &[u8])],
+) -> Result<()> {
+    let mut searches = Vec::new();
+    for (key, value) in entries {
+        searches.push((Table::first(map), key::identity(map, key, value.len())?));
+    }
+    for _ in 0..MAX_DEPTH {
+        let mut buckets =
+            Vec::from_iter(searches.iter().map(|(table, key)| (table.bucket_of(key), bucket_bytes(map))));
+        buckets.sort_unstable();
+        buckets.dedup();
+        section.prefetch(&buckets).await?;
+        for (table, key) in std::mem::take(&mut searches) {
+            let bucket =
+                Block::load(section, table.bucket_of(&key), bucket_bytes(map), map.entry_bytes()).await?;
+            searches.extend((bucket.table != 0).then(|| (table.behind(&bucket), key)));
+        }
+        if searches.is_empty() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Takes the key's value out into `value`, and says whether there was one.

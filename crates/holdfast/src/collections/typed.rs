@@ -1,5 +1,6 @@
 //! The typed handles. They turn values into bytes and back, and leave the rest to the byte-level modules.
 
+use std::borrow::Borrow;
 use std::marker::PhantomData;
 use std::time::Duration;
 
@@ -206,6 +207,12 @@ macro_rules! map_operations {
                     let key = $to_bytes(key);
                     let found = map::swap(section, self.checked()?, key, bytes_of_mut(&mut value)).await?;
                     Ok(found.then_some(value))
+                }
+
+                /// Sets each key's value, in order. The inserts share their round trips.
+                fn insert_many | insert_many_async(&self, section, entries: &[(impl Borrow<$key>, V)]) -> () {
+                    let entries = entries.iter().map(|(key, value)| ($to_bytes(key.borrow()), bytes_of(value)));
+                    map::insert_many(section, self.checked()?, &Vec::from_iter(entries)).await
                 }
 
                 /// Takes the key out, and returns its value.

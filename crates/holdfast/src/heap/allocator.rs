@@ -221,7 +221,7 @@ impl Allocator {
                 }
             }
         }
-        self.alloc_in_gap(memory, len).await
+        self.alloc_in_gap(memory, len, alignment(len)).await
     }
 
     /// Takes a block that this try has freed, on the `wanted` stripe if one is, or that earlier calls have on the `usual` one.
@@ -375,9 +375,14 @@ impl Allocator {
         Ok(None)
     }
 
-    async fn alloc_in_gap(&mut self, memory: &mut impl Memory, len: u64) -> Result<Option<u64>> {
+    /// Takes a block of a rounded length, and uses no patch for it.
+    pub async fn alloc_in_gap(
+        &mut self,
+        memory: &mut impl Memory,
+        len: u64,
+        align: u64,
+    ) -> Result<Option<u64>> {
         let books = self.books();
-        let align = alignment(len);
         let mut gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
         if let Some(from) = gap.and_then(|lowest| self.heap.away_from_doubt(lowest, memory)) {
             gap = survey::find_gap(books, memory, Sight::Peek, len, align, from).await?.or(gap);
@@ -389,7 +394,7 @@ impl Allocator {
         }
         for tried in 0..MAX_GAPS_TRIED {
             let Some(start) = gap else { break };
-            let start = self.take_turn_past_doubt(memory, start, len).await?;
+            let start = self.take_turn_past_doubt(memory, start, len, align).await?;
             self.gaps_from = start + len;
             let taken = self.alloc_at(memory, start, len).await?;
             if tried == 0 {
@@ -410,7 +415,13 @@ impl Allocator {
     }
 
     /// Takes its turn for the gap at `start`, or for one in a later district if that one's books are in doubt. Returns which.
-    async fn take_turn_past_doubt(&self, memory: &mut impl Memory, mut start: u64, len: u64) -> Result<u64> {
+    async fn take_turn_past_doubt(
+        &self,
+        memory: &mut impl Memory,
+        mut start: u64,
+        len: u64,
+        align: u64,
+    ) -> Result<u64> {
         let books = self.books();
         // A huge block locks a line that speaks for hundreds of districts, so the steps grow.
         let mut step = books.district_bytes();
@@ -423,7 +434,7 @@ impl Allocator {
             }
             start = loop {
                 let from = (start + 1).next_multiple_of(step);
-                match survey::find_gap(books, memory, Sight::Peek, len, alignment(len), from).await? {
+                match survey::find_gap(books, memory, Sight::Peek, len, align, from).await? {
                     Some(further) => {
                         self.heap.past_doubt.store(from, Ordering::Relaxed);
                         break further;

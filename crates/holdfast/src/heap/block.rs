@@ -13,7 +13,7 @@ use super::memory::{Bytes, Memory, len_of};
 use crate::Result;
 
 /// How one block appears in the books.
-pub(super) struct Block {
+pub(crate) struct Block {
     books: Books,
     data: Bytes,
     /// What it takes of runs that it does not fill.
@@ -22,12 +22,17 @@ pub(super) struct Block {
     stretches: Vec<(Node, u64)>,
 }
 
+/// What a block takes of runs that it does not fill.
+pub(crate) fn parts_of(data: &Bytes) -> impl Iterator<Item = Bytes> + use<> {
+    let head_end = data.end.min(data.start.next_multiple_of(RUN_BYTES));
+    let parts = [data.start..head_end, head_end.max(data.end / RUN_BYTES * RUN_BYTES)..data.end];
+    parts.into_iter().filter(|part| !part.is_empty())
+}
+
 impl Block {
     pub fn new(books: Books, data: Bytes) -> Block {
         let runs = data.start.div_ceil(RUN_BYTES)..data.end / RUN_BYTES;
-        let head_end = data.end.min(runs.start * RUN_BYTES);
-        let parts = [data.start..head_end, head_end.max(runs.end * RUN_BYTES)..data.end];
-        let parts = parts.into_iter().filter(|part| !part.is_empty()).collect();
+        let parts = parts_of(&data).collect();
         let mut block = Block { books, data, parts, stretches: Vec::new() };
         for run in runs.clone().take(books.stripes as usize) {
             block.cover_stripe(run % books.stripes, &runs);
@@ -113,13 +118,22 @@ impl Block {
         for part in &self.parts {
             put(books.entries(part).start, books::inside_entries(len_of(part)))?;
         }
-        put(books.entries(&(self.data.start..self.data.start)).start, books::header(len_of(&self.data)))?;
+        put(
+            books.entries(&(self.data.start..self.data.start)).start,
+            books::header(len_of(&self.data)).into_vec(),
+        )?;
+        self.record_in_trees(memory, taken)
+    }
+
+    /// Changes the marks and the counts, and leaves the entries alone.
+    pub fn record_in_trees(&self, memory: &mut impl Memory, taken: bool) -> Result<()> {
+        let books = &self.books;
         for &(first, n) in &self.stretches {
-            let mut marks = vec![COVERED; n as usize];
-            if books.extent(first).start == self.data.start {
+            let mut marks = vec![if taken { COVERED } else { 0 }; n as usize];
+            if taken && books.extent(first).start == self.data.start {
                 marks[0] = COVERED_FIRST;
             }
-            put(books.mark(first), marks)?;
+            memory.write(books.mark(first), &marks)?;
         }
         let sign = if taken { 1 } else { -1 };
         self.shares().try_for_each(|(node, bytes)| memory.add(books.count(node), sign * bytes as i64))

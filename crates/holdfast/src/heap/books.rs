@@ -14,13 +14,14 @@
 use holdfast_wire::Layout;
 use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::view::SLOTS_PER_HOME;
+use smallvec::SmallVec;
 
 use super::memory::{Bytes, word};
 
 pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
 pub(crate) const GRANULE: u64 = 16;
-pub(super) const ENTRY_BYTES: u64 = 2;
-pub(super) const CELL: u64 = LINE_BYTES as u64 / ENTRY_BYTES * GRANULE;
+pub(crate) const ENTRY_BYTES: u64 = 2;
+pub(crate) const CELL: u64 = LINE_BYTES as u64 / ENTRY_BYTES * GRANULE;
 /// Children of a node. Their counts and marks share a page, and are called a *family*.
 pub(super) const FAN_OUT: u64 = 256;
 pub(super) const FAMILY_BYTES: u64 = FAN_OUT * 9;
@@ -95,6 +96,19 @@ impl Books {
         let in_slot = run / self.slots * RUN_BYTES + data.start % RUN_BYTES;
         let start = self.shelved(ENTRY_SHELF, run % self.slots, in_slot / GRANULE * ENTRY_BYTES);
         start..start + (data.end - data.start) / GRANULE * ENTRY_BYTES
+    }
+
+    /// The entries of some whole runs, in as few ranges as they make.
+    pub(crate) fn entry_pages(&self, runs: &Bytes) -> Vec<Bytes> {
+        let starts = runs.clone().step_by(RUN_BYTES as usize);
+        let mut ranges = Vec::from_iter(starts.map(|start| self.entries(&(start..start + RUN_BYTES))));
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.chunk_by(|a, b| a.end == b.start).map(|it| it[0].start..it[it.len() - 1].end).collect()
+    }
+
+    /// The counts of the run that holds `offset`, and of the nodes above it.
+    pub(crate) fn counts_above(&self, offset: u64) -> impl Iterator<Item = u64> {
+        self.path(self.leaf(offset)).map(|node| self.count(node))
     }
 
     pub(crate) fn covers(&self, offset: u64) -> bool {
@@ -204,6 +218,8 @@ const START: u16 = 1 << 15;
 const INSIDE: u16 = 1 << 14;
 const DIGIT_BITS: u32 = 14;
 const DIGITS: u32 = 3;
+/// The most that a [`header`] takes.
+pub(crate) const HEADER_BYTES: usize = (1 + DIGITS as usize) * ENTRY_BYTES as usize;
 
 pub(super) fn each_entry(entries: &[u8]) -> impl DoubleEndedIterator<Item = u16> + ExactSizeIterator {
     entries.chunks_exact(2).map(|pair| u16::from_le_bytes([pair[0], pair[1]]))
@@ -217,17 +233,21 @@ pub(super) fn inside_entries(data_bytes: u64) -> Vec<u8> {
     INSIDE.to_le_bytes().repeat((data_bytes / GRANULE) as usize)
 }
 
+pub(crate) fn fill_inside(entries: &mut [u8]) {
+    entries.as_chunks_mut().0.fill(INSIDE.to_le_bytes());
+}
+
 /// A block's first entries.
-pub(super) fn header(len: u64) -> Vec<u8> {
+pub(crate) fn header(len: u64) -> SmallVec<[u8; HEADER_BYTES]> {
     if len <= RUN_BYTES {
-        return (START | (len / GRANULE) as u16).to_le_bytes().into();
+        return SmallVec::from_slice(&(START | (len / GRANULE) as u16).to_le_bytes());
     }
     let digits = (0..DIGITS).map(|nth| INSIDE | ((len / PAGE) >> (nth * DIGIT_BITS)) as u16 & (INSIDE - 1));
     std::iter::once(START).chain(digits).flat_map(u16::to_le_bytes).collect()
 }
 
 /// The length of the block that starts with these entries, if one does.
-pub(super) fn block_len(entries: &[u8]) -> Option<u64> {
+pub(crate) fn block_len(entries: &[u8]) -> Option<u64> {
     let mut entries = each_entry(entries);
     let granules = entries.next().filter(|&entry| is_start(entry))? & !START;
     if granules != 0 {

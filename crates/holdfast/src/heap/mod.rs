@@ -16,11 +16,11 @@
 //! `space/heap.rs` offers all of that as methods of sections.
 
 pub(crate) mod allocator;
-mod block;
+pub(crate) mod block;
 pub(crate) mod books;
 pub(crate) mod gauge;
 pub(crate) mod memory;
-mod patch;
+pub(crate) mod patch;
 pub(crate) mod roots;
 mod stripe;
 pub(crate) mod survey;

@@ -14,6 +14,10 @@ use super::memory::Bytes;
 /// Lengths are aligned to their lowest set bit, up to a line, so that blocks share as few lines as they can.
 const MAX_SMALL_ALIGN: u64 = 64;
 
+pub(crate) fn preferred_alignment(len: u64) -> u64 {
+    if len >= PAGE { PAGE } else { MAX_SMALL_ALIGN.min(1 << len.trailing_zeros()) }
+}
+
 /// The two sizes of patch.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Kind {
@@ -66,7 +70,7 @@ impl Patch {
 
     /// The first place that seems free, going round from the cursor.
     pub fn suggest(&self, len: u64) -> Option<Bytes> {
-        let align = if len >= PAGE { PAGE } else { MAX_SMALL_ALIGN.min(1 << len.trailing_zeros()) };
+        let align = preferred_alignment(len);
         [self.cursor, 0].into_iter().find_map(|mut at| {
             loop {
                 at = at.next_multiple_of(align);

@@ -129,6 +129,14 @@ pub(crate) async fn get(books: &Books, memory: &mut impl Memory, name: &[u8]) ->
     value_at(memory, place).await
 }
 
+/// A hint, from one peek. None if the name's home is not answering.
+pub(crate) async fn seems_set(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Option<bool> {
+    let len = NAME_BYTES + VALUE_BYTES;
+    let ranges: Vec<Bytes> = path(books, name).into_iter().map(|place| place..place + len).collect();
+    let places = memory.peek(&ranges).await?;
+    Some(places.chunks(len as usize).any(|it| name_in(it) == name && word(&it[NAME_BYTES as usize..]) != 0))
+}
+
 async fn value_at(memory: &mut impl Memory, place: u64) -> Result<RootValue> {
     let value = place + NAME_BYTES..place + NAME_BYTES + VALUE_BYTES;
     Ok(RootValue::parse(&memory.read(&[value]).await?))

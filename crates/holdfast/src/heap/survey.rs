@@ -241,7 +241,7 @@ pub(crate) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec
 }
 
 /// The block that starts at `start`, if one does. Reads one line.
-pub(super) async fn block_from(books: Books, memory: &mut impl Memory, start: u64) -> Result<Option<Bytes>> {
+pub(crate) async fn block_from(books: Books, memory: &mut impl Memory, start: u64) -> Result<Option<Bytes>> {
     let Some(header) = header_of(books, start) else { return Ok(None) };
     Ok(books::block_len(&memory.read(&[header]).await?).map(|len| start..start + len))
 }

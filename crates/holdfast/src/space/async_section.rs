@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::calls::{in_place_of_unknown, refuse_in_procedure};
 use crate::heap::allocator::Heap;
 use crate::lane::{FORKED, LanePort};
+use crate::load::Load;
 use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
 
 /// A failure-atomic section whose waits are futures, tied to no runtime. Dropping it drops whatever was not committed.
@@ -20,6 +21,8 @@ pub struct AsyncSection {
     // Dropped before the space, whose lane it has a last word with.
     pub(crate) attempt: Try<LanePort>,
     pub(super) heap: super::heap::TryState,
+    /// Set if it is a load.
+    pub(crate) load: Option<Box<Load>>,
     /// Set if an executor runs procedures through this section. They then see its memory, and the try goes unused.
     pub(super) in_executor: Option<Box<InExecutor>>,
     /// It is a call's, so it never leaves a commit in doubt.
@@ -102,6 +105,7 @@ impl AsyncSection {
         AsyncSection {
             attempt,
             heap: Default::default(),
+            load: None,
             in_executor: None,
             is_call: false,
             is_lent: false,
@@ -155,6 +159,9 @@ impl AsyncSection {
     /// Reads if that needs no waiting, and says whether it did.
     pub(crate) fn read_at_hand(&mut self, addr: Addr, into: &mut [u8]) -> Result<bool> {
         let offset = self.offset_of(addr, into.len())?;
+        if let Some(read) = self.read_private(offset, into) {
+            return read.map(|()| true);
+        }
         match &mut self.in_executor {
             Some(run) => run.workspace.read(offset, into).map(|()| true),
             None => self.attempt.read_at_hand(offset, into),
@@ -202,8 +209,15 @@ impl AsyncSection {
     /// `Ok`: the writes are saved, and in the one serial order.
     pub async fn commit(&mut self) -> Result<()> {
         self.refuse_if_lent("commit")?;
+        if self.load.is_some() {
+            self.prepare_load().await?;
+        }
         if self.is_call { self.attempt.commit_and_settle().await } else { self.attempt.commit().await }
-            .map_err(|failure| self.explain(failure))
+            .map_err(|failure| self.explain(failure))?;
+        if self.load.is_some() {
+            self.end_load().await;
+        }
+        Ok(())
     }
 
     /// Drops the present try and begins the next, keeping the section's place in line.
@@ -217,7 +231,8 @@ impl AsyncSection {
         self.heap.restart();
         self.error = None;
         self.tries = self.tries.saturating_add(1);
-        self.attempt.retry().await.map_err(|failure| self.explain(failure))
+        self.attempt.retry().await.map_err(|failure| self.explain(failure))?;
+        if self.load.is_some() { self.restart_load().await } else { Ok(()) }
     }
 
     /// Sleeps until something that the try has read changes, and returns whether it did within `timeout`. If it did,
@@ -364,6 +379,9 @@ impl AsyncSection {
 /// By offset, which also reaches the heap's books and the roots.
 impl AsyncSection {
     pub(crate) async fn read_at(&mut self, offset: u64, into: &mut [u8]) -> Result<()> {
+        if let Some(read) = self.read_private(offset, into) {
+            return read;
+        }
         match &mut self.in_executor {
             Some(run) => run.workspace.read(offset, into),
             None => self.attempt.read(offset, into).await,
@@ -372,6 +390,9 @@ impl AsyncSection {
     }
 
     pub(crate) async fn prefetch_at(&mut self, ranges: &[(u64, usize)]) -> Result<()> {
+        let public = |_| Vec::from_iter(ranges.iter().copied().filter(|it| !self.is_private(it.0)));
+        let public = self.load.as_ref().map(public);
+        let ranges = public.as_deref().unwrap_or(ranges);
         match &mut self.in_executor {
             Some(run) => ranges.iter().try_for_each(|&(offset, len)| run.workspace.prefetch(offset, len)),
             None => self.attempt.prefetch(ranges).await,
@@ -380,6 +401,9 @@ impl AsyncSection {
     }
 
     pub(crate) fn write_at(&mut self, offset: u64, from: &[u8]) -> Result<()> {
+        if let Some(written) = self.write_private(offset, from) {
+            return written;
+        }
         match &mut self.in_executor {
             Some(run) => run.workspace.write(offset, from),
             None => self.attempt.write(offset, from),
@@ -388,6 +412,9 @@ impl AsyncSection {
     }
 
     pub(crate) fn add_at(&mut self, offset: u64, delta: i64) -> Result<()> {
+        if let Some(added) = self.add_private(offset, delta) {
+            return added;
+        }
         match &mut self.in_executor {
             Some(run) => run.workspace.add(offset, delta),
             None => self.attempt.add(offset, delta),

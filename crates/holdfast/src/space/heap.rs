@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
 
 use super::OneCall;
@@ -10,6 +11,7 @@ use crate::heap::books::{Books, GRANULE, PAGE};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::roots::{self, Agreements, MAX_NAME_BYTES, RootValue};
 use crate::heap::survey;
+use crate::load::record;
 use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, block_on};
 
 #[derive(Default)]
@@ -78,11 +80,7 @@ impl AsyncSection {
     /// A small block goes on the home of `near`, unless that is null, full or down. Undone if the try fails.
     pub async fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        let mut allocator = section.take_allocator()?;
-        let near = section.placement(near);
-        let start = allocator.alloc(*section, len as u64, near).await;
-        section.heap.0 = Some(allocator);
-        if let Some(start) = start? {
+        if let Some(start) = section.alloc_block(len as u64, near).await? {
             return Ok(Addr::at_offset(start));
         }
         let space_bytes = section.space().len_bytes();
@@ -93,9 +91,26 @@ impl AsyncSection {
         Err(section.refuse_by_reads(error).await)
     }
 
+    async fn alloc_block(&mut self, len: u64, near: Addr) -> Result<Option<u64>> {
+        if self.load.is_some() {
+            return self.alloc_private(len).await;
+        }
+        let mut allocator = self.take_allocator()?;
+        let near = self.placement(near);
+        let start = allocator.alloc(self, len, near).await;
+        self.heap.0 = Some(allocator);
+        start
+    }
+
+    /// A block of whole runs, if there is room.
+    pub(crate) async fn alloc_runs(&mut self, len: u64) -> Result<Option<u64>> {
+        self.take_allocator()?.alloc_in_gap(self, len, RUN_BYTES).await
+    }
+
     /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
     pub async fn alloc_at(&mut self, addr: Addr, len: usize) -> Result<()> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
+        section.refuse_in_load("allocate at a given address")?;
         let mut allocator = section.take_allocator()?;
         let taken = allocator.alloc_at(*section, offset_of(addr), len as u64).await;
         section.heap.0 = Some(allocator);
@@ -115,17 +130,27 @@ impl AsyncSection {
     /// The same, and returns the block's length, rounded up.
     pub async fn free_and_measure(&mut self, addr: Addr) -> Result<u64> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        let mut allocator = section.take_allocator()?;
-        section.space().0.heap.books_if_freeing.get_or_init(|| allocator.books());
-        let freed = allocator.free(*section, offset_of(addr)).await;
-        section.heap.0 = Some(allocator);
-        if let Some(len) = freed? {
+        if !section.is_private(offset_of(addr)) {
+            section.space().0.heap.books_if_freeing.get_or_init(|| section.books());
+        }
+        if let Some(len) = section.free_block(offset_of(addr)).await? {
             return section.check().map(|()| len);
         }
         let error = Error::Invalid(format!(
             "cannot free {addr}: it was freed already, or is not an address that an allocation returned"
         ));
         Err(section.refuse_by_reads(error).await)
+    }
+
+    /// Returns the block's length, if one started there.
+    async fn free_block(&mut self, start: u64) -> Result<Option<u64>> {
+        if self.is_private(start) {
+            return self.check().map(|()| self.free_private(start));
+        }
+        let mut allocator = self.take_allocator()?;
+        let freed = allocator.free(self, start).await;
+        self.heap.0 = Some(allocator);
+        freed
     }
 
     /// A hint: fetches side by side what these steps will read, so that together they wait once.
@@ -139,6 +164,7 @@ impl AsyncSection {
                         end.filter(|&end| end <= self.space().len_bytes()).map(|end| offset_of(addr)..end),
                     );
                 }
+                Foresight::Alloc { .. } if self.load.is_some() => {}
                 Foresight::Alloc { len, near } => {
                     let mut allocator = self.take_allocator()?;
                     ranges.extend(allocator.foresee_alloc(len as u64, self.placement(near)));
@@ -152,15 +178,26 @@ impl AsyncSection {
 
     /// Every live block that a program allocated, in address order. This reads all the books, so use a read-only section.
     pub async fn allocations(&mut self) -> Result<Vec<Allocation>> {
+        self.refuse_in_load("list the heap's blocks")?;
         let roots = roots::list(&self.books(), self).await?;
         let layouts: FxHashSet<u64> = roots.iter().filter_map(|(_, root)| Some(root.layout?.addr)).collect();
-        let blocks = survey::blocks(self.books(), self).await?.into_iter().map(Allocation::from);
+        let unpublished = record::unpublished(self).await?;
+        let is_published = |block: &Bytes| {
+            let next = unpublished.get(unpublished.partition_point(|it| it.end <= block.start));
+            next.is_none_or(|it| block.start < it.start)
+        };
+        let blocks =
+            survey::blocks(self.books(), self).await?.into_iter().filter(is_published).map(Allocation::from);
         Ok(blocks.filter(|block| !layouts.contains(&block.addr.0)).collect())
     }
 
     /// The live block that holds the byte at `addr`.
     pub async fn allocation_at(&mut self, addr: Addr) -> Result<Option<Allocation>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
+        if section.is_private(offset_of(addr)) {
+            return section.check().map(|()| section.private_block_at(offset_of(addr)).map(Allocation::from));
+        }
+        section.refuse_in_load("look up an older block")?;
         Ok(survey::block_at(section.books(), *section, offset_of(addr)).await?.map(Allocation::from))
     }
 
@@ -201,10 +238,7 @@ impl AsyncSection {
         if let Some(layout) = old.layout.filter(|_| old.layout != new.layout)
             && self.read_layout(layout).await?.is_some()
         {
-            let mut allocator = self.take_allocator()?;
-            let freed = allocator.free(self, offset_of(Addr(layout.addr))).await;
-            self.heap.0 = Some(allocator);
-            freed?;
+            self.free_block(offset_of(Addr(layout.addr))).await?;
         }
         if roots::set(&self.books(), self, name, new).await? {
             return Ok(());
@@ -230,7 +264,7 @@ impl AsyncSection {
     pub async fn roots(&mut self) -> Result<Vec<(Vec<u8>, Addr)>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let roots = roots::list(&section.books(), *section).await?;
-        let set = roots.into_iter().filter(|(_, value)| value.addr != 0);
+        let set = roots.into_iter().filter(|(name, value)| value.addr != 0 && name != record::ROOT_NAME);
         Ok(set.map(|(name, value)| (name, Addr(value.addr))).collect())
     }
 
@@ -251,7 +285,7 @@ impl AsyncSection {
         attachment.heap.heap.get_or_init(|| Heap::new(Books::of(&attachment.layout)))
     }
 
-    fn books(&self) -> Books {
+    pub(crate) fn books(&self) -> Books {
         self.shared_heap().books
     }
 
@@ -266,6 +300,7 @@ impl AsyncSection {
     }
 
     fn check_root_name(&mut self, name: &[u8]) -> Result<()> {
+        self.require(name != record::ROOT_NAME, || "this root's name is the library's own".into())?;
         self.require((1..=MAX_NAME_BYTES).contains(&name.len()), || {
             format!("a root's name must have 1 to {MAX_NAME_BYTES} bytes, and this one has {}", name.len())
         })

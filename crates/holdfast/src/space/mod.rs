@@ -28,6 +28,7 @@ pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input}
 pub use self::heap::{Allocation, Foresight};
 pub use self::section::Section;
 use crate::lane::{FORKED, Lane, LanePort};
+use crate::load::sweeper::Sweeper;
 use crate::lock::lock;
 use crate::{Addr, Error, Options, PAGE_BYTES, Result, SPACE_BASE, SectionId, block_on};
 
@@ -69,6 +70,7 @@ impl Drop for Share {
             std::mem::forget(self.attachment.clone());
         } else if self.is_programs {
             self.calls.close(Duration::from_micros(self.timeout_us.load(Relaxed)));
+            self.sweeper.stop();
             self.lanes().for_each(|lane| lane.stop());
         }
     }
@@ -83,7 +85,8 @@ pub(crate) struct Attachment {
     options: Options,
     cache: Arc<Cache>,
     timeout_us: Arc<AtomicU64>,
-    first_lane: Arc<Lane>,
+    pub(crate) sweeper: Sweeper,
+    pub(crate) first_lane: Arc<Lane>,
     more_lanes: Box<[OnceLock<Arc<Lane>>]>,
     /// How many of those somebody has set about starting.
     lanes_begun: AtomicUsize,
@@ -120,6 +123,7 @@ impl Space {
             layout: cluster.layout.clone(),
             heap: Default::default(),
             calls: Calls::default(),
+            sweeper: Sweeper::default(),
             first_lane: Lane::start(
                 &cluster,
                 config(&cluster, &options),
@@ -136,7 +140,11 @@ impl Space {
             timeout_us,
         });
         let space = Space(Arc::new(Share { attachment, is_programs: true }));
-        space.0.await_first_epoch().map(|()| space)
+        space.0.await_first_epoch()?;
+        if space.0.options.purpose == Purpose::Program {
+            space.0.sweeper.start(space.for_library());
+        }
+        Ok(space)
     }
 
     /// One that does not keep the process attached.

@@ -1,0 +1,166 @@
+//! An arena: whole runs that a load has reserved, and the process's copy of them.
+//!
+//! In the heap's books it is one block, whose marks hide the entries below them. So those entries can be saved in chunks like
+//! the data. To publish the blocks, only the marks and the counts have to change, which takes a few bytes for each run.
+
+use std::collections::BTreeMap;
+
+use holdfast_wire::space::RUN_BYTES;
+use memmap2::{MmapMut, MmapOptions};
+
+use crate::heap::block::{Block, parts_of};
+use crate::heap::books::{self, Books, ENTRY_BYTES, GRANULE, HEADER_BYTES, PAGE};
+use crate::heap::memory::{Bytes, Memory, len_of};
+use crate::{Error, Result};
+
+pub(super) struct Arena {
+    pub data: Bytes,
+    bytes: MmapMut,
+    /// As the books will have them, run after run.
+    entries: MmapMut,
+    runs: Vec<Run>,
+    /// The end of each block of a run or more, by its start.
+    long_blocks: BTreeMap<u64, u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Run {
+    /// What shorter blocks take of it.
+    used_bytes: u32,
+    /// A bit for each page that may not be zero.
+    written: u16,
+    has_entries: bool,
+}
+
+impl Arena {
+    /// It takes memory only where it is written.
+    pub fn new(data: Bytes) -> Result<Arena> {
+        let zeroed = |len: u64| {
+            MmapOptions::new().len(len as usize).no_reserve_swap().map_anon().map_err(|error| {
+                Error::Invalid(format!(
+                    "this process has no memory for the load ({error}); split it into smaller ones"
+                ))
+            })
+        };
+        Ok(Arena {
+            bytes: zeroed(len_of(&data))?,
+            entries: zeroed(len_of(&data) / GRANULE * ENTRY_BYTES)?,
+            runs: vec![Run::default(); (len_of(&data) / RUN_BYTES) as usize],
+            long_blocks: BTreeMap::new(),
+            data,
+        })
+    }
+
+    #[inline]
+    pub fn read(&self, offset: u64, into: &mut [u8]) {
+        into.copy_from_slice(&self.bytes[(offset - self.data.start) as usize..][..into.len()]);
+    }
+
+    #[inline]
+    pub fn write(&mut self, offset: u64, from: &[u8]) {
+        self.bytes[(offset - self.data.start) as usize..][..from.len()].copy_from_slice(from);
+        for page in offset / PAGE..(offset + from.len() as u64).div_ceil(PAGE) {
+            self.run_at(page * PAGE).written |= page_bit(page * PAGE);
+        }
+    }
+
+    #[inline]
+    fn run_at(&mut self, offset: u64) -> &mut Run {
+        &mut self.runs[((offset - self.data.start) / RUN_BYTES) as usize]
+    }
+
+    fn entry_index(&self, offset: u64) -> usize {
+        ((offset - self.data.start) / GRANULE * ENTRY_BYTES) as usize
+    }
+
+    fn entries_mut(&mut self, data: &Bytes) -> &mut [u8] {
+        self.run_at(data.start).has_entries = true;
+        let range = self.entry_index(data.start)..self.entry_index(data.end);
+        &mut self.entries[range]
+    }
+
+    /// The block's memory must be free, and is then zero.
+    pub fn enter(&mut self, block: Bytes) {
+        let is_long = len_of(&block) >= RUN_BYTES;
+        for part in parts_of(&block) {
+            books::fill_inside(self.entries_mut(&part));
+            self.run_at(part.start).used_bytes += if is_long { 0 } else { len_of(&part) as u32 };
+        }
+        let header = books::header(len_of(&block));
+        self.entries_mut(&block)[..header.len()].copy_from_slice(&header);
+        if is_long {
+            self.long_blocks.insert(block.start, block.end);
+        }
+    }
+
+    /// Strikes out and zeroes the block that starts there, if one does, and returns it.
+    pub fn release(&mut self, start: u64) -> Option<Bytes> {
+        let block = self.block_from(start)?;
+        let is_long = self.long_blocks.remove(&start).is_some();
+        for part in parts_of(&block) {
+            self.entries_mut(&part).fill(0);
+            self.run_at(part.start).used_bytes -= if is_long { 0 } else { len_of(&part) as u32 };
+        }
+        self.entries_mut(&block)[..books::header(len_of(&block)).len()].fill(0);
+        let step = len_of(&block).min(PAGE);
+        for at in block.clone().step_by(step as usize) {
+            if step < PAGE || self.run_at(at).written & page_bit(at) != 0 {
+                self.bytes[(at - self.data.start) as usize..][..step as usize].fill(0);
+            }
+        }
+        Some(block)
+    }
+
+    fn block_from(&self, start: u64) -> Option<Bytes> {
+        let len = books::block_len(&self.entries[self.entry_index(start)..])?;
+        start.is_multiple_of(GRANULE).then_some(start..start + len)
+    }
+
+    pub fn block_at(&self, offset: u64) -> Option<Bytes> {
+        let long = self.long_blocks.range(..=offset).next_back().map(|(&start, &end)| start..end);
+        let short = || {
+            let granules = offset.saturating_sub(RUN_BYTES).max(self.data.start) / GRANULE..=offset / GRANULE;
+            granules.rev().find_map(|granule| self.block_from(granule * GRANULE))
+        };
+        let holds_it = |block: &Bytes| block.contains(&offset);
+        long.filter(holds_it).or_else(short).filter(holds_it)
+    }
+
+    /// What the homes lack, by offset, in pieces of two pages at most. The arena's own header is left alone.
+    pub fn pieces(&self, books: Books) -> Vec<(u64, &[u8])> {
+        let mut pieces = Vec::new();
+        for (start, run) in self.data.clone().step_by(RUN_BYTES as usize).zip(&self.runs) {
+            let pages = (start..start + RUN_BYTES).step_by(PAGE as usize);
+            for page in pages.filter(|&page| run.written & page_bit(page) != 0) {
+                pieces.push((page, &self.bytes[(page - self.data.start) as usize..][..PAGE as usize]));
+            }
+            if run.has_entries {
+                let skipped = if start == self.data.start { HEADER_BYTES } else { 0 };
+                let entries =
+                    &self.entries[self.entry_index(start) + skipped..self.entry_index(start + RUN_BYTES)];
+                pieces.push((books.entry_at(start) + skipped as u64, entries));
+            }
+        }
+        pieces.retain(|(_, bytes)| bytes.iter().any(|&byte| byte != 0));
+        pieces
+    }
+
+    /// Replaces the arena by its blocks in the books, once its pieces are saved.
+    pub fn dissolve(&self, books: Books, memory: &mut impl Memory) -> Result<()> {
+        Block::new(books, self.data.clone()).record_in_trees(memory, false)?;
+        memory.write(books.entry_at(self.data.start), &self.entries[..HEADER_BYTES])?;
+        for (&start, &end) in &self.long_blocks {
+            Block::new(books, start..end).record_in_trees(memory, true)?;
+        }
+        let runs = self.data.clone().step_by(RUN_BYTES as usize).zip(&self.runs);
+        for (start, run) in runs.filter(|(_, run)| run.used_bytes > 0) {
+            books.counts_above(start).try_for_each(|count| memory.add(count, run.used_bytes.into()))?;
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn page_bit(offset: u64) -> u16 {
+    1 << (offset % RUN_BYTES / PAGE)
+}

@@ -1,0 +1,286 @@
+//! Loads: writing sections whose new blocks have no limit on their size, and cost no round trips.
+//!
+//! A load's blocks lie in *arenas*, which it reserves in sections of their own, and of which the process has the only copy. All
+//! else that it reads and writes goes through its try. Its commit first saves the arenas in chunks. The try then turns them
+//! into ordinary blocks, and so publishes them together with the pointers that lead there.
+//!
+//! - [`arena`], [`private_heap`]: the process's copy, and allocation within it
+//! - [`record`]: who owns the arenas, which every one of those sections validates
+//! - [`upload`]: the chunks
+//! - [`sweeper`]: freeing the arenas of loads that will never be published
+
+mod arena;
+mod private_heap;
+pub(crate) mod record;
+pub(crate) mod sweeper;
+#[cfg(test)]
+mod tests;
+mod upload;
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use holdfast_client::Mode;
+
+use self::arena::Arena;
+use self::private_heap::PrivateHeap;
+use self::record::Record;
+use crate::chance::unshared;
+use crate::heap::allocator::rounded;
+use crate::heap::memory::Bytes;
+use crate::lane::{Lane, LanePort};
+use crate::{AsyncSection, Error, Result, Section, Space};
+
+/// What a load's try has besides that of any writing section.
+#[derive(Default)]
+pub(crate) struct Load {
+    heap: PrivateHeap,
+    ticket: Option<Ticket>,
+    record: Option<Record>,
+    has_begun_commit: bool,
+}
+
+/// The id of a record that may exist. Dropping it has the record swept.
+struct Ticket {
+    id: u64,
+    space: Space,
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        if !self.space.0.is_inherited() {
+            self.space.0.sweeper.abandon(self.id);
+        }
+    }
+}
+
+/// Begins the sections that run beside a load's own.
+#[derive(Clone)]
+struct Sections {
+    space: Space,
+    /// To choose one might start a thread, which the body of a section with plain pointers cannot bear.
+    lane: Arc<Lane>,
+    are_counted: bool,
+}
+
+impl Sections {
+    fn begin(&self) -> AsyncSection {
+        let mut section = AsyncSection::new(self.space.clone(), LanePort::new(&self.lane), Mode::Writing);
+        if !self.are_counted {
+            section.attempt.leave_uncounted();
+        }
+        section
+    }
+}
+
+impl Space {
+    /// As [`Space::run`], for a body that builds a large structure. The blocks that it allocates lie in this process's memory
+    /// until the commit. So using them takes no round trips, and they do not count toward the limit on a section's writes.
+    ///
+    /// Publish them by setting a root, or by storing a pointer in an older block. Others see all of the load or none. If it fails,
+    /// or its process dies, its memory is freed.
+    pub fn load<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
+        self.begin_load()?.run(body)
+    }
+
+    /// [`Space::load`] as a future, for any runtime.
+    pub async fn load_async<T, E: From<Error>>(
+        &self,
+        body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.begin_load_async().run(body).await
+    }
+
+    /// As [`Space::begin`], for a [load](Space::load).
+    pub fn begin_load(&self) -> Result<Section> {
+        let mut section = self.begin()?;
+        section.0.load = Some(Box::default());
+        Ok(section)
+    }
+
+    /// As [`Space::begin_async`], for a [load](Space::load).
+    pub fn begin_load_async(&self) -> AsyncSection {
+        let mut section = self.begin_async();
+        section.load = Some(Box::default());
+        section
+    }
+}
+
+impl AsyncSection {
+    /// Whether this byte lies in one of a load's arenas.
+    #[inline]
+    pub(crate) fn is_private(&self, offset: u64) -> bool {
+        self.load.as_ref().is_some_and(|load| load.heap.find(offset).is_some())
+    }
+
+    /// Has `access` work on the arena in which the range starts. None if there is no such arena.
+    #[inline]
+    fn access_private(
+        &mut self,
+        offset: u64,
+        len: usize,
+        access: impl FnOnce(&mut Arena),
+    ) -> Option<Result<()>> {
+        let arena = self.load.as_mut()?.heap.arena_at(offset)?;
+        if len as u64 <= arena.data.end - offset && self.attempt.check().is_ok() {
+            access(arena);
+            return Some(Ok(()));
+        }
+        Some(Err(self.refuse_overrun(offset, len)))
+    }
+
+    #[cold]
+    fn refuse_overrun(&mut self, offset: u64, len: usize) -> Error {
+        let addr = crate::Addr::at_offset(offset);
+        self.fail(Error::Invalid(format!("{len} bytes at {addr} reach past the end of their block")))
+    }
+
+    #[inline]
+    pub(crate) fn read_private(&mut self, offset: u64, into: &mut [u8]) -> Option<Result<()>> {
+        self.access_private(offset, into.len(), |arena| arena.read(offset, into))
+    }
+
+    #[inline]
+    pub(crate) fn write_private(&mut self, offset: u64, from: &[u8]) -> Option<Result<()>> {
+        self.access_private(offset, from.len(), |arena| arena.write(offset, from))
+    }
+
+    /// An add that is not aligned is left for the try to refuse.
+    #[inline]
+    pub(crate) fn add_private(&mut self, offset: u64, delta: i64) -> Option<Result<()>> {
+        let mut word = [0; 8];
+        let offset = Some(offset).filter(|offset| offset.is_multiple_of(8))?;
+        self.access_private(offset, word.len(), |arena| {
+            arena.read(offset, &mut word);
+            arena.write(offset, &i64::from_le_bytes(word).wrapping_add(delta).to_le_bytes());
+        })
+    }
+
+    /// Returns the block's length, if one started there.
+    pub(crate) fn free_private(&mut self, start: u64) -> Option<u64> {
+        self.load.as_mut()?.heap.free(start)
+    }
+
+    pub(crate) fn private_block_at(&mut self, offset: u64) -> Option<Bytes> {
+        self.load.as_mut()?.heap.arena_at(offset)?.block_at(offset)
+    }
+
+    /// Returns the offset of a zeroed block, or None if the space has no room for an arena that would hold it.
+    pub(crate) async fn alloc_private(&mut self, len: u64) -> Result<Option<u64>> {
+        self.check()?;
+        let Some(len) = rounded(len).filter(|&len| len <= self.space().len_bytes()) else { return Ok(None) };
+        if let Some(start) = self.loading().heap.alloc(len) {
+            return Ok(Some(start));
+        }
+        self.reserve(len).await.map_err(|error| self.fail_load(error))?;
+        Ok(self.loading().heap.alloc(len))
+    }
+
+    /// The load's own reservations change the heap's books, so a try that had read those would lose for ever.
+    pub(crate) fn refuse_in_load(&mut self, what: &str) -> Result<()> {
+        match self.load {
+            Some(_) => {
+                Err(self.fail(Error::Invalid(format!("a load cannot {what}; use an ordinary section"))))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn loading(&mut self) -> &mut Load {
+        self.load.as_mut().expect("only a load comes here")
+    }
+
+    fn others(&self) -> Sections {
+        let lane = self.space().0.lane_of(self.attempt.port().shared());
+        Sections { space: self.space().clone(), lane, are_counted: true }
+    }
+
+    /// Whatever became of a section beside it, the load itself has not committed.
+    fn fail_load(&mut self, error: Error) -> Error {
+        self.fail(match error {
+            Error::Unknown => {
+                Error::Unavailable("a part of the load was not saved within the timeout".into())
+            }
+            other => other,
+        })
+    }
+
+    async fn catch_up(&mut self) -> Result<()> {
+        self.time_each_step();
+        self.attempt.catch_up().await.map_err(|failure| self.explain(failure))
+    }
+
+    async fn record(&mut self) -> Result<Record> {
+        if let Some(record) = self.loading().record {
+            return Ok(record);
+        }
+        let others = self.others();
+        // Another's remains may lie at a home that is down, and that this load does not need.
+        let _ = sweeper::sweep(&others).await;
+        let id = unshared();
+        self.loading().ticket = Some(Ticket { id, space: others.space.clone() });
+        let record = Record::open(&others, id, self.attempt.epoch()).await?;
+        Ok(*self.loading().record.insert(record))
+    }
+}
+
+/// These run sections, and sections call them. A box ends that recursion, and keeps every other section's futures small.
+impl AsyncSection {
+    /// Adds an arena with room for `len` bytes, if the space has one.
+    fn reserve(&mut self, len: u64) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let mut record = self.record().await?;
+            let sizes = self.loading().heap.next_arena_bytes(len);
+            let Some(data) = record.reserve(&self.others(), sizes).await? else { return Ok(()) };
+            self.loading().record = Some(record);
+            // In an older state, the try could find pointers to blocks that lay where the arena now does.
+            self.catch_up().await?;
+            self.loading().heap.add(Arena::new(data)?);
+            Ok(())
+        })
+    }
+
+    /// Saves the arenas, and adds their publication to the try.
+    pub(crate) fn prepare_load(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.save_arenas().await.map_err(|error| self.fail_load(error)) })
+    }
+
+    async fn save_arenas(&mut self) -> Result<()> {
+        self.check()?;
+        let Some(mut record) = self.loading().record else { return Ok(()) };
+        if self.loading().has_begun_commit {
+            return Err(Error::Invalid(
+                "the load's commit was left unfinished: retry or end the section".into(),
+            ));
+        }
+        self.loading().has_begun_commit = true;
+        self.catch_up().await?;
+        let others = self.others();
+        record.take_turn(&others).await?;
+        let heap = std::mem::take(&mut self.loading().heap);
+        upload::save(&others, &record, heap.arenas()).await?;
+        self.catch_up().await?;
+        record.publish(self).await?;
+        heap.arenas().iter().try_for_each(|arena| arena.dissolve(self.books(), self))
+    }
+
+    /// Removes the record of a load that has committed. If that fails, the sweeper does it.
+    pub(crate) fn end_load(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            if self.loading().record.take().is_some() {
+                let _ = sweeper::sweep(&self.others()).await;
+            }
+        })
+    }
+
+    /// Call when the next try has begun. The last may have lost to the making of its own record, so this one's is made first.
+    pub(crate) fn restart_load(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let had_record = std::mem::take(self.loading()).record.is_some();
+            if had_record {
+                self.record().await.map_err(|error| self.fail_load(error))?;
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! Allocation within a load's arenas: one block after another, unless one of the same length has been freed.
+
+use std::ops::RangeInclusive;
+
+use holdfast_wire::space::RUN_BYTES;
+use rustc_hash::FxHashMap;
+
+use super::arena::Arena;
+use crate::heap::books::{CELL, PAGE};
+use crate::heap::memory::{Bytes, len_of};
+use crate::heap::patch::preferred_alignment;
+
+const FIRST_ARENA_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct PrivateHeap {
+    /// In address order.
+    arenas: Vec<Arena>,
+    /// The end of one arena, which no block has had yet.
+    fresh: Bytes,
+    /// The starts of free blocks, by length.
+    freed: FxHashMap<u64, Vec<u64>>,
+}
+
+impl PrivateHeap {
+    pub fn arenas(&self) -> &[Arena] {
+        &self.arenas
+    }
+
+    #[inline]
+    pub fn find(&self, offset: u64) -> Option<usize> {
+        let index = self.arenas.partition_point(|arena| arena.data.end <= offset);
+        (self.arenas.get(index)?.data.start <= offset).then_some(index)
+    }
+
+    #[inline]
+    pub fn arena_at(&mut self, offset: u64) -> Option<&mut Arena> {
+        self.find(offset).map(|index| &mut self.arenas[index])
+    }
+
+    /// From the least that holds `len` bytes to the most that is wanted. Arenas grow, so that a load has few.
+    pub fn next_arena_bytes(&self, len: u64) -> RangeInclusive<u64> {
+        let reserved: u64 = self.arenas.iter().map(|arena| len_of(&arena.data)).sum();
+        let most = (reserved / 2).max(FIRST_ARENA_BYTES).max(len);
+        len.next_multiple_of(RUN_BYTES)..=most.next_multiple_of(RUN_BYTES)
+    }
+
+    pub fn add(&mut self, arena: Arena) {
+        self.fresh = arena.data.clone();
+        let index = self.arenas.partition_point(|other| other.data.start < arena.data.start);
+        self.arenas.insert(index, arena);
+    }
+
+    /// `len` is rounded as the heap does. None if another arena is needed.
+    pub fn alloc(&mut self, len: u64) -> Option<u64> {
+        let start = self.freed.get_mut(&len).and_then(Vec::pop).or_else(|| self.take_fresh(len))?;
+        self.arena_at(start)?.enter(start..start + len);
+        Some(start)
+    }
+
+    fn take_fresh(&mut self, len: u64) -> Option<u64> {
+        let mut start = self.fresh.start.next_multiple_of(preferred_alignment(len));
+        if len <= CELL && start % PAGE + len > PAGE {
+            start = start.next_multiple_of(PAGE);
+        }
+        if start + len > self.fresh.end {
+            return None;
+        }
+        self.fresh.start = start + len;
+        Some(start)
+    }
+
+    /// Returns the block's length, if one started there.
+    pub fn free(&mut self, start: u64) -> Option<u64> {
+        let len = len_of(&self.arena_at(start)?.release(start)?);
+        self.freed.entry(len).or_default().push(start);
+        Some(len)
+    }
+}

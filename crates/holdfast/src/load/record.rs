@@ -1,0 +1,225 @@
+//! A load's record of ownership: a block in the space that lists its arenas.
+//!
+//! Each reservation, each chunk and the publication read the record's [`Owner`], and commit only if it is still the load's own.
+//! The clean-up changes the owner before it frees anything. So a loader that wakes up late writes nothing, and no answer depends on
+//! whether it was right to take the loader for dead.
+//!
+//! The records form a list under a root that programs cannot name, so backups carry them like any other data.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use holdfast_wire::Epoch;
+use holdfast_wire::space::RUN_BYTES;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Sections;
+use crate::chance::unshared;
+use crate::heap::block::Block;
+use crate::heap::memory::{Bytes, Memory};
+use crate::heap::{RootValue, roots, survey};
+use crate::{Addr, AsyncSection, Error, Ptr, Result, SPACE_BASE, Space};
+
+/// Its last byte is the version of the records' layout.
+pub(crate) const ROOT_NAME: &[u8] = b"\0holdfast loads 1";
+const RECORD_BYTES: u64 = 32 << 10;
+/// The address of the next record comes first, and has a line to itself.
+const OWNER_AT: u64 = 64;
+/// The start and the end of each.
+const ARENAS_AT: u64 = 128;
+const MAX_ARENAS: u64 = (RECORD_BYTES - ARENAS_AT) / 16;
+/// A loader that has just died keeps its arenas until it is fenced, and a sweeper has noticed.
+const SWEEP_WAIT: Duration = Duration::from_secs(5);
+
+crate::plain! {
+    #[derive(PartialEq, Eq)]
+    pub(super) struct Owner {
+        pub id: u64,
+        /// Drawn anew at each step, so that only one copy of a process goes on. Zero once the load is over.
+        turn: u64,
+        epoch: u64,
+        /// Whose epoch that is. A backup may bring the record to another.
+        cluster: u64,
+        arenas: u64,
+    }
+}
+
+impl Owner {
+    /// Whether the load has been published, or never can be.
+    pub fn is_over(&self, sections: &Sections) -> bool {
+        self.turn == 0
+            || self.cluster != cluster_of(&sections.space)
+            || sections.lane.shared.is_fenced(self.epoch)
+    }
+}
+
+fn cluster_of(space: &Space) -> u64 {
+    xxh3_64(&space.id_seal().0)
+}
+
+fn new_turn() -> u64 {
+    unshared().max(1)
+}
+
+/// A record, with its owner as last seen.
+#[derive(Clone, Copy)]
+pub(super) struct Record {
+    addr: Addr,
+    pub owner: Owner,
+}
+
+impl Record {
+    pub async fn open(sections: &Sections, id: u64, epoch: Epoch) -> Result<Record> {
+        let owner = Owner { id, turn: new_turn(), epoch, cluster: cluster_of(&sections.space), arenas: 0 };
+        let link = async move |section: &mut AsyncSection| {
+            let next = first(section).await?;
+            let addr = section.alloc(RECORD_BYTES as usize, section.near_root(ROOT_NAME)).await?;
+            section.store(Ptr::at(addr), &next.0)?;
+            section.store(Ptr::at(addr + OWNER_AT), &owner)?;
+            set_first(section, addr).await?;
+            Ok(Record { addr, owner })
+        };
+        sections.begin().run(link).await
+    }
+
+    fn stored_owner(&self) -> Ptr<Owner> {
+        Ptr::at(self.addr + OWNER_AT)
+    }
+
+    fn stored_arena(&self, index: u64) -> Ptr<[u64; 2]> {
+        Ptr::at(self.addr + ARENAS_AT + 16 * index)
+    }
+
+    fn block(&self) -> Bytes {
+        self.addr.0 - SPACE_BASE..self.addr.0 - SPACE_BASE + RECORD_BYTES
+    }
+
+    /// After this, the section commits only if the load still has the record.
+    pub async fn validate(&self, section: &mut AsyncSection) -> Result<()> {
+        if section.load(self.stored_owner()).await? == self.owner { Ok(()) } else { Err(Error::Fenced) }
+    }
+
+    /// Reserves an arena of one of these sizes, which are whole runs. None if there is no room for the least.
+    pub async fn reserve(
+        &mut self,
+        sections: &Sections,
+        sizes: RangeInclusive<u64>,
+    ) -> Result<Option<Bytes>> {
+        if self.owner.arenas == MAX_ARENAS {
+            return Ok(None);
+        }
+        let record = *self;
+        let owner = Owner { turn: new_turn(), arenas: self.owner.arenas + 1, ..self.owner };
+        let reserve = async move |section: &mut AsyncSection| {
+            record.validate(section).await?;
+            let Some(arena) = take_largest(section, &sizes).await? else {
+                if list(section).await?.len() > 1 {
+                    section.wait_for_change(SWEEP_WAIT.min(section.space().timeout())).await?;
+                }
+                return Ok::<_, Error>(None);
+            };
+            section.store(record.stored_arena(record.owner.arenas), &[arena.start, arena.end])?;
+            section.store(record.stored_owner(), &owner)?;
+            Ok(Some(arena))
+        };
+        Ok(sections.begin().run(reserve).await?.inspect(|_| self.owner = owner))
+    }
+
+    /// Call before the first chunk. Copies of the process that were made since its last step would each save other bytes.
+    pub async fn take_turn(&mut self, sections: &Sections) -> Result<()> {
+        let record = *self;
+        let owner = Owner { turn: new_turn(), ..self.owner };
+        let take = async move |section: &mut AsyncSection| {
+            record.validate(section).await?;
+            section.store(record.stored_owner(), &owner)
+        };
+        sections.begin().run(take).await?;
+        self.owner = owner;
+        Ok(())
+    }
+
+    /// Gives up the arenas in the try that turns them into blocks.
+    pub async fn publish(&self, section: &mut AsyncSection) -> Result<()> {
+        self.validate(section).await?;
+        section.store(self.stored_owner(), &Owner { turn: 0, arenas: 0, ..self.owner })
+    }
+
+    /// Ends the load and frees its last arena or, if it has none, the record. The section has listed it, after `previous`.
+    pub async fn shrink(&self, section: &mut AsyncSection, previous: Option<&Record>) -> Result<()> {
+        if let Some(last) = self.owner.arenas.min(MAX_ARENAS).checked_sub(1) {
+            let [start, end] = section.load(self.stored_arena(last)).await?;
+            section.store(self.stored_owner(), &Owner { turn: 0, arenas: last, ..self.owner })?;
+            if release(section, start..end).await? {
+                section
+                    .books()
+                    .entry_pages(&(start..end))
+                    .into_iter()
+                    .try_for_each(|pages| section.zero(pages))?;
+            }
+            return Ok(());
+        }
+        let next: u64 = section.load(Ptr::at(self.addr)).await?;
+        match previous {
+            Some(previous) => section.store(Ptr::at(previous.addr), &next)?,
+            None => set_first(section, Addr(next)).await?,
+        }
+        release(section, self.block()).await.map(drop)
+    }
+}
+
+async fn take_largest(section: &mut AsyncSection, sizes: &RangeInclusive<u64>) -> Result<Option<Bytes>> {
+    let mut len = *sizes.end();
+    loop {
+        let start = section.alloc_runs(len).await?;
+        if start.is_some() || len == *sizes.start() {
+            return Ok(start.map(|start| start..start + len));
+        }
+        len = (len / 2 / RUN_BYTES * RUN_BYTES).max(*sizes.start());
+    }
+}
+
+/// Frees and zeroes the block, and returns whether the books had it. After a salvage they may not.
+async fn release(section: &mut AsyncSection, block: Bytes) -> Result<bool> {
+    let books = section.books();
+    let is_there = survey::block_from(books, section, block.start).await?.as_ref() == Some(&block);
+    if is_there {
+        Block::new(books, block).release(section)?;
+    }
+    Ok(is_there)
+}
+
+async fn first(section: &mut AsyncSection) -> Result<Addr> {
+    Ok(Addr(roots::get(&section.books(), section, ROOT_NAME).await?.addr))
+}
+
+async fn set_first(section: &mut AsyncSection, addr: Addr) -> Result<()> {
+    section
+        .replace_root(ROOT_NAME, RootValue::default(), RootValue { addr: addr.0, ..RootValue::default() })
+        .await
+}
+
+pub(super) async fn list(section: &mut AsyncSection) -> Result<Vec<Record>> {
+    let mut records: Vec<Record> = Vec::new();
+    let mut addr = first(section).await?;
+    // A program may have written anything over a record.
+    while !addr.is_null() && records.iter().all(|record| record.addr != addr) {
+        section.prefetch(&[(addr, ARENAS_AT as usize)]).await?;
+        records.push(Record { addr, owner: section.load(Ptr::at(addr + OWNER_AT)).await? });
+        addr = Addr(section.load(Ptr::at(addr)).await?);
+    }
+    Ok(records)
+}
+
+/// All records and their arenas, in address order.
+pub(crate) async fn unpublished(section: &mut AsyncSection) -> Result<Vec<Bytes>> {
+    let mut blocks = Vec::new();
+    for record in list(section).await? {
+        blocks.push(record.block());
+        for index in 0..record.owner.arenas.min(MAX_ARENAS) {
+            let [start, end] = section.load(record.stored_arena(index)).await?;
+            blocks.push(start..end);
+        }
+    }
+    blocks.sort_unstable_by_key(|block| block.start);
+    Ok(blocks)
+}

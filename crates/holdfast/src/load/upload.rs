@@ -1,0 +1,84 @@
+//! Saving a load's arenas in chunks, each a section, with as many under way as the link has been seen to carry.
+
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use holdfast_client::Window;
+
+use super::Sections;
+use super::arena::Arena;
+use super::record::Record;
+use crate::heap::books::Books;
+use crate::{AsyncSection, Error, PAGE_BYTES, Result};
+
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+const MAX_BYTES_UNDER_WAY: usize = 8 << 20;
+/// How often a chunk may run out of time.
+const RUNS_PER_CHUNK: usize = 2;
+
+type Pieces<'a> = &'a [(u64, &'a [u8])];
+
+pub(super) async fn save(sections: &Sections, record: &Record, arenas: &[Arena]) -> Result<()> {
+    let books = Books::of(&sections.space.0.layout);
+    let pieces = Vec::from_iter(arenas.iter().flat_map(|arena| arena.pieces(books)));
+    let mut unsent = &pieces[..];
+    let mut window = Window::new(MAX_BYTES_UNDER_WAY);
+    let mut under_way = FuturesUnordered::new();
+    let mut bytes_under_way = 0;
+    loop {
+        while !unsent.is_empty() && bytes_under_way < window.bytes() {
+            let count = window.bytes().min(MAX_CHUNK_BYTES) / PAGE_BYTES;
+            let (chunk, rest) = unsent.split_at(count.min(unsent.len()));
+            unsent = rest;
+            bytes_under_way += bytes_in(chunk);
+            under_way.push(save_and_time(sections, record, chunk, bytes_under_way));
+        }
+        let Some(saved) = under_way.next().await.transpose()? else { return Ok(()) };
+        bytes_under_way -= saved.own_bytes;
+        window.note_step(saved.all_bytes, saved.took, sections.space.timeout());
+    }
+}
+
+fn bytes_in(chunk: Pieces) -> usize {
+    chunk.iter().map(|(_, bytes)| bytes.len()).sum()
+}
+
+struct Saved {
+    own_bytes: usize,
+    /// With those of the chunks that shared the link with it.
+    all_bytes: usize,
+    took: Duration,
+}
+
+/// A run that is left in doubt does no harm. If it commits, that is before the publication, and with the same bytes.
+async fn save_and_time(
+    sections: &Sections,
+    record: &Record,
+    chunk: Pieces<'_>,
+    all_bytes: usize,
+) -> Result<Saved> {
+    let began = Instant::now();
+    let mut result = save_chunk(sections, record, chunk).await;
+    for _ in 1..RUNS_PER_CHUNK {
+        if matches!(result, Err(Error::Unknown | Error::Unavailable(_))) {
+            result = save_chunk(sections, record, chunk).await;
+        }
+    }
+    result.map(|()| Saved { own_bytes: bytes_in(chunk), all_bytes, took: began.elapsed() })
+}
+
+pub(super) async fn save_chunk(sections: &Sections, record: &Record, chunk: Pieces<'_>) -> Result<()> {
+    let mut section = sections.begin();
+    loop {
+        let result = write(&mut section, record, chunk).await;
+        if section.finish(result.is_ok()).await? {
+            return result;
+        }
+    }
+}
+
+async fn write(section: &mut AsyncSection, record: &Record, chunk: Pieces<'_>) -> Result<()> {
+    record.validate(section).await?;
+    chunk.iter().try_for_each(|&(offset, bytes)| section.write_at(offset, bytes))
+}
