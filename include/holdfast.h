@@ -12,6 +12,10 @@ extern "C" {
 #define HF_PAGE_SIZE 4096
 #define HF_SPACE_BASE UINT64_C(0x200000000000) /* the address of the space's first byte */
 #define HF_READ_ONLY 1u /* flag of hf_begin and hf_run */
+/* Their other flag: a writing section that builds a large structure. The blocks that it allocates lie
+ * in this process's memory until the commit. So using them takes no round trips, and they do not count
+ * toward the limit on its writes. If it fails, or its process dies, they are freed. */
+#define HF_LOAD 4u
 
 /* An address in the shared space: the same on every machine and after every restart. 0 is null. */
 typedef uint64_t hf_addr;
@@ -39,7 +43,8 @@ typedef enum hf_status {
   HF_NO_SPACE = 6,    /* the space is full, or a home's memory or disk */
   HF_DENIED = 7,      /* the cluster file's secret is not this cluster's */
   HF_FORGOTTEN = 8,   /* from hf_outcome: too old to know; never a guess */
-  HF_CANCELLED = 9    /* for a body to return from hf_run: drop the writes, and do not retry */
+  HF_CANCELLED = 9,   /* for a body to return from hf_run: drop the writes, and do not retry */
+  HF_EXPIRED = 10     /* a snapshot is too old, or a home has dropped its state: take another */
 } hf_status;
 
 /* What went wrong in this thread's last failed call, in words. */
@@ -136,6 +141,18 @@ hf_status hf_each_allocation(hf_section *section, void (*visit)(hf_addr addr, si
                              void *arg);
 hf_status hf_each_root(hf_section *section, void (*visit)(const char *name, hf_addr addr, void *arg),
                        void *arg);
+
+/* The space as of one moment, which has every commit that returned before hf_snapshot_take. Its
+ * sections are read-only, all see that one state, and need no network for cached pages. Threads may
+ * share it. Once max_age_ms have passed since that call began, hf_begin_snapshot, hf_commit and
+ * hf_finish return HF_EXPIRED. Free it before hf_detach. */
+typedef struct hf_snapshot hf_snapshot;
+hf_status hf_snapshot_take(hf_space *space, uint32_t max_age_ms, hf_snapshot **snapshot);
+hf_status hf_begin_snapshot(const hf_snapshot *snapshot, hf_section **section);
+void hf_snapshot_free(hf_snapshot *snapshot);
+/* A read-only section that may miss the commits of the last max_age_ms, this process's own too. Such
+ * sections share a moment for that long, so they need no network for cached pages. None expires. */
+hf_status hf_begin_recent(hf_space *space, uint32_t max_age_ms, hf_section **section);
 
 /* HF_OK: saved, and in the one serial order. */
 hf_status hf_commit(hf_section *section);

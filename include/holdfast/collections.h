@@ -54,6 +54,10 @@ hf_status hf_map_get(hf_section *section, const hf_collection *map, const void *
                      void *value, size_t value_len, bool *found);
 hf_status hf_map_insert(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
                         const void *value, size_t value_len, bool *found);
+/* Inserts these in order. They share their round trips. */
+typedef struct hf_map_entry { const void *key; size_t key_len; const void *value; } hf_map_entry;
+hf_status hf_map_insert_many(hf_section *section, const hf_collection *map, const hf_map_entry *entries,
+                             size_t count, size_t value_len);
 /* Inserts, and gives the value that the key had in `old`, which must not overlap `value`. */
 hf_status hf_map_exchange(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
                           const void *value, size_t value_len, void *old, bool *found);

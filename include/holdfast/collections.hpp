@@ -221,6 +221,25 @@ class Map {
   template <class In>
   std::optional<V> remove(In&& in, Key key) const { return call(hf_map_remove, in, Mode::writing, key); }
 
+  // Sets each key's value, in order. `entries` is any range of pairs. The inserts share their round trips.
+  template <class In, class Entries>
+  void insert_many(In&& in, const Entries& entries) const {
+    detail::Batch<V> batch;
+    const auto insert_batch = [&] {
+      detail::operate(in, Mode::writing, [map = handle_, first = batch.entries(), count = batch.size()](hf_section* section) {
+        return hf_map_insert_many(section, &map, first, count, sizeof(V));
+      });
+      batch.clear();
+    };
+    for (const auto& [key, value] : entries) {
+      if constexpr (!detail::is_string_key<K>) detail::vet<In, K>(key);
+      detail::vet<In, V>(value);
+      batch.add(KeyBytes(key), value);
+      if (batch.is_full()) insert_batch();
+    }
+    insert_batch();
+  }
+
   // The next `count` entries or a few more, and the cursor after them. Only the last part has fewer. Each part may
   // be read in a section of its own. No key comes twice, and one that stays in the map comes once.
   template <class In>
@@ -247,6 +266,8 @@ class Map {
   static Map create(uint64_t expected = 0) { return create(detail::PlainSection(), expected); }
   std::optional<V> get(Key key) const { return get(detail::PlainSection(), key); }
   std::optional<V> insert(Key key, const V& value) const { return insert(detail::PlainSection(), key, value); }
+  template <class Entries>
+  void insert_many(const Entries& entries) const { insert_many(detail::PlainSection(), entries); }
   std::optional<V> remove(Key key) const { return remove(detail::PlainSection(), key); }
   Part scan(Cursor from, size_t count) const { return scan(detail::PlainSection(), from, count); }
   std::vector<std::pair<K, V>> entries() const { return entries(detail::PlainSection()); }

@@ -86,6 +86,38 @@ struct KeyBytes<K, true> : std::string {
   static void decode(K &key, const char *from, std::size_t len) { key.assign(from, len); }
 };
 
+// Local copies of some entries, for hf_map_insert_many.
+template <class V>
+class Batch {
+ public:
+  template <class K>
+  void add(const KeyBytes<K> &key, const V &value) {
+    bytes_.append(key.data(), key.size()).append(reinterpret_cast<const char *>(std::addressof(value)), sizeof(V));
+    entries_.push_back({nullptr, key.size(), nullptr});
+  }
+
+  const hf_map_entry *entries() {
+    const char *next = bytes_.data();
+    for (hf_map_entry &entry : entries_) {
+      entry.key = next;
+      entry.value = next + entry.key_len;
+      next += entry.key_len + sizeof(V);
+    }
+    return entries_.data();
+  }
+
+  std::size_t size() const { return entries_.size(); }
+  bool is_full() const { return entries_.size() == 4096; }
+  void clear() {
+    bytes_.clear();
+    entries_.clear();
+  }
+
+ private:
+  std::string bytes_;
+  std::vector<hf_map_entry> entries_;
+};
+
 // Keeps what a walk or a scan shows, as bytes: no exception may unwind through the library.
 template <class In, class K, class V>
 class Shown {

@@ -30,7 +30,7 @@ namespace holdfast::plain {
 
 namespace detail {
 extern "C" {
-void holdfast_plain_run(void (*body)(void *), void *argument, Mode mode);
+void holdfast_plain_run(void (*body)(void *), void *argument, const Access *access);
 // Makes a call by `send`. Its runs in this thread are of `body`, and come through `holdfast_plain_run_own_call`.
 void holdfast_plain_call(void (*body)(void *), void *argument, hf_status (*send)(hf_space *, void *argument), const bool *is_from_executor);
 bool holdfast_plain_is_calling() noexcept;
@@ -102,13 +102,13 @@ inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(na
 // Inside Space::run, Space::call, hf_run, a procedure or a holdfast::Using, it throws Invalid. So it does if the body leaves a
 // pointer to the process's own memory in the space.
 template <class Body>
-auto atomically(Body body, Mode mode = Mode::writing) {
+auto atomically(Body body, Access access = Mode::writing) {
   using Value = std::decay_t<decltype(body())>;
   if constexpr (std::is_void_v<Value>) {
-    detail::holdfast_plain_run([](void *body) { (*static_cast<Body *>(body))(); }, std::addressof(body), mode);
+    detail::holdfast_plain_run([](void *body) { (*static_cast<Body *>(body))(); }, std::addressof(body), &access);
   } else {
     std::optional<Value> value;
-    atomically([&] { value.emplace(body()); }, mode);
+    atomically([&] { value.emplace(body()); }, access);
     return Value(std::move(*value));
   }
 }
@@ -125,17 +125,33 @@ void *allocate_aligned(std::size_t count) noexcept {
   return allocate(HF_PAGE_SIZE);
 }
 
+template <class T, class... Arguments>
+T *find_or_make_root(const char *name, Arguments &&...arguments) {
+  if (T *const found = root<T>(name)) return found;
+  T *const made = ::new (allocate_aligned<T>(1)) T(std::forward<Arguments>(arguments)...);
+  set_root(name, made);
+  return made;
+}
+
 }  // namespace detail
+
+// Like `atomically`, for a body that builds a large structure. What it allocates in the space lies in this process's memory
+// until the commit. So using that takes no round trips, and does not count toward the limit on a section's writes.
+template <class Body>
+auto load(Body body) {
+  return atomically(std::move(body), Mode::load);
+}
 
 // The root of this name. The first to ask makes it, as `T(arguments...)`. Outside a section this is one of its own.
 template <class T, class... Arguments>
 T *root_or_create(const char *name, Arguments &&...arguments) {
-  return atomically([&] {
-    if (T *const found = root<T>(name)) return found;
-    T *const made = ::new (detail::allocate_aligned<T>(1)) T(std::forward<Arguments>(arguments)...);
-    set_root(name, made);
-    return made;
-  });
+  return atomically([&] { return detail::find_or_make_root<T>(name, std::forward<Arguments>(arguments)...); });
+}
+
+// The same in a `load`, for a T that owns much.
+template <class T, class... Arguments>
+T *root_or_load(const char *name, Arguments &&...arguments) {
+  return plain::load([&] { return detail::find_or_make_root<T>(name, std::forward<Arguments>(arguments)...); });
 }
 
 namespace detail {

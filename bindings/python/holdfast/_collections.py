@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping, MutableMapping
 from functools import cached_property
+from itertools import chain, islice
 from typing import Any, Generic, TypeVar, cast
 
 import numpy as np
@@ -19,7 +20,7 @@ from ._values import Encoder, decode
 K = TypeVar("K")
 T = TypeVar("T")
 
-_ENTRIES_PER_SCAN = 4096
+_ENTRIES_PER_STEP = 4096
 
 
 def _key_size(of: Type) -> int | None:
@@ -97,6 +98,24 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
     def __setitem__(self, key: K, value: T) -> None:
         self._raw.map_insert(self._encode_key(key), self._encode(value))
 
+    def update(self, entries: Any = (), /, **named: T) -> None:
+        """As `dict.update`, and the inserts share their round trips. It also takes records as `numpy` gives them."""
+        if isinstance(entries, np.ndarray) and self._takes_as_bytes(entries.dtype):
+            for start in range(0, len(entries), _ENTRIES_PER_STEP):
+                self._raw.map_insert_records(entries[start : start + _ENTRIES_PER_STEP].tobytes())
+            entries = ()
+        pairs = chain(dict(entries).items() if hasattr(entries, "keys") else entries, named.items())
+        encoded = ((self._encode_key(key), self._encode(value)) for key, value in pairs)
+        while part := list(islice(encoded, _ENTRIES_PER_STEP)):
+            self._raw.map_insert_many(part)
+
+    def _takes_as_bytes(self, dtype: np.dtype[Any]) -> bool:
+        return self._key_type.kind != "text" and dtype == self._record_dtype
+
+    @property
+    def _record_dtype(self) -> np.dtype[np.void]:
+        return np.dtype([("key", self._key_type.dtype), ("value", self._hf_type.element.dtype)])
+
     def __delitem__(self, key: K) -> None:
         if not self._raw.map_remove(self._encode_key(key)):
             raise KeyError(key)
@@ -105,7 +124,7 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
         entries, cursor = self._raw.map_scan(None, 1)
         yield from entries
         while cursor is not None:
-            entries, cursor = self._raw.map_scan(cursor, _ENTRIES_PER_SCAN)
+            entries, cursor = self._raw.map_scan(cursor, _ENTRIES_PER_STEP)
             yield from entries
 
     def __iter__(self) -> Iterator[K]:
@@ -139,8 +158,7 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
         """Every entry, as records with the fields `key` and `value`."""
         value_dtype = self._hf_type.element.dtype
         if self._key_type.kind != "text":
-            dtype = np.dtype([("key", self._key_type.dtype), ("value", value_dtype)])
-            return np.frombuffer(bytearray(self._raw.map_walk()), dtype)
+            return np.frombuffer(bytearray(self._raw.map_walk()), self._record_dtype)
         entries = dict(self._scan_all())
         records = np.zeros(len(entries), [("key", object), ("value", value_dtype)])
         records["key"] = np.array([self._decode_key(key) for key in entries], object)

@@ -40,5 +40,9 @@ class Forgotten(Error):
     """The cluster can no longer tell whether the try committed."""
 
 
+class Expired(Error):
+    """The snapshot is older than the program allowed, or a home no longer has its state."""
+
+
 class OutsideTry(Error, RuntimeError):
     """A section or one of its objects was used after its try, in another try, or by another thread."""

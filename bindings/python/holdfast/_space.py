@@ -3,9 +3,10 @@
 import os
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from types import AsyncGeneratorType, CoroutineType, GeneratorType
-from typing import Concatenate, ParamSpec, Self, TypeVar
+from contextlib import AbstractContextManager, contextmanager
+from types import AsyncGeneratorType, CoroutineType, GeneratorType, TracebackType
+from typing import Concatenate, ParamSpec, Self, TypeVar, overload
+from weakref import WeakSet
 
 from . import _native
 from ._errors import Invalid
@@ -22,11 +23,48 @@ class _ThreadState(threading.local):
 _thread = _ThreadState()
 
 
+class _Blocks(threading.local):
+    def __init__(self) -> None:
+        self.open: list[AbstractContextManager[Section]] = []
+
+
+class Snapshot:
+    """The space as of one moment, for a limited time. Its sections need no network for the pages that are cached.
+
+    Threads can share it. Each `run` and each `with` block is a read-only section, which raises `Expired` if the time
+    is up before it ends.
+    """
+
+    def __init__(self, native: _native.Snapshot) -> None:
+        self._native = native
+        self._blocks = _Blocks()
+
+    def run(self, body: Callable[Concatenate[Section, P], R], /, *args: P.args, **kwargs: P.kwargs) -> R:
+        """As `Space.run_read_only`."""
+        return _run(self._native.begin(), lambda section: body(section, *args, **kwargs))
+
+    def __enter__(self) -> Section:
+        block = _one_try(self._native.begin)
+        section = block.__enter__()
+        self._blocks.open.append(block)
+        return section
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        self._blocks.open.pop().__exit__(kind, error, traceback)
+
+    def close(self) -> None:
+        """Lets the homes drop its state, without waiting for the garbage collector."""
+        self._native.close()
+
+
 class Space:
     """A process's membership of a cluster. Its threads can share it. A forked child attaches anew."""
 
     def __init__(self, native: _native.Space) -> None:
         self._native = native
+        self._snapshots = WeakSet[Snapshot]()
 
     def __enter__(self) -> Self:
         return self
@@ -35,7 +73,9 @@ class Space:
         self.close()
 
     def close(self) -> None:
-        """Detaches, once the sections that are under way have ended."""
+        """Detaches, once the sections that are under way have ended. Its snapshots end with it."""
+        for snapshot in list(self._snapshots):
+            snapshot.close()
         self._native.close()
 
     @property
@@ -53,27 +93,44 @@ class Space:
         If the body raises, its writes are dropped. The exception comes out only if what the body read was current;
         otherwise the body runs again.
         """
-        if _thread.is_writing:
-            raise Invalid("a section within another would commit at each of its tries; pass the section on instead")
-        try:
-            _thread.is_writing = True
-            return _run(self._native.begin(read_only=False), lambda section: body(section, *args, **kwargs))
-        finally:
-            _thread.is_writing = False
+        return _run_writing(self._native.begin(read_only=False), lambda section: body(section, *args, **kwargs))
+
+    def load(self, body: Callable[Concatenate[Section, P], R], /, *args: P.args, **kwargs: P.kwargs) -> R:
+        """As `run`, for a body that builds a large structure.
+
+        What it allocates lies in this process's memory until the commit. So using that takes no round trips, and does
+        not count toward the limit on a section's writes.
+        """
+        return _run_writing(self._native.begin_load(), lambda section: body(section, *args, **kwargs))
 
     def run_read_only(self, body: Callable[Concatenate[Section, P], R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """As `run`, for a body that only reads. It sees one snapshot, and makes no writer fail."""
         return _run(self._native.begin(read_only=True), lambda section: body(section, *args, **kwargs))
 
-    @contextmanager
-    def snapshot(self) -> Iterator[Section]:
-        """One read-only try, for a `with` block. A block cannot run again, so it may raise `Conflict` or `Fenced`."""
-        attempt = self._native.begin(read_only=True)
-        try:
-            yield Section(attempt)
-            attempt.commit()
-        finally:
-            attempt.abandon()
+    def run_recent(
+        self, max_age: float, body: Callable[Concatenate[Section, P], R], /, *args: P.args, **kwargs: P.kwargs
+    ) -> R:
+        """As `run_read_only`, but it may miss the commits of the last `max_age` seconds, this process's own too.
+
+        Such sections share a moment for that long, so they need no network for the pages that are cached.
+        """
+        return _run(self._native.begin_recent(max_age), lambda section: body(section, *args, **kwargs))
+
+    @overload
+    def snapshot(self) -> AbstractContextManager[Section]: ...
+    @overload
+    def snapshot(self, max_age: float) -> Snapshot: ...
+    def snapshot(self, max_age: float | None = None) -> AbstractContextManager[Section] | Snapshot:
+        """The space as it is now. With `max_age`, this is a `Snapshot` that expires after so many seconds.
+
+        Without, it is one read-only try, for a `with` block. A block cannot run again, so it may raise `Conflict` or
+        `Fenced`.
+        """
+        if max_age is None:
+            return _one_try(lambda: self._native.begin(read_only=True))
+        snapshot = Snapshot(self._native.snapshot(max_age))
+        self._snapshots.add(snapshot)
+        return snapshot
 
     def outcome(self, section_id: bytes) -> bool:
         """Whether the try with this `Section.id` committed. If not, it never will."""
@@ -85,6 +142,27 @@ def attach(cluster_file: str | os.PathLike[str]) -> Space:
     # For Python's own FileNotFoundError.
     os.stat(cluster_file)
     return Space(_native.Space(cluster_file))
+
+
+@contextmanager
+def _one_try(begin: Callable[[], _native.Try]) -> Iterator[Section]:
+    attempt = begin()
+    try:
+        yield Section(attempt)
+        attempt.commit()
+    finally:
+        attempt.abandon()
+
+
+def _run_writing(attempt: _native.Try, body: Callable[[Section], R]) -> R:
+    if _thread.is_writing:
+        attempt.abandon()
+        raise Invalid("a section within another would commit at each of its tries; pass the section on instead")
+    try:
+        _thread.is_writing = True
+        return _run(attempt, body)
+    finally:
+        _thread.is_writing = False
 
 
 def _run(attempt: _native.Try, body: Callable[[Section], R]) -> R:

@@ -4,6 +4,7 @@ use holdfast::bytemuck::cast;
 use holdfast::collections::raw::{Handle, MAX_ITEM_BYTES, STRING_KEYS, array, map, queue, whole};
 use holdfast::collections::{Array, Cursor};
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 
 use crate::attempt::{Try, step};
 use crate::wait::duration;
@@ -80,6 +81,21 @@ impl Collection {
 
     fn map_insert(&self, py: Python<'_>, key: &[u8], mut value: Vec<u8>) -> PyResult<()> {
         operate!(py, self.attempt, |section| map::swap(section, self.map()?, key, &mut value).await).map(drop)
+    }
+
+    fn map_insert_many(&self, py: Python<'_>, entries: Vec<(PyBackedBytes, PyBackedBytes)>) -> PyResult<()> {
+        let entries = Vec::from_iter(entries.iter().map(|(key, value)| (&key[..], &value[..])));
+        operate!(py, self.attempt, |section| map::insert_many(section, self.map()?, &entries).await)
+    }
+
+    /// Takes entries as `map_walk` gives them. The keys must have a fixed size.
+    fn map_insert_records(&self, py: Python<'_>, records: &[u8]) -> PyResult<()> {
+        operate!(py, self.attempt, |section| {
+            let map = self.map()?;
+            let records = records.chunks_exact(self.key_size + self.value_size);
+            let entries = Vec::from_iter(records.map(|record| record.split_at(self.key_size)));
+            map::insert_many(section, map, &entries).await
+        })
     }
 
     fn map_remove(&self, py: Python<'_>, key: &[u8]) -> PyResult<bool> {

@@ -5,6 +5,7 @@ use pyo3::{PyErr, import_exception};
 
 import_exception!(holdfast._errors, Conflict);
 import_exception!(holdfast._errors, Denied);
+import_exception!(holdfast._errors, Expired);
 import_exception!(holdfast._errors, Fenced);
 import_exception!(holdfast._errors, Forgotten);
 import_exception!(holdfast._errors, Invalid);
@@ -23,6 +24,7 @@ pub fn raise(error: Error) -> PyErr {
         Error::Invalid(_) | Error::Cancelled => Invalid::new_err(text),
         Error::NoSpace(_) => NoSpace::new_err(text),
         Error::Denied(_) => Denied::new_err(text),
+        Error::Expired => Expired::new_err(text),
         Error::Forgotten => Forgotten::new_err(text),
     }
 }

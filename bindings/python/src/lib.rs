@@ -37,6 +37,7 @@ fn spell(layout: &[u8]) -> PyResult<String> {
 mod _native {
     #[pymodule_export]
     use super::{
-        attempt::Try, checked_layout, collection::Collection, layout_difference, space::Space, spell,
+        attempt::Try, checked_layout, collection::Collection, layout_difference, space::Snapshot,
+        space::Space, spell,
     };
 }

@@ -58,7 +58,38 @@ impl Space {
         Ok(Try::new(if read_only { space.begin_read_only_async() } else { space.begin_async() }))
     }
 
+    fn begin_load(&self) -> PyResult<Try> {
+        Ok(Try::new(self.open()?.begin_load_async()))
+    }
+
+    fn begin_recent(&self, py: Python<'_>, max_age: f64) -> PyResult<Try> {
+        wait(py, self.open()?.begin_recent_async(duration(max_age)?))?.map(Try::new).map_err(raise)
+    }
+
+    fn snapshot(&self, py: Python<'_>, max_age: f64) -> PyResult<Snapshot> {
+        let snapshot = wait(py, self.open()?.snapshot_async(duration(max_age)?))?.map_err(raise)?;
+        Ok(Snapshot(Mutex::new(Some(snapshot))))
+    }
+
     fn outcome(&self, py: Python<'_>, id: [u8; 32]) -> PyResult<bool> {
         wait(py, self.open()?.outcome_async(SectionId(id)))?.map_err(raise)
+    }
+}
+
+/// None once it is closed. The lock is like that of a [`Space`].
+#[pyclass(frozen, module = "holdfast._native")]
+pub struct Snapshot(Mutex<Option<holdfast::Snapshot>>);
+
+#[pymethods]
+impl Snapshot {
+    fn begin(&self) -> PyResult<Try> {
+        let snapshot = self.0.lock().unwrap().clone();
+        let snapshot = snapshot.ok_or_else(|| Invalid::new_err("this snapshot is closed"))?;
+        snapshot.begin_async().map(Try::new).map_err(raise)
+    }
+
+    fn close(&self, py: Python<'_>) {
+        let snapshot = self.0.lock().unwrap().take();
+        py.detach(|| drop(snapshot));
     }
 }

@@ -21,6 +21,14 @@ type Visitor = Option<unsafe extern "C" fn(entries: *const u8, count: usize, arg
 type EntryVisitor =
     Option<unsafe extern "C" fn(key: *const u8, key_len: usize, value: *const u8, arg: *mut u8)>;
 
+/// `hf_map_entry`.
+#[repr(C)]
+pub struct Entry {
+    key: *const u8,
+    key_len: usize,
+    value: *const u8,
+}
+
 /// Runs one operation. `section` must be as for [`with_section`].
 unsafe fn operate(
     section: *const SectionHandle,
@@ -166,6 +174,12 @@ export! {
         let mut value = item(value, value_len, "value")?;
         let found = cleared(found, "found", false)?;
         raw::map::swap(section, &map, &key, &mut value).await.map(|was| *found = was)
+    }
+
+    fn hf_map_insert_many(section, map: Option<&Handle>, entries: *const Entry, count: usize, value_len: usize) {
+        let bytes = |it: &Entry| Ok((array(it.key, it.key_len, "key")?, array(it.value, value_len, "value")?));
+        let entries: Vec<_> = array(entries, count, "entries")?.iter().map(bytes).collect::<Result<_>>()?;
+        raw::map::insert_many(section, given(map)?, &entries).await
     }
 
     fn hf_map_exchange(

@@ -23,6 +23,7 @@ mod pages;
 mod plain;
 mod races;
 mod section;
+mod snapshot;
 mod space;
 mod status;
 mod typed_roots;

@@ -18,6 +18,7 @@ use crate::races;
 use crate::status::{Status, report};
 
 const READ_ONLY: c_uint = 1;
+const LOAD: c_uint = 4;
 
 /// `hf_range`.
 #[repr(C)]
@@ -35,7 +36,8 @@ unsafe fn begin(space: *const SpaceHandle, flags: c_uint) -> Result<Section> {
     match flags {
         0 => space.begin(),
         READ_ONLY => space.begin_read_only(),
-        _ => Err(Error::Invalid(format!("the flags must be 0 or HF_READ_ONLY, not {flags:#x}"))),
+        LOAD => space.begin_load(),
+        _ => Err(Error::Invalid(format!("the flags must be 0, HF_READ_ONLY or HF_LOAD, not {flags:#x}"))),
     }
 }
 

@@ -13,7 +13,7 @@ use crate::cancellation::uncancellable;
 #[repr(transparent)]
 pub struct Status(c_uint);
 
-const NAMES: [&CStr; 10] = [
+const NAMES: [&CStr; 11] = [
     c"HF_OK",
     c"HF_CONFLICT",
     c"HF_FENCED",
@@ -24,6 +24,7 @@ const NAMES: [&CStr; 10] = [
     c"HF_DENIED",
     c"HF_FORGOTTEN",
     c"HF_CANCELLED",
+    c"HF_EXPIRED",
 ];
 
 impl Status {
@@ -40,6 +41,7 @@ impl Status {
             Error::Denied(_) => 7,
             Error::Forgotten => 8,
             Error::Cancelled => 9,
+            Error::Expired => 10,
         })
     }
 
@@ -57,6 +59,7 @@ impl Status {
             7 => Error::Denied(words()),
             8 => Error::Forgotten,
             9 => Error::Cancelled,
+            10 => Error::Expired,
             other => Error::Invalid(format!("the section's body returned {other}, which is no hf_status")),
         })
     }

@@ -35,6 +35,11 @@ pub enum Error {
     /// The section's body gave up, so nothing was written.
     #[error("the section's body cancelled it")]
     Cancelled,
+    /// The [snapshot](crate::Snapshot) is older than the program allowed, or a home no longer has its state.
+    #[error(
+        "the snapshot has expired: it is older than was allowed, or a home has dropped its state; take another"
+    )]
+    Expired,
 }
 
 impl Error {

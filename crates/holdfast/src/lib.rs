@@ -45,7 +45,7 @@ pub use id::SectionId;
 #[doc(hidden)]
 pub use lane::has_started_lane;
 pub use options::{ClaimBound, Direct, Options};
-pub use space::Space;
+pub use space::{Snapshot, Space};
 pub use typed::{Plain, Ptr, RootType, fingerprint, is_gapless, layout};
 pub use wait::block_on;
 

@@ -25,7 +25,7 @@ void use(const Space &space) {
 
 extern "C" {
 
-void holdfast_plain_run(Body body, void *argument, Mode mode) { Block::run(twin_of(body), argument, mode); }
+void holdfast_plain_run(Body body, void *argument, const Access *access) { Block::run(twin_of(body), argument, *access); }
 
 void holdfast_plain_call(Body body, void *argument, Block::Send send, const bool *is_from_executor) {
   Block::make_call(twin_of(body), argument, send, *is_from_executor);
@@ -68,8 +68,8 @@ void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept {
 
 namespace inside {
 
-static void run(Body body, void *argument, Mode) { Block::current().run_nested(twin_of(body), argument); }
-static void call(Body body, void *argument, Block::Send, const bool *) { run(body, argument, Mode::writing); }
+static void run(Body body, void *argument, const Access *) { Block::current().run_nested(twin_of(body), argument); }
+static void call(Body body, void *argument, Block::Send, const bool *) { run(body, argument, nullptr); }
 static void *allocate(std::size_t len, const void *near) { return Block::current().allocate(len, near); }
 static void *root(const char *name, GetRoot get) { return Block::current().root(name, get); }
 static void set_root(const char *name, const void *to, ChangeRoot change) { Block::current().set_root(name, to, change); }

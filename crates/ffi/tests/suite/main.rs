@@ -15,6 +15,8 @@ mod layouts;
 #[cfg(target_arch = "x86_64")]
 mod linked;
 #[cfg(target_arch = "x86_64")]
+mod loads;
+#[cfg(target_arch = "x86_64")]
 mod plain;
 #[cfg(target_arch = "x86_64")]
 mod port;

@@ -8,6 +8,7 @@ use holdfast_client::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
 use super::calls::{in_place_of_unknown, refuse_in_procedure};
+use super::snapshot::AsOf;
 use crate::heap::allocator::Heap;
 use crate::lane::{FORKED, LanePort};
 use crate::load::Load;
@@ -21,6 +22,8 @@ pub struct AsyncSection {
     // Dropped before the space, whose lane it has a last word with.
     pub(crate) attempt: Try<LanePort>,
     pub(super) heap: super::heap::TryState,
+    /// Set if it may read at an earlier stamp than its own.
+    pub(super) as_of: Option<AsOf>,
     /// Set if it is a load.
     pub(crate) load: Option<Box<Load>>,
     /// Set if an executor runs procedures through this section. They then see its memory, and the try goes unused.
@@ -105,6 +108,7 @@ impl AsyncSection {
         AsyncSection {
             attempt,
             heap: Default::default(),
+            as_of: None,
             load: None,
             in_executor: None,
             is_call: false,
@@ -209,6 +213,7 @@ impl AsyncSection {
     /// `Ok`: the writes are saved, and in the one serial order.
     pub async fn commit(&mut self) -> Result<()> {
         self.refuse_if_lent("commit")?;
+        self.check_age()?;
         if self.load.is_some() {
             self.prepare_load().await?;
         }
@@ -232,7 +237,7 @@ impl AsyncSection {
         self.error = None;
         self.tries = self.tries.saturating_add(1);
         self.attempt.retry().await.map_err(|failure| self.explain(failure))?;
-        if self.load.is_some() { self.restart_load().await } else { Ok(()) }
+        if self.load.is_some() { self.restart_load().await } else { self.choose_moment().await }
     }
 
     /// Sleeps until something that the try has read changes, and returns whether it did within `timeout`. If it did,
@@ -242,6 +247,11 @@ impl AsyncSection {
         if let Some(run) = &mut self.in_executor {
             let failure = run.workspace.decline();
             return Err(self.explain(failure));
+        }
+        if matches!(self.as_of, Some(AsOf::Snapshot(_))) {
+            return Err(
+                self.fail(Error::Invalid("a snapshot never changes; wait in another kind of section".into()))
+            );
         }
         self.attempt.wait_for_change(timeout).await.map_err(|failure| self.explain(failure))
     }
@@ -330,6 +340,7 @@ impl AsyncSection {
 
     /// A body's own error, a bad address or a full heap may all come of having read an old state.
     async fn confirm_verdict(&mut self) -> Result<()> {
+        self.check_age()?;
         if let Err(failure) = self.attempt.confirm_current().await {
             self.error = None;
             return Err(self.explain(failure));

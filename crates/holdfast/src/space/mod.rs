@@ -8,6 +8,7 @@ mod calls;
 mod heap;
 mod section;
 pub(crate) mod siblings;
+mod snapshot;
 
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +28,8 @@ use self::calls::{Calls, refuse_in_procedure};
 pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input};
 pub use self::heap::{Allocation, Foresight};
 pub use self::section::Section;
+use self::snapshot::RecentMoment;
+pub use self::snapshot::Snapshot;
 use crate::lane::{FORKED, Lane, LanePort};
 use crate::load::sweeper::Sweeper;
 use crate::lock::lock;
@@ -86,6 +89,7 @@ pub(crate) struct Attachment {
     cache: Arc<Cache>,
     timeout_us: Arc<AtomicU64>,
     pub(crate) sweeper: Sweeper,
+    recent: RecentMoment,
     pub(crate) first_lane: Arc<Lane>,
     more_lanes: Box<[OnceLock<Arc<Lane>>]>,
     /// How many of those somebody has set about starting.
@@ -124,6 +128,7 @@ impl Space {
             heap: Default::default(),
             calls: Calls::default(),
             sweeper: Sweeper::default(),
+            recent: RecentMoment::default(),
             first_lane: Lane::start(
                 &cluster,
                 config(&cluster, &options),

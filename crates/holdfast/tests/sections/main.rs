@@ -8,8 +8,10 @@ mod dropped;
 mod faults;
 mod files;
 mod forks;
+mod loads;
 mod memory;
 mod rules;
+mod snapshots;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;

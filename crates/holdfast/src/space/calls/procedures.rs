@@ -191,6 +191,7 @@ pub(super) fn encode_failure(error: &Error) -> Vec<u8> {
         Error::Denied(words) => (b'd', words.as_str()),
         Error::Forgotten => (b'f', ""),
         Error::Cancelled => (b'c', ""),
+        Error::Expired => (b'e', ""),
         Error::Conflict(_) | Error::Fenced | Error::Unknown => {
             unreachable!("a run that ends so is made again")
         }
@@ -206,6 +207,7 @@ pub(super) fn decode_failure(bytes: &[u8]) -> Error {
         Some(b'd') => Error::Denied(words),
         Some(b'f') => Error::Forgotten,
         Some(b'c') => Error::Cancelled,
+        Some(b'e') => Error::Expired,
         _ => Error::Invalid(words),
     }
 }

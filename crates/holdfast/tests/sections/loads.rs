@@ -1,0 +1,177 @@
+//! Loads: what they publish, and what they leave when they fail.
+
+use std::collections::BTreeMap;
+
+use holdfast::Allocation;
+use holdfast::collections::{Map, StringMap};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::*;
+
+const MIB: usize = 1 << 20;
+
+/// Each block's length, and the byte that fills it.
+type Blocks = BTreeMap<Addr, (usize, u8)>;
+
+fn bytes_at(section: &mut Section, addr: Addr, len: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    section.read(addr, &mut bytes).map(|()| bytes)
+}
+
+fn churn(section: &mut Section, seed: u64, steps: usize) -> Result<Blocks> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut blocks = Vec::<(Addr, (usize, u8))>::new();
+    for _ in 0..steps {
+        if !blocks.is_empty() && random.random_ratio(1, 3) {
+            section.free(blocks.swap_remove(random.random_range(0..blocks.len())).0)?;
+            continue;
+        }
+        let len = random.random_range(1..6) << random.random_range(2..18);
+        let addr = section.alloc(len, Addr::NULL)?;
+        assert!(bytes_at(section, addr, len)? == vec![0; len]);
+        let byte = random.random_range(0..4);
+        section.write(addr, &vec![byte; len])?;
+        blocks.push((addr, (len, byte)));
+    }
+    Ok(blocks.into_iter().collect())
+}
+
+fn check_blocks(space: &Space, blocks: &Blocks) {
+    let check = |section: &mut Section| {
+        let listed = section.allocations()?;
+        assert!(listed.iter().map(|it| &it.addr).eq(blocks.keys()));
+        for (&Allocation { addr, len }, &(asked, byte)) in listed.iter().zip(blocks.values()) {
+            assert!(bytes_at(section, addr, asked)? == vec![byte; asked]);
+            assert_eq!(section.allocation_at(addr + (asked as u64 - 1))?, Some(Allocation { addr, len }));
+        }
+        Ok::<_, Error>(())
+    };
+    space.run_read_only(check).unwrap();
+}
+
+/// That takes every entry, mark and count to be zero.
+fn is_all_free(space: &Space) -> bool {
+    space.begin().unwrap().alloc_at(at(0), space.len_bytes() as usize).is_ok()
+}
+
+#[test]
+fn loaded_blocks_are_ordinary_ones_and_have_no_limit() {
+    let (_cluster, space) = start();
+    let mut blocks = space.run(|section| churn(section, 1, 50)).unwrap();
+    let loaded = space.load(|section| churn(section, 2, 6000)).unwrap();
+    assert!(loaded.values().filter(|it| it.1 != 0).map(|it| it.0).sum::<usize>() > 64 * MIB);
+    blocks.extend(loaded);
+    blocks.extend(space.run(|section| churn(section, 3, 50)).unwrap());
+    check_blocks(&space, &blocks);
+    space.run(|section| blocks.keys().try_for_each(|&addr| section.free(addr))).unwrap();
+    assert!(is_all_free(&space));
+}
+
+#[test]
+fn loads_and_sections_allocate_side_by_side_while_nodes_are_killed() {
+    let (mut cluster, space) = start();
+    let blocks = std::sync::Mutex::new(Blocks::new());
+    let step = |thread, nth| {
+        let body = |section: &mut Section| churn(section, thread << 32 | nth, 40);
+        let made = if thread == 0 { space.run(body) } else { space.load(body) }.unwrap();
+        if nth % 8 == 0 {
+            blocks.lock().unwrap().extend(made);
+        } else {
+            space.load(|section| made.keys().try_for_each(|&addr| section.free(addr))).unwrap();
+        }
+    };
+    let steps = meanwhile(3, step, || {
+        for node in 0..3 {
+            cluster.kill(node);
+            cluster.start_node(node);
+            cluster.wait_healthy();
+        }
+    });
+    assert!(steps.iter().all(|&steps| steps > 0));
+    let blocks = blocks.into_inner().unwrap();
+    check_blocks(&space, &blocks);
+    space.run(|section| blocks.keys().try_for_each(|&addr| section.free(addr))).unwrap();
+    cluster.wait_for("an empty heap", |_| is_all_free(&space));
+}
+
+#[test]
+fn a_load_is_private_and_one_that_is_dropped_leaves_nothing() {
+    let (mut cluster, space) = start();
+    let mut load = space.begin_load().unwrap();
+    let blocks = churn(&mut load, 4, 300).unwrap();
+    load.root_set("roads", *blocks.keys().next().unwrap()).unwrap();
+    check_blocks(&space, &Blocks::new());
+    assert_eq!(space.run_read_only(|section| section.roots()), Ok(vec![]));
+    drop(load);
+    cluster.wait_for("an empty heap", |_| is_all_free(&space));
+}
+
+#[test]
+fn a_load_that_loses_runs_again() {
+    let (mut cluster, space) = start();
+    let rival = space.run(|section| section.alloc(16, Addr::NULL)).unwrap();
+    let find_or_build = |section: &mut Section| {
+        if let [(_, found)] = section.roots()?[..] {
+            return Ok::<_, Error>(found);
+        }
+        let built = section.alloc(MIB, Addr::NULL)?;
+        section.write(built, &vec![7; MIB])?;
+        section.root_set("roads", built)?;
+        thread::scope(|scope| {
+            drop(scope.spawn(|| space.run(|other| other.root_set("roads", rival)).unwrap()))
+        });
+        Ok(built)
+    };
+    assert_eq!(space.load(find_or_build), Ok(rival));
+    space.run(|section| section.free(rival)).unwrap();
+    cluster.wait_for("an empty heap", |_| is_all_free(&space));
+}
+
+#[test]
+fn a_load_fills_the_space_and_is_then_refused() {
+    let mut cluster = Cluster::start_with(1, 2, |layout| layout.space_bytes = 32 << 20);
+    let space = attach(&cluster);
+    let mut count = 0;
+    let fill = |section: &mut Section| {
+        count = 0;
+        loop {
+            section.alloc(STRIPE as usize, Addr::NULL)?;
+            count += 1;
+        }
+    };
+    assert!(matches!(space.load(fill), Result::<()>::Err(Error::NoSpace(_))));
+    assert_eq!(count, 511, "the record takes one run");
+    let free_twice = |section: &mut Section| {
+        let block = section.alloc(48, Addr::NULL)?;
+        section.free(block)?;
+        section.free(block)
+    };
+    assert!(matches!(space.load(free_twice), Err(Error::Invalid(_))));
+    cluster.wait_for("an empty heap", |_| is_all_free(&space));
+}
+
+#[test]
+fn many_inserts_share_their_round_trips() {
+    let (cluster, space) = start();
+    let entries = Vec::from_iter((0..22_000u64).map(|key| (key, key * key)));
+    let build = |section: &mut Section| {
+        let map = Map::<u64, u64>::create(section, 2_000)?;
+        map.insert_many(section, &entries[..20_000]).map(|()| map)
+    };
+    let map = space.load(build).unwrap();
+    let other = attach(&cluster);
+    other.run(|section| map.insert_many(section, &entries[19_000..])).unwrap();
+    assert!(other.stats().round_trips < 30 * other.stats().tries, "{:?}", other.stats());
+    let mut found = space.run_read_only(|section| map.entries(section)).unwrap();
+    found.sort_unstable();
+    assert!(found == entries);
+
+    let long = "x".repeat(100);
+    let by_name = |section: &mut Section| {
+        let map = StringMap::<u32>::create(section, 0)?;
+        map.insert_many(section, &[("a", 1), (&long[..], 2), ("a", 3)])?;
+        Ok::<_, Error>((map.get(section, "a")?, map.get(section, &long)?))
+    };
+    assert_eq!(space.run(by_name), Ok((Some(3), Some(2))));
+}
