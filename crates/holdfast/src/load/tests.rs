@@ -7,6 +7,8 @@ use crate::{Addr, SPACE_BASE, block_on};
 
 const LEN: usize = 1 << 20;
 
+type Step = fn(&mut Section, Record, Addr) -> Result<()>;
+
 /// Returns a load that has been taken for dead though its epoch lasts, and the block that now lies where its own did.
 fn overtaken_load(space: &Space) -> (Section, Addr) {
     let mut load = space.begin_load().unwrap();
@@ -25,7 +27,7 @@ fn overtaken_load(space: &Space) -> (Section, Addr) {
 fn no_step_of_a_swept_load_takes_effect() {
     let cluster = Cluster::start(1, 2);
     let space = Space::attach(cluster.cluster_file()).unwrap();
-    let steps: [fn(&mut Section, Record, Addr) -> Result<()>; 4] = [
+    let steps: [Step; 4] = [
         |load, _, _| load.alloc(LEN, Addr::NULL).map(drop),
         |load, _, _| load.commit(),
         |load, record, block| {
