@@ -68,6 +68,13 @@ fn the_guides_to_containers_and_collections() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn the_guides_to_loads_and_snapshots() {
+    follow("docs/guides/loads.md", &[]);
+    follow("docs/guides/snapshots.md", &[]);
+}
+
+#[test]
 fn the_guide_to_changing_types() {
     follow("docs/guides/changing-types.md", &["migrate"]);
 }

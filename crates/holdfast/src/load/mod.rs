@@ -65,7 +65,11 @@ struct Sections {
 
 impl Sections {
     fn begin(&self) -> AsyncSection {
-        let mut section = AsyncSection::new(self.space.clone(), LanePort::new(&self.lane), Mode::Writing);
+        self.begin_in(Mode::Writing)
+    }
+
+    fn begin_in(&self, mode: Mode) -> AsyncSection {
+        let mut section = AsyncSection::new(self.space.clone(), LanePort::new(&self.lane), mode);
         if !self.are_counted {
             section.attempt.leave_uncounted();
         }

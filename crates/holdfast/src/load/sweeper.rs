@@ -4,11 +4,14 @@
 //! whenever an epoch of the cluster has ended. In between it sends nothing.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_util::future::{AbortHandle, abortable};
+use holdfast_client::Mode;
 use holdfast_transport::spawn_without_signals;
 
 use super::{Sections, record};
@@ -22,6 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Sweeper {
     state: Mutex<State>,
     called: Condvar,
+    is_at_work: AtomicBool,
 }
 
 #[derive(Default)]
@@ -56,6 +60,11 @@ impl Sweeper {
         }
     }
 
+    /// They are no reason to start another lane.
+    pub fn open_sections(&self) -> usize {
+        self.is_at_work.load(Relaxed).into()
+    }
+
     pub(super) fn abandon(&self, id: u64) {
         let mut state = lock(&self.state);
         state.abandoned.insert(id);
@@ -73,9 +82,11 @@ impl Sweeper {
                 let (work, handle) = abortable(sweep_if_needed(sections, !state.abandoned.is_empty()));
                 state.under_way = Some(handle);
                 drop(state);
+                self.is_at_work.store(true, Relaxed);
                 if block_on(work) == Ok(Ok(())) {
                     swept_up_to = fenced_count;
                 }
+                self.is_at_work.store(false, Relaxed);
                 state = lock(&self.state);
             }
             let woken =
@@ -88,8 +99,7 @@ impl Sweeper {
 /// Most clusters have no record. A peek says so without a stamp, a turn or a place in the cache.
 async fn sweep_if_needed(sections: &Sections, is_sure: bool) -> Result<()> {
     if !is_sure {
-        let mut section = sections.space.begin_read_only_async();
-        section.attempt.leave_uncounted();
+        let mut section = sections.begin_in(Mode::ReadOnly);
         let seems_set = roots::seems_set(&section.books(), &mut section, record::ROOT_NAME).await;
         if !seems_set.ok_or(Error::Conflict(None))? {
             return Ok(());
@@ -112,7 +122,7 @@ pub(super) async fn sweep(sections: &Sections) -> Result<()> {
             lock(state).abandoned.retain(|id| !abandoned.contains(id));
             return Ok(());
         }
-        section = sections.begin();
+        section.retry().await?;
     }
 }
 

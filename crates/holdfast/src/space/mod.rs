@@ -485,7 +485,8 @@ impl Attachment {
 
     fn port(&self) -> LanePort {
         let joined = || self.lanes().filter(|lane| lane.shared.epoch().is_some());
-        let lane = joined().find(|lane| lane.load() < self.options.sections_per_lane).or_else(|| {
+        let most = self.options.sections_per_lane.saturating_add(self.sweeper.open_sections());
+        let lane = joined().find(|lane| lane.load() < most).or_else(|| {
             self.grow(joined().count());
             joined().min_by_key(|lane| lane.load())
         });
