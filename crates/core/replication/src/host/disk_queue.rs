@@ -1,6 +1,7 @@
 //! What a round has for the disk. The records of all replicas become one batch, and so one flush.
 
 use holdfast_wire::disk::{DiskOp, Record};
+use holdfast_wire::ids::GroupId;
 
 /// Group commit: records gather in the open batch until the node cuts it.
 #[derive(Debug)]
@@ -26,6 +27,12 @@ impl DiskQueue {
     #[inline]
     pub(crate) fn open_records(&self) -> usize {
         self.records.len()
+    }
+
+    /// The group of each record in the open batch.
+    #[inline]
+    pub fn open_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.records.iter().map(Record::group)
     }
 
     /// The entries of all the batches that were cut.

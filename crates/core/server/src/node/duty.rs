@@ -39,7 +39,7 @@ impl Node {
             return;
         }
         self.call_at = cx.clock.now + CHORE_INTERVAL;
-        let Some(replica) = self.replicas.get_mut(&GroupId::Root) else { return };
+        let Some(replica) = self.replicas.stir(GroupId::Root) else { return };
         let (Some(term), Some(root)) = (replica.serving(), replica.machine.as_root()) else { return };
         let removed = cx.view.duties.iter().filter(|(_, duty)| **duty == Duty::Removed);
         let in_turn = removed.map(|(&node, _)| node).cycle().nth(self.calls % cx.view.duties.len().max(1));

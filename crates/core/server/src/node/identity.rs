@@ -61,7 +61,7 @@ impl Node {
 
     /// A history begins in the root's log, and nobody may hear of it before that is on a disk.
     pub(super) fn follow_own_root(&mut self) {
-        if let Some(replica) = self.replicas.get(&GroupId::Root).filter(|replica| replica.is_confirmed())
+        if let Some(replica) = self.replicas.get(GroupId::Root).filter(|replica| replica.is_confirmed())
             && let Machine::Root(root) = &replica.machine
             && root.view().history != self.cx.identity.note.history
         {

@@ -8,6 +8,7 @@ use holdfast_wire::ids::{GroupId, Peer};
 use holdfast_wire::message::Message;
 use holdfast_wire::time::Now;
 
+use super::replicas::Replicas;
 use crate::host::Host;
 use crate::machine::Replica;
 
@@ -32,9 +33,9 @@ impl Inquirers {
         self.asked_at.retain(|_, asked_at| cx.clock.now < *asked_at + cx.timers.outage);
     }
 
-    pub fn announce_leaders(&mut self, replicas: &BTreeMap<GroupId, Replica>, cx: &mut Host) {
+    pub fn announce_leaders(&mut self, replicas: &Replicas, cx: &mut Host) {
         self.asked_at.retain(|&(group, peer), _| {
-            let serving = replicas.get(&group).and_then(Replica::serving);
+            let serving = replicas.get(group).and_then(Replica::serving);
             serving
                 .inspect(|&term| cx.outbox.send(peer, Message::Leads(group, term, cx.clock.reading)))
                 .is_none()
