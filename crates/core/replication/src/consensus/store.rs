@@ -22,7 +22,7 @@ impl raft::Storage for Store {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<RaftEntry>> {
         if low <= self.log.base().index {
             return Err(StorageError::Compacted.into());
@@ -34,7 +34,10 @@ impl raft::Storage for Store {
                 break;
             }
             room = room.saturating_sub(entry.data.len() as u64);
-            stop_if_spoilt(entry);
+            // Only entries for a follower may be fetched later. The committed ones are not used, since the replica applies its own.
+            if context.can_async() {
+                stop_if_spoilt(entry);
+            }
             taken.push(codec::raft_entry(entry.clone()));
         }
         Ok(taken)

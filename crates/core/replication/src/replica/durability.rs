@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::disk::{Entry, Record};
 use holdfast_wire::ids::{GroupId, NodeId, Peer, Term};
-use holdfast_wire::message::Message;
+use holdfast_wire::message::{Message, ReplicaBody};
 
 use super::core::Core;
 use crate::consensus::{Kind, Outgoing, Raft};
@@ -160,10 +160,16 @@ impl Durability {
 
     /// Tells Raft what is durable, and sends what had to wait for that.
     pub fn release(&mut self, raft: &mut Raft, outbox: &mut Outbox) {
-        while self.unflushed.front().is_some_and(|first| first.batch <= self.flushed_batch) {
-            let Some(Unflushed { ready, messages, .. }) = self.unflushed.pop_front() else { break };
+        let first_released = outbox.messages.len();
+        let count = self.unflushed.iter().take_while(|output| output.batch <= self.flushed_batch).count();
+        for Unflushed { ready, messages, .. } in self.unflushed.drain(..count) {
             raft.handle_flushed(ready);
-            outbox.messages.extend(messages);
+            for message in messages {
+                match outbox.messages[first_released..].last_mut() {
+                    Some(earlier) if supersedes(&message, earlier) => *earlier = message,
+                    _ => outbox.messages.push(message),
+                }
+            }
         }
     }
 
@@ -181,4 +187,17 @@ impl Durability {
         }
         self.reported = flushed;
     }
+}
+
+/// A flush usually holds several of a leader's appends, and the answer to the last says all that the others would.
+fn supersedes(later: &(Peer, Message), earlier: &(Peer, Message)) -> bool {
+    let acknowledged = |(to, message): &(Peer, Message)| {
+        let Message::Replica(message) = message else { return None };
+        let ReplicaBody::Raft(raft) = &message.body else { return None };
+        let is_plain =
+            Kind::of(raft) == Some(Kind::Appended) && raft.reject.is_none() && raft.compare.is_none();
+        is_plain.then_some(((*to, message.to, message.from, raft.term), raft.log.index))
+    };
+    let both = acknowledged(later).zip(acknowledged(earlier));
+    both.is_some_and(|((parties, index), (same, earlier_index))| parties == same && index >= earlier_index)
 }
