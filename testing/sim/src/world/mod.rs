@@ -427,6 +427,9 @@ impl World {
         }
         later_history.iter().for_each(|history| node.handle_history(history));
         node.advance(now);
+        let messages = node.drain_messages().filter_map(|sent| self.names.address(id, sent)).collect();
+        node.catch_up();
+        assert!(node.drain_messages().next().is_none(), "a message would wait for the next round");
         node.take_demand().into_iter().for_each(|demand| meter.expect(demand));
         self.oracle.iter_mut().for_each(|oracle| oracle.look_at_node(node.view()));
         // Rounds take no time here, so the nodes take turns at saying that they lag a little, and envelopes change their ways.
@@ -439,7 +442,6 @@ impl World {
             node.handle_noted();
         }
         assert!(self.wiretap.tolerant || !node.has_met_contradiction(), "{CONTRADICTION}");
-        let messages = node.drain_messages().filter_map(|sent| self.names.address(id, sent)).collect();
         let wake_at = clock.reaches(node.next_wake());
         let nodes = node.view().nodes.len();
         for op in node.drain_disk().collect::<Vec<_>>() {

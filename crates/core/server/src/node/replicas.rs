@@ -126,16 +126,16 @@ impl Replicas {
         })
     }
 
-    pub fn due(&self, now: Now) -> impl Iterator<Item = &Replica> {
-        let all = self.turns.iter().zip(&self.replicas);
-        all.filter_map(move |(turn, replica)| (turn.due_at <= now).then_some(replica))
+    pub fn due(&mut self, now: Now) -> impl Iterator<Item = (GroupId, &mut Replica)> {
+        let all = self.turns.iter().zip(&mut self.replicas);
+        all.filter_map(move |(turn, replica)| (turn.due_at <= now).then_some((turn.group, replica)))
     }
 
-    /// Gives each replica that is due its turn, which returns when it needs the next.
-    pub fn take_turns(&mut self, now: Now, mut advance: impl FnMut(GroupId, &mut Replica) -> Option<Now>) {
+    /// Calls `end` for each replica that is due, which returns when it needs its next turn.
+    pub fn end_turns(&mut self, now: Now, mut end: impl FnMut(GroupId, &mut Replica) -> Option<Now>) {
         for (turn, replica) in self.turns.iter_mut().zip(&mut self.replicas) {
             if turn.due_at <= now {
-                turn.due_at = advance(turn.group, replica).unwrap_or(Now::MAX);
+                turn.due_at = end(turn.group, replica).unwrap_or(Now::MAX);
             }
         }
     }
