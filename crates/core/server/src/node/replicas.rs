@@ -1,7 +1,8 @@
 //! A node's replicas, and which of them have work.
 //!
 //! A node may host hundreds, of which a round concerns a few. So a replica gets a turn only when it is *due*: it was stirred by an
-//! input, its records were flushed, or the time that it asked for has come. Each tick stirs them all.
+//! input, its records were flushed, or the time that it asked for has come. Each tick stirs them all. One that is in the middle of
+//! something rare, such as a recovery, is *watched*, and has a turn in every round.
 
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::time::Now;
@@ -21,8 +22,21 @@ pub(super) struct Replicas {
 struct Turn {
     group: GroupId,
     due_at: Now,
+    is_watched: bool,
     /// The last batch with a record of the group, until that is flushed.
     unflushed_batch: Option<u64>,
+}
+
+impl Turn {
+    fn is_due(&self, now: Now) -> bool {
+        self.is_watched || self.due_at <= now
+    }
+}
+
+/// When a replica wants its next turn, if it gets no input.
+pub(super) struct Wish {
+    pub wake_at: Option<Now>,
+    pub is_watched: bool,
 }
 
 fn number_of(group: GroupId) -> usize {
@@ -50,7 +64,8 @@ impl Replicas {
     pub fn host(&mut self, group: GroupId, start: impl FnOnce() -> Replica) {
         if let Err(place) = self.turns.binary_search_by_key(&group, |turn| turn.group) {
             self.replicas.insert(place, start());
-            self.turns.insert(place, Turn { group, due_at: Now::ZERO, unflushed_batch: None });
+            self.turns
+                .insert(place, Turn { group, due_at: Now::ZERO, is_watched: false, unflushed_batch: None });
             self.find_places();
         }
     }
@@ -128,14 +143,16 @@ impl Replicas {
 
     pub fn due(&mut self, now: Now) -> impl Iterator<Item = (GroupId, &mut Replica)> {
         let all = self.turns.iter().zip(&mut self.replicas);
-        all.filter_map(move |(turn, replica)| (turn.due_at <= now).then_some((turn.group, replica)))
+        all.filter_map(move |(turn, replica)| turn.is_due(now).then_some((turn.group, replica)))
     }
 
-    /// Calls `end` for each replica that is due, which returns when it needs its next turn.
-    pub fn end_turns(&mut self, now: Now, mut end: impl FnMut(GroupId, &mut Replica) -> Option<Now>) {
+    /// Calls `end` for each replica that is due.
+    pub fn end_turns(&mut self, now: Now, mut end: impl FnMut(GroupId, &mut Replica) -> Wish) {
         for (turn, replica) in self.turns.iter_mut().zip(&mut self.replicas) {
-            if turn.due_at <= now {
-                turn.due_at = end(turn.group, replica).unwrap_or(Now::MAX);
+            if turn.is_due(now) {
+                let wish = end(turn.group, replica);
+                turn.due_at = wish.wake_at.unwrap_or(Now::MAX);
+                turn.is_watched = wish.is_watched;
             }
         }
     }

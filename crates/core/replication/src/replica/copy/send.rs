@@ -107,6 +107,10 @@ impl CopySender {
         self.outbound.values().filter_map(Outbound::next_wake).min()
     }
 
+    pub fn is_sending(&self) -> bool {
+        !self.outbound.is_empty()
+    }
+
     /// See [`Chases::outruns`].
     pub fn outruns(&self) -> impl Iterator<Item = (NodeId, u32, bool)> {
         self.chases.outruns()
