@@ -70,6 +70,11 @@ impl Witness {
         (is_taken && !planted(Bug::CopiesShareIds)) || (is_closed && !planted(Bug::WitnessAcceptsClosedId))
     }
 
+    /// Whether somebody waits for the log to have an outcome.
+    pub fn is_asked(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
     /// An earlier leader gave this yes.
     pub fn inherit(&mut self, yes: &Yes) {
         self.witnessed.extend(yes.witness.map(|witness| ((yes.key.epoch, witness.serial), yes.key)));
