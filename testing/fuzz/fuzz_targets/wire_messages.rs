@@ -7,10 +7,10 @@ use holdfast_wire::Message;
 use holdfast_wire::ops::Ops;
 
 libfuzzer_sys::fuzz_target!(|body: &[u8]| {
-    if let Ok(message) = frames::decode::<Message>(body) {
+    if let Ok(message) = frames::read(body, |payload| payload.to_vec().into()) {
         let mut frame = Vec::new();
-        frames::encode(&message, &mut frame).unwrap();
-        assert_eq!(frames::decode::<Message>(&frame[4..]).unwrap(), message);
+        frames::write(&message, &mut frame).unwrap();
+        assert_eq!(frames::read(&frame[4..], |payload| payload.to_vec().into()).unwrap(), message);
     }
     if let Ok(ops) = frames::decode::<Ops>(body)
         && ops.is_valid()

@@ -1,6 +1,7 @@
 //! Frames cut the decrypted stream into messages: a length of four bytes, little-endian, then the encoding.
 
-use holdfast_wire::message::{self, MAX_MESSAGE_BYTES};
+use bytes::Bytes;
+use holdfast_wire::message::{self, MAX_MESSAGE_BYTES, Message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -30,9 +31,20 @@ pub fn size_of(body: &[u8]) -> u64 {
 
 /// Appends `value` to `out` as one frame, or nothing if it is too long.
 pub fn encode<T: Serialize>(value: &T, out: &mut Vec<u8>) -> Result<(), FrameError> {
+    frame(out, |out| message::encode(value, out))
+}
+
+/// Likewise for a message.
+#[inline]
+pub fn write(message: &Message, out: &mut Vec<u8>) -> Result<(), FrameError> {
+    frame(out, |out| message.write(out))
+}
+
+#[inline]
+fn frame(out: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) -> Result<(), FrameError> {
     let start = out.len();
     out.extend_from_slice(&[0; LENGTH_BYTES]);
-    message::encode(value, out);
+    write_body(out);
     let len = out.len() - start - LENGTH_BYTES;
     if len > MAX_MESSAGE_BYTES {
         out.truncate(start);
@@ -48,6 +60,13 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, FrameError> {
         (value, []) => Ok(value),
         _ => Err(FrameError::Trailing),
     }
+}
+
+/// Likewise for a message. See [`Message::read`].
+#[inline]
+pub fn read(mut body: &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, FrameError> {
+    let message = Message::read(&mut body, share)?;
+    if body.is_empty() { Ok(message) } else { Err(FrameError::Trailing) }
 }
 
 /// Finds the frames in a stream. It copies only a frame that is split between two reads.

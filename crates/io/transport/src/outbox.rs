@@ -67,7 +67,7 @@ impl Outbox {
         }
         let batch = self.batches.back_mut().expect("just ensured");
         let before = batch.len();
-        if let Err(error) = frames::encode(message, batch) {
+        if let Err(error) = frames::write(message, batch) {
             tracing::error!(%error, "dropped a message");
             batch.shrink_to_fit();
             return false;

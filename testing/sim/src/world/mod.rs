@@ -41,7 +41,7 @@ use holdfast_wire::disk::DiskEvent;
 use holdfast_wire::identity::History;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::note::Note;
-use holdfast_wire::{Message, NodeId, Peer, message};
+use holdfast_wire::{Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -202,9 +202,8 @@ impl Process {
 fn unpack(packet: &[u8], mut handle: impl FnMut(Message)) {
     let mut packet = &packet[1..];
     while !packet.is_empty() {
-        let (message, rest) = message::decode(packet).expect("what was encoded can be decoded");
-        handle(message);
-        packet = rest;
+        let message = Message::read(&mut packet, |payload| payload.to_vec().into());
+        handle(message.expect("what was encoded can be decoded"));
     }
 }
 
@@ -475,7 +474,7 @@ impl World {
                 packets.push((to, packet));
                 packets.len() - 1
             });
-            message::encode(&envelope.message, &mut packets[index].1);
+            envelope.message.write(&mut packets[index].1);
         }
         let is_paced = self.setup.layout.cells == 0 || matches!(from, Peer::Compute(_));
         let pause =

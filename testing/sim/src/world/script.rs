@@ -1,7 +1,7 @@
 //! Stopping the world at a chosen message, and holding messages back: for scripted scenarios, and for faults
 //! that strike in the middle of a commit, an election or a copy.
 
-use holdfast_wire::{Message, Peer, message};
+use holdfast_wire::{Message, Peer};
 
 use super::identity::ANY_HISTORY;
 use super::trace::Brief;
@@ -55,7 +55,7 @@ impl World {
     pub fn deliver(&mut self, Envelope { from, to, message }: &Envelope) {
         self.say(format_args!("*** {} > {} at last: {}", Brief(*from), Brief(*to), Brief(message)));
         let mut packet = vec![ANY_HISTORY];
-        message::encode(message, &mut packet);
+        message.write(&mut packet);
         self.arrive(*to, Input::Packet(*from, packet));
     }
 

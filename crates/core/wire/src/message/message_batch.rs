@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Message, decode, encode};
+use super::Message;
 use crate::ids::{NodeId, Peer};
 
 /// An envelope starts with a word of four bytes: the length of its body, and these flags above that.
@@ -144,7 +144,7 @@ impl Label {
         let start = envelopes.len();
         match body {
             Body::Message(message) => {
-                encode(message, envelopes);
+                message.write(envelopes);
                 let sum = checksum(&envelopes[start..]);
                 envelopes.extend_from_slice(&sum);
             }
@@ -203,7 +203,7 @@ impl Contents {
             return Some(Contents::LinkDown);
         }
         let (encoded, _) = body.split_last_chunk().filter(|&(encoded, sum)| checksum(encoded) == *sum)?;
-        let (message, _) = decode(encoded).ok()?;
+        let message = Message::read(&mut { encoded }, Bytes::copy_from_slice).ok()?;
         (!matches!(message, Message::MessageBatch(_))).then_some(Contents::Message(message))
     }
 }

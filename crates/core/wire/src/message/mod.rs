@@ -6,6 +6,7 @@
 mod caching;
 mod calls;
 mod control;
+mod flat;
 mod message_batch;
 mod pieces;
 mod repair;

@@ -445,7 +445,7 @@ pub struct Participant {
 
 /// A try's participants. Every replica of every one stores the list and few ever look at it, so it stays encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Participants(SmallVec<[u8; 32]>);
+pub struct Participants(pub(super) SmallVec<[u8; 32]>);
 
 impl Participants {
     /// Decodes them in order, up to the first that is malformed.
