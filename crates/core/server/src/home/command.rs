@@ -93,6 +93,15 @@ pub struct Yes<O = Ops> {
     pub checksum: Option<u32>,
 }
 
+impl<O> Yes<O> {
+    /// The same yes, with its ops held in another way.
+    #[inline]
+    pub fn map_ops(self, own: impl FnOnce(O) -> Ops) -> Yes {
+        let Yes { key, proposal, participants, witness, report, returns, ops, checksum } = self;
+        Yes { key, proposal, participants, witness, report, returns, ops: own(ops), checksum }
+    }
+}
+
 impl Yes {
     pub fn bytes(&self) -> usize {
         payload_bytes(&self.ops, &self.returns)

@@ -20,6 +20,8 @@ use crate::host::Host;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// For each coordinator. Any more are dropped.
 const MAX_PREPARES: usize = 4096;
+/// Smaller ops are copied out of their packet, or each would keep all of that.
+const LEAST_SHARED_BYTES: usize = 256 << 10;
 
 pub(super) struct Latecomers {
     home: HomeId,
@@ -43,7 +45,10 @@ impl Latecomers {
         Latecomers { home, held: BTreeMap::new() }
     }
 
-    pub fn keep(&mut self, from: Peer, prepare: Prepare, cx: &mut Host) {
+    pub fn keep(&mut self, from: Peer, mut prepare: Prepare, cx: &mut Host) {
+        if prepare.ops.len_bytes() < LEAST_SHARED_BYTES {
+            prepare.ops = prepare.ops.borrowed().into();
+        }
         let none = Held { prepares: Vec::new(), since: cx.clock.now, challenge_at: cx.clock.now };
         let held = self.held.entry(from).or_insert(none);
         if held.prepares.len() < MAX_PREPARES {

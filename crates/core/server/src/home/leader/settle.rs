@@ -32,7 +32,7 @@ pub(super) fn hurry_tries_of(coordinator: Peer, tries: &mut Tries, cx: &Host) {
     for open in tries.of_coordinator(coordinator) {
         open.settle_at = open
             .settle_at
-            .min(cx.clock.now + if open.serial.is_some() { Duration::ZERO } else { cx.timers.heartbeat });
+            .min(cx.clock.now + if open.is_witnessed { Duration::ZERO } else { cx.timers.heartbeat });
     }
 }
 
@@ -84,6 +84,8 @@ impl Settler {
             open.settle_at = cx.clock.now;
             return None;
         };
+        // The state copies a try that lingers out of its entry.
+        open.move_ops(&yes.ops);
         let settling = open.settling.get_or_insert_with(|| {
             let unheard = yes.participants.iter().filter(|other| other.home != self.home).collect();
             Box::new(Settling {

@@ -27,16 +27,17 @@ pub(super) struct Open {
     pub proposal: Time,
     /// What it has locked. Empty once it is known to have aborted.
     ops: Ops,
+    /// That of its yes.
+    pub checksum: Option<u32>,
     /// Its key, if its line locks are a list of their own.
-    listed_as: Option<TryKey>,
+    listed_as: Option<Box<TryKey>>,
     /// Its zeroes have one lock, which outlasts their ops.
     zeroed: Option<Box<PageRanges>>,
     /// How many pages it would add to the home.
     new_pages: u64,
     /// The size of its yes.
     pub bytes: usize,
-    /// Its serial, if this home is its witness.
-    pub serial: Option<u64>,
+    pub is_witnessed: bool,
     /// None if it was prepared under an earlier leader.
     pub coordinator: Option<Peer>,
     /// Its decision is in the log, and is enacted when that is applied.
@@ -49,15 +50,15 @@ pub(super) struct Open {
 
 impl Open {
     fn new(yes: &Yes, new_pages: u64, coordinator: Option<Peer>, settle_at: Now) -> Open {
-        let serial = yes.witness.map(|witness| witness.serial);
         Open {
             proposal: yes.proposal,
             ops: yes.ops.clone(),
+            checksum: yes.checksum,
             listed_as: None,
             zeroed: None,
             new_pages,
             bytes: yes.bytes(),
-            serial,
+            is_witnessed: yes.witness.is_some(),
             coordinator,
             decided: false,
             settle_at,
@@ -69,11 +70,19 @@ impl Open {
         &self.ops
     }
 
+    /// Takes the same ops in another place, and so lets go of the packet or entry that they have lain in.
+    #[inline]
+    pub fn move_ops(&mut self, same: &Ops) {
+        if self.ops.len_bytes() == same.len_bytes() {
+            self.ops = same.clone();
+        }
+    }
+
     fn lock(&mut self, key: TryKey, step: usize, locks: &mut Locks, mut on_lock: impl FnMut(&Access)) {
         if self.ops.are_more_than(step * STEPS_OF_A_VERY_WIDE_TRY)
             && locks.lock_wide(key, &self.ops, self.proposal)
         {
-            self.listed_as = Some(key);
+            self.listed_as = Some(Box::new(key));
         }
         for access in accesses(&self.ops) {
             on_lock(&access);
@@ -89,8 +98,8 @@ impl Open {
     /// `ops` are the first of those whose lines it still has.
     fn unlock_lines(&self, ops: &Ops, locks: &mut Locks, mut on_unlock: impl FnMut(Access)) {
         for access in accesses(ops).filter(|access| matches!(access, Access::Lines { .. })) {
-            match self.listed_as {
-                Some(key) => locks.unlock_next_wide(key),
+            match self.listed_as.as_deref() {
+                Some(&key) => locks.unlock_next_wide(key),
                 None => locks.unlock(&access, self.proposal),
             }
             on_unlock(access);
@@ -100,7 +109,7 @@ impl Open {
     fn unlock(&mut self, locks: &mut Locks, mut on_unlock: impl FnMut(Access)) {
         let ops = std::mem::take(&mut self.ops);
         self.unlock_lines(&ops, locks, &mut on_unlock);
-        self.listed_as.take().into_iter().for_each(|key| locks.forget_wide(key));
+        self.listed_as.take().into_iter().for_each(|key| locks.forget_wide(*key));
         if let Some(zero) = self.zeroed.take().map(|ranges| Access::Zero(*ranges)) {
             locks.unlock(&zero, self.proposal);
             on_unlock(zero);
