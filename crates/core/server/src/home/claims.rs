@@ -106,7 +106,7 @@ pub struct Claims {
     queues: FxHashMap<PageNo, Queue>,
     /// Has every page with a turn or a waiter. Only those need a look at each tick: one section may have claimed a million others.
     restless: FxHashSet<PageNo>,
-    holders: BTreeMap<Age, Holder>,
+    holders: FxHashMap<Age, Holder>,
     /// Compute nodes whose connection closed less than [`CLAIM_LAPSE`] ago, and when.
     disconnected: BTreeMap<Peer, Now>,
     /// Pages whose queue may be able to move.
@@ -433,8 +433,9 @@ impl Claims {
                 || holder.lasts_with.is_some_and(&is_fenced)
                 || holder.peer.is_some_and(|peer| self.disconnected.contains_key(&peer))
         };
-        let silent: Vec<Age> =
+        let mut silent: Vec<Age> =
             self.holders.iter().filter(|(_, h)| is_silent(h)).map(|(&age, _)| age).collect();
+        silent.sort_unstable();
         silent.into_iter().for_each(|age| self.release(age, |_| false));
 
         let mut over = Vec::new();

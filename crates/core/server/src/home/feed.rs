@@ -13,15 +13,15 @@ use holdfast_wire::ids::Term;
 use holdfast_wire::message::{Change, FeedCursor, Notice, Subscriber, Subscribers};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
-use rustc_hash::FxHashMap;
 
-use super::ranges::PageRanges;
+use super::page_map::PageMap;
+use super::ranges::{ByPage, PageRanges};
 
 const MAX_SUBSCRIBED_PAGES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub struct Feed {
-    subscribed: FxHashMap<PageNo, Subscriptions>,
+    subscribed: PageMap<Subscriptions>,
     /// The last entry ends at `cursor`.
     entries: VecDeque<Entry>,
     max_entries: usize,
@@ -50,13 +50,13 @@ struct Entry {
 impl Feed {
     pub fn new(term: Term, max_entries: usize) -> Feed {
         let cursor = FeedCursor { term, sequence: 0 };
-        Feed { subscribed: FxHashMap::default(), entries: VecDeque::new(), max_entries, cursor }
+        Feed { subscribed: PageMap::default(), entries: VecDeque::new(), max_entries, cursor }
     }
 
     pub fn subscribe_pages(&mut self, by: Subscriber, pages: impl Iterator<Item = PageNo>) -> FeedCursor {
         self.make_room();
         for page in pages {
-            let it = self.subscribed.entry(page).or_default();
+            let it = self.subscribed.entry_or(page, Subscriptions::default);
             it.of_page = it.of_page.union(by.into());
         }
         self.cursor
@@ -65,7 +65,7 @@ impl Feed {
     pub fn subscribe_lines(&mut self, by: Subscriber, all_lines: impl Iterator<Item = Lines>) -> FeedCursor {
         self.make_room();
         for lines in all_lines.filter(|lines| lines.mask != 0) {
-            let it = self.subscribed.entry(lines.page).or_default();
+            let it = self.subscribed.entry_or(lines.page, Subscriptions::default);
             if planted(Bug::SubscriberDisplaced) {
                 it.of_lines = Subscribers::default();
             }
@@ -75,10 +75,17 @@ impl Feed {
         self.cursor
     }
 
+    #[inline]
+    pub fn warm(&self, page: PageNo) {
+        if !self.subscribed.is_empty() {
+            self.subscribed.warm(page);
+        }
+    }
+
     fn make_room(&mut self) {
         if self.subscribed.len() >= MAX_SUBSCRIBED_PAGES {
             // A gap in the feed voids every subscription.
-            self.subscribed.clear();
+            self.subscribed = PageMap::default();
             self.entries.clear();
             self.cursor.sequence += 1;
         }
@@ -100,21 +107,21 @@ impl Feed {
 
     /// Another home may write these pages from `since` on.
     pub fn note_departure(&mut self, leaves: impl Fn(PageNo) -> bool, since: Time) {
-        let leaving: Vec<PageNo> = self.subscribed.keys().copied().filter(|&page| leaves(page)).collect();
+        let leaving: Vec<PageNo> = self.subscribed.pages().filter(|&page| leaves(page)).collect();
         for page in leaving {
             self.end_subscriptions(Lines { page, mask: LineMask::MAX }, since, true);
         }
     }
 
     fn end_subscriptions(&mut self, lines: Lines, at: Time, is_departure: bool) {
-        let Some(it) = self.subscribed.get_mut(&lines.page) else { return };
+        let Some(it) = self.subscribed.get_mut(lines.page) else { return };
         let mut subscribers = std::mem::take(&mut it.of_page);
         if it.lines & lines.mask != 0 {
             subscribers = subscribers.union(it.of_lines);
         }
         it.lines &= !lines.mask;
         if it.lines == 0 {
-            self.subscribed.remove(&lines.page);
+            self.subscribed.remove(lines.page);
         }
         if subscribers.is_empty() || planted(Bug::CacheNotTold) {
             return;

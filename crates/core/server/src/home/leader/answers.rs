@@ -15,6 +15,7 @@ use holdfast_wire::space::{Extent, LineMask, Lines, PageNo, each_line};
 use holdfast_wire::time::{Now, Span, Time};
 use smallvec::{SmallVec, smallvec};
 
+use super::answer_buffer::AnswerBuffer;
 use super::clock::Clock;
 use super::interests::Interests;
 use super::moves::Moves;
@@ -43,6 +44,7 @@ pub(super) struct Source<'a> {
     pub locks: &'a Locks,
     pub versions: &'a Versions,
     pub moves: &'a Moves,
+    pub buffer: &'a mut AnswerBuffer,
 }
 
 /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
@@ -143,7 +145,8 @@ impl Source<'_> {
             }
         }
 
-        let mut bytes = Vec::with_capacity(len);
+        let mut bytes = self.buffer.take(len);
+        let mut past = Vec::new();
         let mut is_current = true;
         for &extent in &read.extents {
             let page = state.pages.get(extent.page);
@@ -151,7 +154,9 @@ impl Source<'_> {
             if changed_at <= time || is_latest {
                 span.from = span.from.max(changed_at);
                 bytes.extend_from_slice(page.read(extent));
-            } else if self.versions.read_past(extent, time, &state.pages, &mut bytes) {
+            } else if self.versions.read_past(extent, time, &state.pages, &mut past) {
+                bytes.extend_from_slice(&past);
+                past.clear();
                 is_current = false;
             } else {
                 return Err(Blocked::Refused(Refusal::Stale));

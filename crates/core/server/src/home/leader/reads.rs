@@ -13,6 +13,7 @@ use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::time::Now;
 
 use super::answers::{Blocked, PageList, Source};
+use super::inbox::warm_page;
 use super::interests::Interests;
 use super::reply;
 use crate::home::busy::{BusyLines, is_of_call};
@@ -25,6 +26,8 @@ use crate::host::Host;
 /// It bounds the wait behind a slow section, which has nothing to do with failures.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 pub(super) const MAX_WAITING_REQUESTS: usize = 1 << 17;
+/// A read's bytes are fetched so many reads before it is answered, and its pages' records twice as many.
+const READS_AHEAD: usize = 8;
 
 struct Parked {
     request: HomeRequest,
@@ -46,6 +49,10 @@ enum Told {
 }
 
 impl Parked {
+    fn new(request: HomeRequest, since: Now, dismissed: bool) -> Parked {
+        Parked { request, since, pages: PageList::new(), dismissed, told: Told::Nothing }
+    }
+
     /// If the read waits among other sections, tells its coordinator. Behind an older one, or an older call, it gives up what else it holds.
     fn tell_its_place(&mut self, waiter: Waiter, source: &mut Source, cx: &mut Host) {
         let HomeRequest::Read(_, read @ Read { when: When::Latest { age, claim, .. }, .. }) = &self.request
@@ -160,10 +167,14 @@ impl Reads {
     ) {
         let earlier = self.take(waiter).map(|parked| (parked.since, parked.dismissed));
         let (since, dismissed) = earlier.unwrap_or((cx.clock.now, false));
-        let parked = Parked { request, since, pages: PageList::new(), dismissed, told: Told::Nothing };
-        self.attempt(waiter, parked, source, state, cx);
-        if earlier.is_none()
-            && let Some(Parked { request: HomeRequest::Read(_, read), .. }) = self.requests.get(&waiter)
+        self.attempt(waiter, Parked::new(request, since, dismissed), source, state, cx);
+        if earlier.is_none() {
+            self.count_first_wait(waiter, source);
+        }
+    }
+
+    fn count_first_wait(&self, waiter: Waiter, source: &mut Source) {
+        if let Some(Parked { request: HomeRequest::Read(_, read), .. }) = self.requests.get(&waiter)
             && is_of_call(read)
         {
             source.count_wait(read);
@@ -180,23 +191,51 @@ impl Reads {
     }
 
     pub fn serve_fresh_reads(&mut self, source: &mut Source, state: &State, cx: &mut Host) {
-        let mut reads = std::mem::take(&mut self.fresh_reads);
-        let extents = reads.iter().flat_map(|(_, read)| &read.extents).copied();
-        state.pages.warm(extents.filter(|extent| extent.is_valid()));
-        for (waiter, read) in reads.drain(..) {
-            self.handle_read(waiter, HomeRequest::Read(waiter.1, read), source, state, cx);
+        if self.fresh_reads.is_empty() {
+            return;
         }
+        source.buffer.rewind();
+        let mut reads = std::mem::take(&mut self.fresh_reads);
+        let extents_of = |nth: usize| reads.get(nth).map_or(&[][..], |(_, read)| &read.extents);
+        let valid_extents_of = |nth| extents_of(nth).iter().filter(|extent| extent.is_valid());
+        for nth in 0..reads.len() + 2 * READS_AHEAD {
+            for extent in valid_extents_of(nth) {
+                warm_page(extent.page, source.locks, &source.interests.feed, state);
+            }
+            valid_extents_of(nth.wrapping_sub(READS_AHEAD))
+                .for_each(|&extent| state.pages.warm_bytes(extent));
+            if let Some((waiter, read)) = reads.get(nth.wrapping_sub(2 * READS_AHEAD)) {
+                self.serve_fresh_read(*waiter, read, source, state, cx);
+            }
+        }
+        reads.clear();
         self.fresh_reads = reads;
     }
 
-    fn attempt(
+    #[inline]
+    fn serve_fresh_read(
         &mut self,
         waiter: Waiter,
-        mut parked: Parked,
+        read: &Read,
         source: &mut Source,
         state: &State,
         cx: &mut Host,
     ) {
+        let request = || HomeRequest::Read(waiter.1, read.clone());
+        if self.holds(waiter) {
+            return self.handle_read(waiter, request(), source, state, cx);
+        }
+        match source.read(waiter, read, false, state, cx) {
+            Ok(answer) => reply(source.home, waiter.0, answer, cx),
+            Err(blocked) => {
+                let parked = Parked::new(request(), cx.clock.now, false);
+                self.handle_blocked(waiter, parked, blocked, source, cx);
+                self.count_first_wait(waiter, source);
+            }
+        }
+    }
+
+    fn attempt(&mut self, waiter: Waiter, parked: Parked, source: &mut Source, state: &State, cx: &mut Host) {
         let (peer, id) = waiter;
         let answer = match &parked.request {
             HomeRequest::Read(_, read) => source.read(waiter, read, parked.dismissed, state, cx),
@@ -233,8 +272,23 @@ impl Reads {
         };
         match answer {
             Ok(answer) => reply(source.home, peer, answer, cx),
-            Err(Blocked::Refused(refusal)) => reply(source.home, peer, HomeReply::Failed(id, refusal), cx),
-            Err(Blocked::Wait(pages)) if self.requests.len() < MAX_WAITING_REQUESTS => {
+            Err(blocked) => self.handle_blocked(waiter, parked, blocked, source, cx),
+        }
+    }
+
+    fn handle_blocked(
+        &mut self,
+        waiter: Waiter,
+        mut parked: Parked,
+        blocked: Blocked,
+        source: &mut Source,
+        cx: &mut Host,
+    ) {
+        match blocked {
+            Blocked::Refused(refusal) => {
+                reply(source.home, waiter.0, HomeReply::Failed(waiter.1, refusal), cx)
+            }
+            Blocked::Wait(pages) if self.requests.len() < MAX_WAITING_REQUESTS => {
                 self.by_page.extend(pages.iter().map(|&page| (page, waiter)));
                 parked.pages = pages;
                 // It waits for a moving slot, out of line, so a release would miss it and leave its later claims to lapse.
@@ -246,7 +300,7 @@ impl Reads {
                 parked.tell_its_place(waiter, source, cx);
                 self.requests.insert(waiter, parked);
             }
-            Err(Blocked::Wait(_)) => {}
+            Blocked::Wait(_) => {}
         }
     }
 
@@ -257,6 +311,7 @@ impl Reads {
         }
         interests.note_unlock(&access);
         match access {
+            _ if self.by_page.is_empty() => {}
             Access::Lines { lines, .. } => self.stir_pages(lines.page..lines.page + 1),
             Access::Zero(ranges) => ranges.iter().for_each(|pages| self.stir_pages(pages)),
         }

@@ -5,6 +5,7 @@ mod reads;
 use std::time::Duration;
 
 use holdfast_replication::Streamed;
+use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::{SlotId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::message::{Participant, Readers, RootRequest};
@@ -46,8 +47,9 @@ impl Bench {
     }
 
     fn advance_and_apply(&mut self, by: Duration) {
-        for entry in self.advance(by) {
-            self.leader.apply_entry(&entry, &mut self.state, &mut self.cx);
+        for data in self.advance(by) {
+            let entry = Entry { at: Default::default(), reconfigures: false, data };
+            self.leader.apply_entry(&entry.commands(), &mut self.state, &mut self.cx);
         }
         self.leader.do_chores(&mut self.state.pages, &mut { usize::MAX });
     }
@@ -247,7 +249,7 @@ fn a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers() {
     (0..PAGES_PER_RUN).for_each(|page| state.pages.write(page, 0, &[7], Time(1)));
     leader.retention.versions.set_readers(&Readers { horizon: read_at, older: Vec::new() }, usize::MAX);
     state.pages.zero(0..PAGES_PER_RUN, freed_at, |_| true);
-    leader.apply(Command::Load(crate::home::state::tests::arrival(1, 1)), &mut state, &mut cx);
+    leader.apply(Command::Load(crate::home::state::tests::arrival(1, 1)), &Bytes::new(), &mut state, &mut cx);
     assert_eq!(state.pages.count(), PAGES_PER_RUN);
     for page in 0..PAGES_PER_RUN {
         let (extent, mut got) = (Extent { page, start: 0, len: 1 }, Vec::new());
