@@ -241,6 +241,10 @@ pub(super) struct Questions {
     /// one piece and frees nothing that another thread allocated.
     pub gathered: Option<Vec<u8>>,
     pub expected_bytes: usize,
+    /// They are a writing try's first reads. The coordinator holds them until it has the try's stamp, so the thread sleeps once for both.
+    pub needs_stamp: bool,
+    /// Set on the way back: the stamp that they were held for.
+    pub stamp: Option<Time>,
     /// Running out of time behind another section is a conflict.
     pub may_lose: bool,
     /// Set on the way back: one of them waited behind older sections, and the try gave up its other claims. If that one has no
@@ -258,10 +262,23 @@ impl Questions {
             questions,
             gathered: None,
             expected_bytes: 0,
+            needs_stamp: false,
+            stamp: None,
             may_lose: false,
             was_queued: false,
             claims_lapse_at: None,
             ends_doubt: false,
+        }
+    }
+
+    /// Makes the reads what they would have been if the try had waited for its stamp. `latest_seen` is the process's by now.
+    pub fn set_stamp(&mut self, stamp: Time, latest_seen: Time) {
+        self.needs_stamp = false;
+        self.stamp = Some(stamp);
+        for question in &mut self.questions {
+            if let Query::Read(Read { when: When::Latest { at_least, .. }, .. }) = &mut question.query {
+                *at_least = stamp.max(latest_seen).max(*at_least);
+            }
         }
     }
 

@@ -69,6 +69,8 @@ impl<P: Port> Try<P> {
             is_any_hot |= is_hot;
             is_hot
                 || must_queue
+                // Another thread may have cached the lines since the try looked.
+                || self.lacks_stamp()
                 || self.history.was_queued_for(extent.into())
                 || self.history.needs_claim(extent.into())
                 || !self.take_cached(extent)
@@ -81,6 +83,12 @@ impl<P: Port> Try<P> {
         let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;
         let subscribes = is_small && !is_any_hot && cache.is_enabled() && cache.lines.policy.may_subscribe();
         cache.subscriber().filter(|_| subscribes)
+    }
+
+    /// Whether the cache has any of these, however old.
+    pub(super) fn may_be_cached(&self, extents: &[Extent]) -> bool {
+        let home_of = |extent: Extent| self.this.slot_map.home_of(extent.page);
+        extents.iter().any(|&extent| self.shared.cache.has_lines(home_of(extent), extent.into()))
     }
 
     /// A cached line must reach the try's stamp and its other pieces, and every fence that the process knows of.

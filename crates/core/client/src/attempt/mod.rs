@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Age, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
@@ -642,13 +643,20 @@ impl<P: Port> Try<P> {
             Some(stamp) if !fresh => Ok(stamp),
             _ => match self.call(Task::Stamp { caller: self.this.caller, fresh }).await? {
                 Done::Stamp(stamp) => {
-                    if self.mode() == Mode::ReadOnly {
-                        self.this.slot_map = self.this.slot_map.as_of(stamp, &self.shared.slot_map());
-                    }
-                    Ok(*self.this.stamp.insert(stamp))
+                    self.take_stamp(stamp);
+                    Ok(stamp)
                 }
                 _ => unreachable!("a stamp was asked for"),
             },
+        }
+    }
+
+    fn take_stamp(&mut self, stamp: Time) {
+        self.this.stamp = Some(stamp);
+        match self.mode() {
+            Mode::ReadOnly => self.this.slot_map = self.this.slot_map.as_of(stamp, &self.shared.slot_map()),
+            Mode::Writing if planted(Bug::ReadFromBeforeStamp) => {}
+            Mode::Writing => self.this.reads.start_at(stamp),
         }
     }
 
@@ -696,6 +704,10 @@ impl<P: Port> Try<P> {
             Err(failure) => return Err(failure),
         };
         warm(&asked.questions, 0..asked.questions.len());
+        if let Some(stamp) = asked.stamp {
+            self.this.stats.round_trips += 1;
+            self.take_stamp(stamp);
+        }
         self.this.claims_lapse_at = asked.claims_lapse_at;
         if asked.was_queued {
             self.note_queued(&asked.questions);

@@ -274,9 +274,9 @@ impl<P: Port> Try<P> {
             return self.fetch_snapshot(extents, cacheable).await;
         }
         // A cache, or a deposed leader, has bytes that were true once. Only the stamp tells whether that was before the try began.
-        if !planted(Bug::ReadFromBeforeStamp) {
-            let stamp = self.stamp(false).await?;
-            self.this.reads.start_at(stamp);
+        // If the cache has none of them, the coordinator waits for it instead.
+        if self.lacks_stamp() && cacheable && self.may_be_cached(extents) {
+            self.stamp(false).await?;
         }
         let wanted = count_lines(extents);
         let subscriber = self.take_cached_lines(extents, cacheable);
@@ -294,6 +294,10 @@ impl<P: Port> Try<P> {
         }
         object.into_iter().for_each(|object| self.ask_for_extras(object, &mut questions));
         self.fetch_and_keep(questions, extents).await
+    }
+
+    pub(super) fn lacks_stamp(&self) -> bool {
+        self.this.stamp.is_none() && !planted(Bug::ReadFromBeforeStamp)
     }
 
     fn ask_for_extras(&mut self, object: Extent, questions: &mut [Question]) {
@@ -344,9 +348,14 @@ impl<P: Port> Try<P> {
             let mut buffer = self.this.reads.lend_buffer();
             let expected_bytes = extents.iter().map(|extent| usize::from(extent.len) % PAGE_BYTES).sum();
             buffer.reserve(expected_bytes);
-            let asked = self
-                .ask_once(Questions { gathered: Some(buffer), expected_bytes, ..Questions::new(questions) })
-                .await?;
+            let needs_stamp = self.lacks_stamp();
+            let asked = Questions {
+                gathered: Some(buffer),
+                expected_bytes,
+                needs_stamp,
+                ..Questions::new(questions)
+            };
+            let asked = self.ask_once(asked).await?;
             let gathered = asked.gathered.unwrap_or_default();
             let gathered_bytes = gathered.len();
             let held = self.this.reads.hold_gathered(gathered, extents.len());

@@ -266,6 +266,13 @@ impl Cache {
         LineLookup::Hit(span)
     }
 
+    /// Whether a look-up could succeed, given a notice.
+    pub(super) fn has_lines(&self, home: HomeId, lines: Lines) -> bool {
+        let policy = &self.lines.policy;
+        let look_up = || self.look_up_lines(home, lines, false, Time::MAX, &mut Vec::new());
+        policy.may_have(lines.page) && policy.hot_lines(lines) == 0 && !matches!(look_up(), LineLookup::Miss)
+    }
+
     /// Adds lines that a try has read or written.
     pub(super) fn insert_lines(&self, home: HomeId, subscribed: Subscribed) {
         self.insert_lines_from(home, subscribed, Origin::Wanted);

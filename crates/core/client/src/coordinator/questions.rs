@@ -252,6 +252,7 @@ impl<T> Round<T> {
         asked: Questions,
         clock: &Clock,
     ) -> Round<T> {
+        assert!(!asked.needs_stamp, "a read would leave before its try's stamp");
         let unanswered = asked.questions.len();
         assert!(
             (1..=MAX_QUESTIONS).contains(&unanswered),

@@ -2,15 +2,16 @@
 //!
 //! A read-only try reads a snapshot of the multi-version store as of its stamp, so it waits for one before its first read.
 //! So does a writing try, which must not be shown a state from before it began, and an executor before it runs new calls.
+//! A writing try usually leaves its first reads here to wait in its place.
 
 use holdfast_wire::ids::{Epoch, GroupId};
-use holdfast_wire::time::Now;
+use holdfast_wire::time::{Now, Time};
 
 use super::clock::Clock;
 use super::open_tries::OpenTries;
 use super::router::Router;
 use super::stamper::Stamper;
-use crate::port::{Caller, Done, Failure, Role};
+use crate::port::{Caller, Failure, Questions, Role};
 
 pub struct StampWaiter<T> {
     pub ticket: T,
@@ -19,6 +20,8 @@ pub struct StampWaiter<T> {
     pub caller: Caller,
     /// The stamp of any earlier ask may be older than a commit that the try must see.
     pub first_ask: u64,
+    /// The reads that go out once it has the stamp, in place of waking the try.
+    pub held: Option<Questions>,
 }
 
 impl<T> StampWaiter<T> {
@@ -30,7 +33,7 @@ impl<T> StampWaiter<T> {
         tries: &mut OpenTries,
         clock: &Clock,
         router: &mut Router,
-    ) -> Option<Result<Done, Failure>> {
+    ) -> Option<Result<Time, Failure>> {
         if live != Some(self.caller.epoch) {
             return Some(Err(Failure::Fenced));
         }
@@ -42,7 +45,7 @@ impl<T> StampWaiter<T> {
             if is_reader {
                 tries.reads_at(self.caller.number, stamp);
             }
-            return Some(Ok(Done::Stamp(stamp)));
+            return Some(Ok(stamp));
         }
         if clock.has_passed(self.deadline) {
             return Some(Err(Failure::Unavailable(GroupId::Root)));
