@@ -1,88 +1,90 @@
 //! Waking the sections that a lane's round has answered.
 //!
-//! On a busy machine a wake-up is cheap. On an idle virtual core it costs the waker as much as all the rest of its work
-//! for the section. So after a large round the lane wakes for a bounded time, and each section that it has woken wakes a
-//! few more. Nothing depends on their help: the lane soon comes back for whatever is left.
+//! Waking a thread on an idle virtual core costs the waker as much as all the rest of a lane's work for the section. So the
+//! lane wakes only a few, and each section that has woken wakes two more, as in a tree.
+//!
+//! Nothing depends on their help. Where no core is idle it comes late, and a wake-up is cheap. The lane then finds
+//! sleepers left over, and wakes them all itself for some rounds.
 
-use std::collections::VecDeque;
-use std::sync::Mutex;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use crate::lock::lock;
+use crossbeam_queue::SegQueue;
 
 /// So few are soon all awake, and help would only make the lane's packets thinner.
 const FEW_CORES: usize = 4;
-/// A lane that has no more to wake in a round is keeping up.
-const FEW_SLEEPERS: usize = 24;
-/// Otherwise, how long it wakes sections for in one round.
-const RINGING: Duration = Duration::from_micros(40);
-/// How many others each woken section wakes.
-const PASSED_ON: usize = 2;
-/// How soon the lane comes back while any are left.
-const RING_AGAIN_AFTER: Duration = Duration::from_millis(1);
+/// How many others each woken section wakes. The lane wakes at least as many.
+const BRANCHES: usize = 2;
+/// The lane goes on waking for this long, so it needs no help while wake-ups are cheap.
+const RINGING: Duration = Duration::from_micros(10);
+/// A sleeper that has been left for this long shows that help is late.
+const PATIENCE: Duration = Duration::from_millis(1);
+/// For how many rounds the lane then does without.
+const ROUNDS_ALONE: u32 = 16;
 
-pub(crate) struct Bell {
-    /// Otherwise the lane wakes them all.
-    takes_help: bool,
-    /// Oldest first. At most one for each open section.
-    sleepers: Mutex<VecDeque<Waker>>,
-    has_sleepers: AtomicBool,
-}
+/// The sections that are yet to be woken, oldest first, each with the time of its round. At most one for each request.
+#[derive(Default)]
+pub(crate) struct Bell(SegQueue<(Waker, Instant)>);
 
 impl Bell {
-    pub fn new(cores: usize) -> Bell {
-        Bell { takes_help: cores > FEW_CORES, sleepers: Mutex::default(), has_sleepers: false.into() }
-    }
-
     /// How long the lane may sleep.
     pub fn timeout(&self) -> Duration {
-        if self.has_sleepers() { RING_AGAIN_AFTER } else { Duration::MAX }
-    }
-
-    fn has_sleepers(&self) -> bool {
-        self.has_sleepers.load(Relaxed)
-    }
-
-    /// The lane's part.
-    pub fn ring(&self, more: &mut Vec<Waker>) {
-        if !self.takes_help || more.len() <= FEW_SLEEPERS && !self.has_sleepers() {
-            return more.drain(..).for_each(Waker::wake);
-        }
-        let mut sleepers = lock(&self.sleepers);
-        sleepers.extend(more.drain(..));
-        self.has_sleepers.store(!sleepers.is_empty(), Relaxed);
-        drop(sleepers);
-        let until = Instant::now() + RINGING;
-        while self.wake_one() && Instant::now() < until {}
+        if self.0.is_empty() { Duration::MAX } else { PATIENCE }
     }
 
     /// A woken section's part.
     pub fn pass_on(&self) {
-        for _ in 0..PASSED_ON {
+        for _ in 0..BRANCHES {
             self.wake_one();
         }
     }
 
-    fn wake_one(&self) -> bool {
-        if !self.has_sleepers() {
-            return false;
+    /// Returns since when it had waited, if there was one.
+    fn wake_one(&self) -> Option<Instant> {
+        let (waker, since) = self.0.pop()?;
+        waker.wake();
+        Some(since)
+    }
+}
+
+/// The lane's part.
+pub(crate) struct Ringer {
+    takes_help: bool,
+    rounds_alone: u32,
+}
+
+impl Ringer {
+    pub fn new(cores: usize) -> Ringer {
+        Ringer { takes_help: cores > FEW_CORES, rounds_alone: 0 }
+    }
+
+    /// Call in every round, even with no `more`.
+    pub fn ring(&mut self, bell: &Bell, more: &mut Vec<Waker>) {
+        let is_few = more.len() <= BRANCHES && bell.0.is_empty();
+        if is_few || !self.takes_help || self.rounds_alone > 0 {
+            self.rounds_alone = self.rounds_alone.saturating_sub(u32::from(!is_few));
+            return more.drain(..).for_each(Waker::wake);
         }
-        let mut sleepers = lock(&self.sleepers);
-        let next = sleepers.pop_front();
-        if sleepers.is_empty() {
-            self.has_sleepers.store(false, Relaxed);
+        let now = Instant::now();
+        more.drain(..).for_each(|waker| bell.0.push((waker, now)));
+        let mut woken = 0;
+        while let Some(since) = bell.wake_one() {
+            woken += 1;
+            if now >= since + PATIENCE {
+                self.rounds_alone = ROUNDS_ALONE;
+            }
+            if self.rounds_alone == 0 && woken >= BRANCHES && now.elapsed() >= RINGING {
+                return;
+            }
         }
-        drop(sleepers);
-        next.map(Waker::wake).is_some()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::Relaxed;
     use std::task::Wake;
 
     use super::*;
@@ -98,18 +100,36 @@ mod tests {
         }
     }
 
+    const ROUND: usize = 25;
+
+    /// Returns a count of how many of the round's first sleepers are awake.
+    fn ring(ringer: &mut Ringer, bell: &Bell) -> impl Fn() -> usize + use<> {
+        let sleepers = [(); ROUND].map(|()| Arc::<HeavySleeper>::default());
+        ringer.ring(bell, &mut sleepers.iter().cloned().map(Waker::from).collect());
+        move || sleepers.iter().take_while(|sleeper| sleeper.0.load(Relaxed)).count()
+    }
+
     #[test]
     fn the_woken_help_and_the_lane_comes_back_for_the_rest() {
-        let (bell, sleepers) =
-            (Bell::new(32), [(); FEW_SLEEPERS + 1].map(|()| Arc::<HeavySleeper>::default()));
-        let awake = || sleepers.iter().take_while(|sleeper| sleeper.0.load(Relaxed)).count();
-        bell.ring(&mut sleepers.iter().cloned().map(Waker::from).collect());
-        assert_eq!(awake(), 1);
+        let (mut ringer, bell) = (Ringer::new(32), Bell::default());
+        let awake = ring(&mut ringer, &bell);
+        assert_eq!(awake(), BRANCHES);
         bell.pass_on();
-        assert_eq!(awake(), 1 + PASSED_ON);
-        while bell.timeout() == RING_AGAIN_AFTER {
-            bell.ring(&mut Vec::new());
+        assert_eq!(awake(), 2 * BRANCHES);
+        assert_eq!(bell.timeout(), PATIENCE);
+        std::thread::sleep(PATIENCE);
+        ringer.ring(&bell, &mut Vec::new());
+        assert_eq!((awake(), bell.timeout()), (ROUND, Duration::MAX));
+    }
+
+    #[test]
+    fn a_lane_that_got_no_help_does_without_for_some_rounds() {
+        let (mut ringer, bell) = (Ringer::new(32), Bell::default());
+        let left_over = ring(&mut ringer, &bell);
+        std::thread::sleep(PATIENCE);
+        for _ in 0..=ROUNDS_ALONE {
+            assert_eq!((ring(&mut ringer, &bell)(), left_over()), (ROUND, ROUND));
         }
-        assert_eq!(awake(), sleepers.len());
+        assert_eq!(ring(&mut ringer, &bell)(), BRANCHES);
     }
 }
