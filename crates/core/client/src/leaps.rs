@@ -7,13 +7,15 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
+use crossbeam_utils::CachePadded;
 use holdfast_wire::time::Time;
 
 /// No fence falls after `last` and before `leased_until`.
 #[derive(Debug, Default)]
 pub(super) struct Leaps {
     last: AtomicU64,
-    leased_until: AtomicU64,
+    /// It rises with every stamp, and `last` is loaded for every read.
+    leased_until: CachePadded<AtomicU64>,
 }
 
 impl Leaps {

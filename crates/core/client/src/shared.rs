@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use holdfast_wire::activity::Tally;
 use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
 use holdfast_wire::space::{PageNo, slot_of};
@@ -21,10 +22,10 @@ use crate::{Cache, SlowLog, Totals};
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
 const AGE_EPOCH_BITS: u32 = 20;
 
-/// The memory that a coordinator has in common with its tries.
+/// The memory that a coordinator has in common with its tries. What changes with every section or stamp is kept apart from the rest.
 #[derive(Debug)]
 pub struct Shared {
-    slot_map: RwLock<Arc<SlotMap>>,
+    slot_map: CachePadded<RwLock<Arc<SlotMap>>>,
     /// The slot map's slots again, for looking up without taking the lock's cache line from every other thread.
     slots: Box<[AtomicU32]>,
     /// The live epoch, or 0 between epochs.
@@ -34,8 +35,8 @@ pub struct Shared {
     /// By the latest view: the cluster's live epochs in order, and the next to begin.
     members: Mutex<(Vec<Epoch>, Epoch)>,
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
-    latest: AtomicU64,
-    tries: AtomicU64,
+    latest: CachePadded<AtomicU64>,
+    tries: CachePadded<AtomicU64>,
     shut_out: AtomicBool,
     full_of_records: AtomicBool,
     /// For each home, whether its leader seems to be up.
@@ -49,15 +50,16 @@ pub struct Shared {
     last_resort: Mutex<LastResort>,
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
-    pub(super) tally: Tally,
+    pub(super) tally: CachePadded<Tally>,
     pub(super) timers: Timers,
     pub(super) slow_log: Option<SlowLog>,
     /// For the program. The `tally` is for the operator.
     pub totals: Totals,
 }
 
-/// The epoch and the map that a try begins under, and keeps.
+/// The epoch and the map that a try begins under, and keeps. Its alignment keeps it off the cache line of its count of references.
 #[derive(Clone, Debug)]
+#[repr(align(128))]
 pub(super) struct SlotMap {
     pub epoch: Epoch,
     /// For each witness, the serial of the epoch's next id.
@@ -107,13 +109,13 @@ impl SlotMap {
 impl Shared {
     pub(super) fn new(view: &View, cache: Arc<Cache>, timers: Timers, slow_log: Option<SlowLog>) -> Shared {
         Shared {
-            slot_map: RwLock::new(Arc::new(SlotMap::new(0, view))),
+            slot_map: RwLock::new(Arc::new(SlotMap::new(0, view))).into(),
             slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
             epoch: AtomicU64::new(0),
             epochs: Mutex::default(),
             members: Mutex::default(),
-            latest: AtomicU64::new(0),
-            tries: AtomicU64::new(0),
+            latest: CachePadded::default(),
+            tries: CachePadded::default(),
             shut_out: AtomicBool::new(false),
             full_of_records: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
@@ -124,7 +126,7 @@ impl Shared {
             claimed_at: Mutex::new(Now::ZERO),
             cache,
             freshness: Freshness::new(view.homes.len()),
-            tally: Tally::default(),
+            tally: CachePadded::default(),
             timers,
             slow_log,
             totals: Totals::default(),

@@ -52,6 +52,8 @@ const LANE_RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Space(pub(crate) Arc<Share>);
 
 /// The program's spaces have one share of the attachment, and its executor another. Only the former keeps it attached.
+/// Every section changes its count of references, so it lies on another cache line than that.
+#[repr(align(128))]
 pub(crate) struct Share {
     attachment: Arc<Attachment>,
     is_programs: bool,

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
+use crossbeam_utils::CachePadded;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{HomeId, Term};
 use holdfast_wire::message::{Change, FeedCursor};
@@ -26,12 +27,12 @@ const NEIGHBOURS: u32 = 2;
 #[derive(Debug)]
 pub struct LineCache {
     /// One home's after another's.
-    shards: Box<[Padded<RwLock<Shard>>]>,
+    shards: Box<[CachePadded<RwLock<Shard>>]>,
     shards_per_home: usize,
     /// How many entries each shard's table of the latest writes has.
     write_table_len: usize,
-    homes: Box<[Padded<Home>]>,
-    held_bytes: Padded<AtomicUsize>,
+    homes: Box<[CachePadded<Home>]>,
+    held_bytes: CachePadded<AtomicUsize>,
     /// Whole pages of the heap's books are fetched only while the lines take less than this.
     room_for_books: usize,
     /// The shard that eviction looks at next.
@@ -48,11 +49,6 @@ struct Home {
     /// Writing tries have had lines of it from the cache, or put some in.
     is_in_use: AtomicBool,
 }
-
-/// On processor cache lines of its own.
-#[derive(Debug, Default)]
-#[repr(align(64))]
-struct Padded<T>(T);
 
 pub enum LineLookup {
     Hit(Span),
@@ -76,11 +72,11 @@ impl LineCache {
         let shards_per_home = ((capacity_bytes / BYTES_PER_SHARD).min(MAX_SHARDS) / homes).max(1);
         let shards = homes * shards_per_home;
         LineCache {
-            shards: (0..shards).map(|_| Padded::default()).collect(),
+            shards: (0..shards).map(|_| CachePadded::default()).collect(),
             shards_per_home,
             write_table_len: ((capacity_bytes / shards) >> 10).clamp(256, 1 << 14),
-            homes: (0..homes).map(|_| Padded::default()).collect(),
-            held_bytes: Padded::default(),
+            homes: (0..homes).map(|_| CachePadded::default()).collect(),
+            held_bytes: CachePadded::default(),
             room_for_books: capacity_bytes / 2,
             hand: AtomicUsize::new(0),
             is_full: AtomicBool::new(false),
@@ -89,22 +85,22 @@ impl LineCache {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes.0.load(Relaxed)
+        self.held_bytes.load(Relaxed)
     }
 
     pub fn is_in_use(&self, home: HomeId) -> bool {
-        self.homes[home as usize].0.is_in_use.load(Relaxed)
+        self.homes[home as usize].is_in_use.load(Relaxed)
     }
 
     pub(super) fn note_use(&self, home: HomeId) {
         if !self.is_in_use(home) {
-            self.homes[home as usize].0.is_in_use.store(true, Relaxed);
+            self.homes[home as usize].is_in_use.store(true, Relaxed);
         }
     }
 
     #[inline]
     pub fn noticed(&self, home: HomeId) -> Time {
-        Time(self.homes[home as usize].0.noticed.load(Acquire))
+        Time(self.homes[home as usize].noticed.load(Acquire))
     }
 
     #[inline]
@@ -119,16 +115,16 @@ impl LineCache {
 
     #[inline]
     fn read(&self, shard: usize) -> RwLockReadGuard<'_, Shard> {
-        self.shards[shard].0.read().unwrap_or_else(PoisonError::into_inner)
+        self.shards[shard].read().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn change<T>(&self, shard: usize, change: impl FnOnce(&mut Shard) -> T) -> T {
-        let mut shard = self.shards[shard].0.write().unwrap_or_else(PoisonError::into_inner);
+        let mut shard = self.shards[shard].write().unwrap_or_else(PoisonError::into_inner);
         let before = shard.held_bytes();
         shard.revision += 1;
         let result = change(&mut shard);
         if shard.held_bytes() != before {
-            self.held_bytes.0.fetch_add(shard.held_bytes().wrapping_sub(before), Relaxed);
+            self.held_bytes.fetch_add(shard.held_bytes().wrapping_sub(before), Relaxed);
         }
         result
     }
@@ -265,7 +261,7 @@ impl LineCache {
 
     /// Call after the notice's changes.
     pub(super) fn extend(&self, home: HomeId, until: Time) {
-        self.homes[home as usize].0.noticed.store(until.0, Release);
+        self.homes[home as usize].noticed.store(until.0, Release);
     }
 
     pub(super) fn restart(&self, home: HomeId, cursor: Option<FeedCursor>) {

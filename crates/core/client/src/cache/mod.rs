@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
 use bytes::Bytes;
+use crossbeam_utils::CachePadded;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{FeedCursor, LinesAhead, Notice, Subscriber};
 use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
@@ -52,10 +53,10 @@ pub struct Cache {
     /// Whose pages these are. It is here because the cache is what all of a program's coordinators share.
     pub(super) history: AttachedHistory,
     /// The count of the latest stamp that any of them, or any of their tries, has met.
-    pub(super) stamps_seen: AtomicU64,
+    pub(super) stamps_seen: CachePadded<AtomicU64>,
     pub(super) leaps: Leaps,
     /// The latest [`Vouched`] that any of them has been given.
-    vouched: AtomicU64,
+    vouched: CachePadded<AtomicU64>,
 }
 
 /// Spreads pages evenly, and keeps a page's lines side by side.
@@ -75,9 +76,9 @@ impl Cache {
             hand: AtomicUsize::new(0),
             subscriber: OnceLock::new(),
             history: AttachedHistory::default(),
-            stamps_seen: AtomicU64::new(0),
+            stamps_seen: CachePadded::default(),
             leaps: Leaps::default(),
-            vouched: AtomicU64::new(0),
+            vouched: CachePadded::default(),
         }
     }
 

@@ -68,7 +68,9 @@ struct Sent<T> {
     caller: Caller,
     id: TryId,
     /// One for each participant.
-    ballots: Vec<Ballot>,
+    ballots: SmallVec<[Ballot; 12]>,
+    /// The replicas that have said that they hold a home's prepare, each once.
+    holders: Vec<(HomeId, NodeId)>,
     /// What the ops came in, for the caller to use again.
     buffer: Vec<u8>,
     /// The largest proposal so far, and at least the stamp.
@@ -90,8 +92,6 @@ struct Ballot {
     sent_on: Option<u32>,
     /// The vote is durable at a majority of the home. Never unset.
     yes: bool,
-    /// The replicas that have said that they hold the prepare, each once.
-    holders: SmallVec<[NodeId; 4]>,
 }
 
 impl<T> Voting<T> {
@@ -176,7 +176,7 @@ impl<T> Voting<T> {
             forced => forced == Direct::Always,
         };
         let mut unsent_ops = &ops[..];
-        let mut ballots = Vec::with_capacity(shares.len());
+        let mut ballots = SmallVec::<[Ballot; 12]>::new();
         for (home, len_bytes) in shares {
             let ops =
                 Ops::from_packed(unsent_ops.split_off(..len_bytes as usize).expect("the shares add up"));
@@ -199,7 +199,7 @@ impl<T> Voting<T> {
                 ops,
             };
             let sent_on = self.held_back.send(home, prepare, clock, router);
-            ballots.push(Ballot { home, sent_on, yes: false, holders: SmallVec::new() });
+            ballots.push(Ballot { home, sent_on, yes: false });
         }
         assert!(unsent_ops.is_empty(), "a try would commit without some of its writes");
 
@@ -216,6 +216,7 @@ impl<T> Voting<T> {
             caller,
             id,
             ballots,
+            holders: Vec::new(),
             buffer: if ops.len() < LARGE_BYTES { ops } else { Vec::new() },
             time: stamp,
             sent_at: clock.now(),
@@ -277,11 +278,11 @@ impl<T> Voting<T> {
 
     /// Counts a replica that holds the prepare. Returns whether a quorum does, which is as good as the leader's yes.
     pub fn count_holder(&mut self, from: NodeId, home: HomeId, key: TryKey, quorum: u8) -> bool {
-        let Some(ballot) = self.sent.get_mut(&key).and_then(|sent| sent.ballot(home)) else { return false };
-        if !ballot.holders.contains(&from) {
-            ballot.holders.push(from);
+        let Some(Sent { holders, .. }) = self.sent.get_mut(&key) else { return false };
+        if !holders.contains(&(home, from)) {
+            holders.push((home, from));
         }
-        ballot.holders.len() >= usize::from(quorum)
+        holders.iter().filter(|holder| holder.0 == home).count() >= usize::from(quorum)
     }
 
     /// The last yes commits the try.
@@ -296,6 +297,7 @@ impl<T> Voting<T> {
         let sent = self.sent.get_mut(&key)?;
         sent.ballot(home)?.yes = true;
         sent.time = sent.time.max(proposal);
+        router.note_yes(home, sent.sent_at);
         if !sent.is_unanimous() {
             let last = sent.id.witness;
             if sent.ballots.iter().all(|ballot| ballot.yes || ballot.home == last)
