@@ -4,10 +4,13 @@
  *     cc -O2 -Iinclude bench/rewrite.c -Ltarget/release -lholdfast -lpthread -o rewrite
  *     LD_LIBRARY_PATH=target/release ./rewrite CLUSTER_FILE THREADS SECONDS [one-by-one]
  *
+ * `bench/box --language c` does both, on a fresh cluster.
+ *
  * With `one-by-one` it does not prefetch, so each record costs a round trip.
  */
 #define _GNU_SOURCE
-#include <holdfast.h>
+#include "rewrite.h"
+
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -16,12 +19,13 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { PAGES = 1 << 18, RECORDS_PER_PAGE = 16, MAX_PICKS = 20, MAX_HOMES = 1024, HOT_ONE_IN = 20 };
-enum { BATCH_PAGES = 64, BATCH_RECORDS = BATCH_PAGES * RECORDS_PER_PAGE, WARMUP_S = 1 };
+enum { PAGES = 1 << 18, RECORDS_PER_PAGE = 16, MAX_HOMES = 1024, HOT_ONE_IN = 20 };
+enum { BATCH_PAGES = 64, BATCH_RECORDS = BATCH_PAGES * RECORDS_PER_PAGE };
 enum { BIN_US = 10, BINS = 100000 };
+#ifndef WARMUP_S
+#define WARMUP_S 1
+#endif
 
-typedef struct { uint64_t balance, writes, filler[29], checksum; } record;
-typedef struct { uint64_t random, tries; size_t count; hf_range picks[MAX_PICKS]; } worker;
 typedef struct { uint64_t balance, writes; hf_addr at; } totals;
 
 static hf_space *space;
@@ -30,7 +34,7 @@ static int prefetches;
 static struct { uint32_t *pages, count; } homes[MAX_HOMES];
 static uint32_t home_count;
 static double start, end;
-static atomic_uint_fast64_t acknowledged_writes, measured_tries, latencies[BINS];
+static atomic_uint_fast64_t acknowledged_writes, measured_tries, slowest_us, latencies[BINS];
 
 static void check(hf_status status) {
   if (status == HF_OK) return;
@@ -38,10 +42,17 @@ static void check(hf_status status) {
   exit(1);
 }
 
-static double now(void) {
+static double seconds_on(clockid_t clock) {
   struct timespec time;
-  clock_gettime(CLOCK_REALTIME, &time);
+  clock_gettime(clock, &time);
   return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+static double now(void) { return seconds_on(CLOCK_REALTIME); }
+
+static double cpu_seconds_at(double moment) {
+  while (now() < moment) usleep(1000);
+  return seconds_on(CLOCK_PROCESS_CPUTIME_ID);
 }
 
 static uint64_t mix(uint64_t a, uint64_t b) {
@@ -118,8 +129,8 @@ static void sort_pages_by_home(void) {
 }
 
 static hf_addr draw_page(uint32_t home, uint64_t *random) {
-  uint32_t count = homes[home].count, hot = count / HOT_ONE_IN;
-  uint32_t place = draw(random) % 10 < 6 ? draw(random) % hot : hot + draw(random) % (count - hot);
+  uint32_t past_hot = draw(random) % 10 < 6 ? 0 : 1 + draw(random) % (HOT_ONE_IN - 1);
+  uint32_t place = draw(random) % (homes[home].count / HOT_ONE_IN) * HOT_ONE_IN + past_hot;
   return data + (hf_addr)homes[home].pages[place] * HF_PAGE_SIZE;
 }
 
@@ -143,34 +154,52 @@ static void draw_picks(worker *w) {
   }
 }
 
+void credit(worker *w, size_t nth, record *r) {
+  require_whole(r, w->picks[nth].addr);
+  if (nth == 0) w->moved = 0;
+  uint64_t amount = nth + 1 < w->count ? draw(&w->random) : -w->moved;
+  w->moved += amount;
+  r->balance += amount;
+  r->writes++;
+  seal(r, w->picks[nth].addr, &w->random);
+}
+
+#ifndef SECTIONS_IN_CPP
 static hf_status rewrite(hf_section *section, void *arg) {
   worker *w = arg;
-  uint64_t moved = 0;
   w->tries++;
-  hf_status status = prefetches ? hf_prefetch(section, w->picks, w->count) : HF_OK;
+  hf_status status = w->prefetches ? hf_prefetch(section, w->picks, w->count) : HF_OK;
   for (size_t i = 0; i < w->count && !status; i++) {
     record r;
     if ((status = hf_read(section, w->picks[i].addr, &r, sizeof r))) break;
-    require_whole(&r, w->picks[i].addr);
-    uint64_t amount = i + 1 < w->count ? draw(&w->random) : -moved;
-    moved += amount;
-    r.balance += amount;
-    r.writes++;
-    seal(&r, w->picks[i].addr, &w->random);
+    credit(w, i, &r);
     status = hf_write(section, w->picks[i].addr, &r, sizeof r);
   }
   return status;
 }
 
+hf_space *attach(const char *cluster_file) {
+  hf_space *attached;
+  check(hf_attach(cluster_file, &attached));
+  return attached;
+}
+
+void commit_picks(worker *w) { check(hf_run(space, 0, rewrite, w)); }
+
+void detach(void) { hf_detach(space); }
+#endif
+
 static void *work(void *number) {
-  worker w = {.random = mix((uintptr_t)number + 1, (uint64_t)(now() * 1e9) * 0x9e3779b97f4a7c15)};
+  worker w = {.random = mix((uintptr_t)number + 1, (uint64_t)(now() * 1e9) * 0x9e3779b97f4a7c15), .prefetches = prefetches};
   uint64_t writes = 0, tries = 0;
   for (double began = now(); began < end;) {
     draw_picks(&w);
     w.tries = 0;
-    check(hf_run(space, 0, rewrite, &w));
+    commit_picks(&w);
     writes += w.count;
     double ended = now(), bin = (ended - began) * 1e6 / BIN_US;
+    uint_fast64_t took_us = (ended - began) * 1e6, most_us = slowest_us;
+    while (ended >= start && took_us > most_us && !atomic_compare_exchange_weak(&slowest_us, &most_us, took_us)) continue;
     if (ended >= start && ended < end) {
       atomic_fetch_add_explicit(&latencies[bin < BINS ? (size_t)bin : BINS - 1], 1, memory_order_relaxed);
       tries += w.tries;
@@ -195,7 +224,7 @@ int main(int argc, char **argv) {
   }
   size_t thread_count = atoi(argv[2]);
   prefetches = argc < 5 || strcmp(argv[4], "one-by-one") != 0;
-  check(hf_attach(argv[1], &space));
+  space = attach(argv[1]);
   check(hf_run(space, 0, find_data, NULL));
   sort_pages_by_home();
   totals before = survey();
@@ -206,15 +235,19 @@ int main(int argc, char **argv) {
   pthread_t *threads = calloc(thread_count, sizeof *threads);
   for (size_t i = 0; i < thread_count; i++)
     if (pthread_create(&threads[i], NULL, work, (void *)i)) return perror("cannot start a thread"), 1;
+  double cpu_before = cpu_seconds_at(start), cpu = cpu_seconds_at(end) - cpu_before;
   for (size_t i = 0; i < thread_count; i++) pthread_join(threads[i], NULL);
 
   totals after = survey();
   int verified = after.balance == 0 && after.writes - before.writes == acknowledged_writes;
   uint64_t sections = 0;
   for (size_t bin = 0; bin < BINS; bin++) sections += latencies[bin];
-  printf("{\"sections_per_s\": %.0f, \"p50_ms\": %.2f, \"p99_ms\": %.2f, \"tries_per_section\": %.3f, \"verified\": %s}\n",
-         sections / (end - start), quantile_ms(sections, 0.5), quantile_ms(sections, 0.99),
-         (double)measured_tries / (sections ? sections : 1), verified ? "true" : "false");
-  hf_detach(space);
+  double counted = sections ? sections : 1;
+  printf("{\"sections_per_s\": %.0f, \"sections\": %lu, \"p50_ms\": %.2f, \"p99_ms\": %.2f, \"max_ms\": %.2f, ",
+         sections / (end - start), sections, quantile_ms(sections, 0.5), quantile_ms(sections, 0.99), slowest_us / 1e3);
+  printf("\"tries_per_section\": %.3f, \"bench_cpu_us_per_section\": %.1f, \"verified\": %s, \"problems\": [%s]}\n",
+         measured_tries / counted, cpu * 1e6 / counted, verified ? "true" : "false",
+         verified ? "" : "\"the sum of the balances or of the writes is wrong\"");
+  detach();
   return !verified;
 }
