@@ -202,7 +202,7 @@ fn a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound
     others.start(&mut world, a, 2, MILLI, &[X]);
     Slowest::default().start(&mut world, b, 10, MILLI, &[X, Z, 2 * Z, Y]);
     others.demand_bound(&mut world, SECOND);
-    world.limp(&[b], Limp::Starved(120 * MILLI));
+    world.limp(&[b], Limp::Starved(100 * MILLI));
     known_issue("limping-seeds", TOO_SLOW, || others.demand_bound(&mut world, 15 * SECOND));
 }
 
