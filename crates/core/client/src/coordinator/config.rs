@@ -42,7 +42,7 @@ impl Config {
             purpose: Purpose::Program,
             name,
             tries_in_flight: None,
-            stamp_asks_in_flight: 2,
+            stamp_asks_in_flight: 8,
             direct: Direct::WhenLight,
             local_node: None,
             most_record_bytes: 512 << 20,
