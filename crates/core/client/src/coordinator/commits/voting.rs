@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, own_outcome, try_tag};
 use holdfast_wire::ids::{Epoch, HomeId, NodeId, Tag, TryId, TryKey};
@@ -71,8 +72,8 @@ struct Sent<T> {
     ballots: SmallVec<[Ballot; 12]>,
     /// The replicas that have said that they hold a home's prepare, each once.
     holders: Vec<(HomeId, NodeId)>,
-    /// What the ops came in, for the caller to use again.
-    buffer: Vec<u8>,
+    /// What the ops came in, for the caller to use again. The prepares share it until they have left.
+    buffer: Bytes,
     /// The largest proposal so far, and at least the stamp.
     time: Time,
     sent_at: Now,
@@ -175,11 +176,11 @@ impl<T> Voting<T> {
             Direct::WhenLight => router.outbox.uplink.is_none() && self.is_light(),
             forced => forced == Direct::Always,
         };
-        let mut unsent_ops = &ops[..];
+        let ops = Bytes::from(ops);
+        let mut unsent_ops = ops.clone();
         let mut ballots = SmallVec::<[Ballot; 12]>::new();
         for (home, len_bytes) in shares {
-            let ops =
-                Ops::from_packed(unsent_ops.split_off(..len_bytes as usize).expect("the shares add up"));
+            let ops = Ops::new(unsent_ops.split_to(len_bytes as usize));
             let prepare = Prepare {
                 key,
                 participants: participants.clone(),
@@ -217,7 +218,7 @@ impl<T> Voting<T> {
             id,
             ballots,
             holders: Vec::new(),
-            buffer: if ops.len() < LARGE_BYTES { ops } else { Vec::new() },
+            buffer: if ops.len() < LARGE_BYTES { ops } else { Bytes::new() },
             time: stamp,
             sent_at: clock.now(),
             settle_at: clock.now() + timeout,
@@ -310,7 +311,8 @@ impl<T> Voting<T> {
         }
         self.is_narrow &= !sent.is_large;
         let time = sent.time;
-        let buffer = std::mem::take(&mut sent.buffer);
+        sent.buffer.clear();
+        let buffer = Vec::from(std::mem::take(&mut sent.buffer));
         clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
         self.shared.learn_time(time);
         self.decide(key, Decision::Commit(time), Ok(Done::Committed(time, buffer)), clock, router)
