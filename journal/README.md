@@ -151,11 +151,12 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
 [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
 [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
-[slow-crash-loop](bug-slow-crash-loop.md), [thread-start-aborts](bug-thread-start-aborts.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md),
-[wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md),
+[half-refilled-pair-waits](bug-half-refilled-pair-waits.md),
 [versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
+[slow-crash-loop](bug-slow-crash-loop.md), [thread-start-aborts](bug-thread-start-aborts.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md),
+[wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md),
 [procedure-reads-globals](bug-procedure-reads-globals.md),
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
 [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),

@@ -21,3 +21,16 @@ a long cut of all links; and a power loss during the rebuild of a full disk's re
 
 These did not: [wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md), [slow-crash-loop](bug-slow-crash-loop.md) and
 [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md). None lost data or gave a wrong answer.
+All four have been fixed since.
+
+## The six rules that no test needed
+Each was kept, and now has a test that fails with that rule alone switched off.
+
+| rule | where it matters |
+|---|---|
+| followers act on a verdict | The leader's hand-over is lost. |
+| the node acts on its own | One follower is dead, and the other is no majority. |
+| a new leader keeps the verdicts | The programs that failed have left, so nobody would find it again. |
+| heard for 2 s | A dial that failed during a pause is reported after it. |
+| from the best node's downtime | All disks stall, and one for a little longer. |
+| only to where a replica fits | The spare nodes lack one page. |

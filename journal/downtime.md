@@ -17,9 +17,9 @@ Only the last was built.
 Three details each answer a case:
 - Pulses carry the figures, so that a new leader of the root goes on from them.
 - They count from the best node's. If all disks stalled for most of the time, no node would otherwise be left to take a dead one's replicas.
-- A spell of under 2 s is charged when it ends, and not while it lasts. So a crash loop with no silence adds up, and one quick restart costs nothing.
+- Each absence has a least charge, so that a crash loop with little silence adds up. At first only spells of under 2 s were charged, which [missed slower loops](bug-slow-crash-loop.md).
 
 Nothing is added to a commit's path.
 
 ## What is left
-A node that works for over half of the time, in spells of over 2 s, keeps its replicas.
+A node that works for over half of the time, in spells of over half of `--repair-ms`, keeps its replicas. So does one whose disk stalls for less than half of the time.

@@ -34,6 +34,22 @@ nodes, and 2.5 to 4.2 s with nine nodes in cells.
 - A program does not know which node is on its own machine, unless the cluster has cells. Such a node would pass as a control while
   the machine's link is bad. The dialler now compares the two ends of the socket.
 
+## A way round
+The verdict left two holes: [programs that are too few](bug-wall-stops-some-programs.md) to move a leader, and [a voter of the root](bug-wall-beside-dead-machines.md) that leads nothing and is still needed for each stamp.
+
+| option | result |
+|---|---|
+| Let any program's failed test depose a node | Not built. Two programs behind different walls could leave no node to lead, and it does nothing for stamps. |
+| Let the root's leader collect the confirmations | Not built. It does nothing for homes. |
+| **Go through a node that the program can dial** | Chosen. One rule closes both holes. |
+
+So the table above was wrong twice about a third node. It needs no second data path, since the cells' envelopes serve. And it does cure large packets that are lost between a program and one node.
+The verdict stays: it saves the hop, tells the operator, and covers what is lost between nodes.
+
+A round of a node or of a program gains a look at an empty map. That was not timed.
+
+The first draft chose a way only if the program was waiting at the moment when its dial failed. Where only large packets are lost, small answers keep ending the wait, and a section took over 5 s. Any wait in the last 2 s now counts.
+
 ## What is left
-- A wall that stops half of the programs or fewer moves nothing, and those programs wait.
+- `status` does not show a wall that stops half of the programs or fewer. Those programs log it.
 - A tester needs a control on a third machine. With three machines and one of them dead, only programs on other machines can judge.

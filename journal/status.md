@@ -27,6 +27,7 @@ election. Rate and verification had hidden it.
   listed as caught up. The other shortages get the verdict `FULL`, and fields of their own.
 - For allocations we considered having programs report their refusals. One absurd request would then mark the cluster as full, and a
   job that exits at once might report nothing. Attaching would need the root, and add an epoch for each look. So the command
-  peeks at the top of each stripe's tree: one read of 2,304 bytes for each home. It cannot see a heap that has room only in small gaps,
-  and the live page does not make these reads.
+  peeks at the top of each stripe's tree: one read of 2,304 bytes for each home. The live page does not make these reads.
+- Those sums said `HEALTHY` of a heap with every second block of 2 MiB freed, which refused 4 MiB. So the command also runs the allocator's own search, by peeks, for a block of about a hundredth of the space.
+  A sound heap has that in its first gap. Otherwise it halves the size until one fits, for a second at most, and names the last that did not. A search that runs out of time proves nothing, and reports nothing.
 - `give-up` said "Done" if it knew of no node that a group waited for. A group that waited for a hung disk named none. It now asks whether every group has a leader.

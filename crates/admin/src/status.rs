@@ -36,6 +36,8 @@ pub struct Status {
     pub used_bytes: u64,
     /// In blocks that have been allocated, written or not. No survey shows this, so `holdfast status` fills it in if it can.
     pub allocated_bytes: Option<u64>,
+    /// Blocks of this size fit in no gap. None while there is a gap of about a hundredth of the space. It is filled in likewise.
+    pub refused_block_bytes: Option<u64>,
     /// The homes that refuse writes, or at least new pages, since some replica's memory or disk is full.
     pub full_homes: Vec<HomeId>,
     /// A restore has begun and not ended, so programs cannot attach.
@@ -301,6 +303,7 @@ impl Status {
             missing: waits.missing.into_iter().collect(),
             delaying: waits.delaying.into_iter().filter(is_resolved).collect(),
             allocated_bytes: None,
+            refused_block_bytes: None,
             full_homes: (homes.iter())
                 .filter(|home| {
                     home.leader

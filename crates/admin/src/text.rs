@@ -93,9 +93,14 @@ impl Status {
         } else {
             let percent = self.allocated_bytes? * 100 / self.space_bytes;
             let advice = "Free some blocks, or make a cluster with a larger --space.";
-            (percent >= FULL_PERCENT).then(|| {
-                format!("{percent}% of the space is allocated, so allocations may be refused. {advice}")
-            })
+            let effect = match percent >= FULL_PERCENT {
+                true => "so allocations may be refused".into(),
+                false => format!(
+                    "and the rest is in gaps too small for blocks of {} or more",
+                    ByteSize(self.refused_block_bytes?)
+                ),
+            };
+            Some(format!("{percent}% of the space is allocated, {effect}. {advice}"))
         }
     }
 

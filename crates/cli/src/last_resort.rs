@@ -6,6 +6,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CString, OsString, c_char};
+use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -32,6 +33,15 @@ fn set_next_command(words: impl Iterator<Item = OsString>) {
     let words = words.map(|word| CString::new(word.into_vec()).expect("no argument has a null byte"));
     let words: Vec<_> = words.map(|word| word.into_raw().cast_const()).chain([std::ptr::null()]).collect();
     NEXT_COMMAND.store(words.leak().as_mut_ptr(), Release);
+    let report = std::panic::take_hook();
+    // A new thread maps a stack for signals, past the allocator, and panics if that is refused.
+    std::panic::set_hook(Box::new(move |panic| {
+        let was_refused = io::Error::last_os_error().kind() == io::ErrorKind::OutOfMemory;
+        report(panic);
+        if was_refused {
+            handle_refusal();
+        }
+    }));
 }
 
 #[cold]

@@ -1,6 +1,6 @@
 //! `holdfast status`: asks every node, and prints the verdict.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_admin::Surveyor;
 
@@ -32,6 +32,9 @@ pub struct Args {
     wait: Option<u64>,
 }
 
+/// For gaps in the heap.
+const LONGEST_SEARCH: Duration = Duration::from_secs(1);
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let mut surveyor = Surveyor::new(&cluster)?;
@@ -41,6 +44,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     status.allocated_bytes =
         holdfast::allocated_bytes(&cluster.layout, |extents| surveyor.peek(extents, &status));
+    let deadline = Instant::now() + LONGEST_SEARCH;
+    status.refused_block_bytes = holdfast::least_refused_bytes(&cluster.layout, |extents| {
+        if Instant::now() < deadline && status.allocated_bytes.is_some() {
+            surveyor.peek(extents, &status)
+        } else {
+            None
+        }
+    });
     status.file_name = args.cluster.path.display().to_string();
     crate::print(&match (args.json, args.all) {
         (true, _) => serde_json::to_string(&status)? + "\n",

@@ -34,7 +34,7 @@ pub use exits::{has_been_executor, note_exit, watch_main_thread};
 #[doc(hidden)]
 pub use forks::Process;
 #[doc(hidden)]
-pub use heap::gauge::allocated_bytes;
+pub use heap::gauge::{allocated_bytes, least_refused_bytes};
 pub use holdfast_client::{Footprint, Stats};
 pub use holdfast_transport::Counters;
 pub use space::{

@@ -12,7 +12,7 @@ use holdfast_testbed::Cluster;
 use mimalloc::MiMalloc;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::{Background, attach, eventually};
+use crate::{Background, attach, eventually, succeeds};
 
 const DATA_MIB: u64 = 96;
 
@@ -113,6 +113,21 @@ fn a_running_node_that_is_refused_memory_says_how_much_it_needs() {
     let needed_mib = await_need(&cluster, &mut node, "needs up to ");
     HAS_ENDED.store(true, Relaxed);
     assert_serves_within(&cluster, needed_mib);
+}
+
+/// A peer's restart makes it write its marker, on a new thread. The allocator has reserved enough, and is refused nothing.
+#[test]
+fn a_node_that_is_refused_memory_as_it_starts_a_thread_says_how_much_it_needs() {
+    let mut cluster = Cluster::start(3, 2);
+    cluster.kill(0);
+    let mut node = start_within(&cluster, 8 << 10, "--memory-limit 4GiB");
+    eventually("the node listens", || said(&cluster).contains("listening"));
+    succeeds(cluster.folder(), "status --cluster cluster.toml --wait 60");
+    let none = Rlimit { current: Some(64 << 20), maximum: Some(64 << 20) };
+    prlimit(Some(Pid::from_child(&node.0)), Resource::Data, none).unwrap();
+    cluster.kill(1);
+    cluster.start_node(1);
+    assert!(await_need(&cluster, &mut node, "needs up to ") > 64);
 }
 
 /// Each of a node's threads has such blocks, and no count sees what lies between them. Nothing else here uses the command's allocator.

@@ -168,3 +168,23 @@ fn a_space_that_is_all_allocated_is_full_though_nothing_is_written() {
     space.run(|section| section.free(block)).unwrap();
     eventually("it is healthy", || text().starts_with("HEALTHY"));
 }
+
+#[test]
+fn a_space_whose_free_part_is_all_in_small_gaps_is_full() {
+    let cluster = Cluster::start(3, 3);
+    let (folder, space) = (cluster.folder(), attach(cluster.folder()));
+    let text = || succeeds(folder, "status --cluster cluster.toml");
+    let len = cluster.layout().space_bytes / 512;
+    let alloc = |len: u64| space.run(|section| section.alloc(len as usize, Addr::NULL));
+    let free = |block: &Addr| space.run(|section| section.free(*block)).unwrap();
+    let mut blocks = Vec::from_iter(std::iter::from_fn(|| alloc(len).ok()));
+    blocks.sort_by_key(|block| block.0);
+    blocks.iter().step_by(2).for_each(free);
+    assert!(matches!(alloc(2 * len), Err(Error::NoSpace(_))));
+    eventually("it is full", || {
+        text().starts_with("FULL: 49% of the space is allocated, and the rest is in gaps")
+    });
+    eventually("it names the size", || status_json(folder)["refused_block_bytes"] == 2 * len);
+    blocks[1..8].iter().step_by(2).for_each(free);
+    eventually("it is healthy", || text().starts_with("HEALTHY"));
+}

@@ -1,7 +1,6 @@
 //! Nodes that still answer, at least now and then, and whose replicas cannot do their work.
 
 use holdfast_client::Mode;
-use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Wall};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::{NodeId, Peer};
@@ -128,17 +127,15 @@ fn nothing_moves_when_all_disks_stall_for_most_of_the_time() {
 
 #[test]
 fn replicas_on_a_node_that_crashes_every_few_seconds_are_rebuilt_elsewhere() {
-    known_issue("slow-crash-loop", "it keeps its replicas", || {
-        let (mut world, _) = busy_stage();
-        let ends_at = world.now() + 15 * REPAIR;
-        while world.now() < ends_at && !holds_nothing(&world, 0) {
-            world.kill(VICTIM, Death::Killed);
-            world.run_for(2 * SECOND);
-            world.start(0);
-            world.run_for(5 * SECOND);
-        }
-        assert!(holds_nothing(&world, 0), "it keeps its replicas");
-    });
+    let (mut world, _) = busy_stage();
+    let ends_at = world.now() + 15 * REPAIR;
+    while world.now() < ends_at && !holds_nothing(&world, 0) {
+        world.kill(VICTIM, Death::Killed);
+        world.run_for(2 * SECOND);
+        world.start(0);
+        world.run_for(5 * SECOND);
+    }
+    assert!(holds_nothing(&world, 0), "it keeps its replicas");
 }
 
 /// With segments of the real size, whose spares take a full disk's votes.
@@ -164,30 +161,26 @@ fn a_power_loss_during_the_rebuild_of_a_full_disks_replicas_loses_nothing() {
 /// The simulator's tiny segments leave a full disk no room at all.
 #[test]
 fn trusted_disks_recover_beside_one_that_cannot_be_written() {
-    known_issue("unwritable-disk-stops-recovery", "Unavailable(Root)", || {
-        let (mut world, a) = busy_stage_with(Setup { trusts_disks: true, ..Setup::new(6, 2, 3) });
-        world.disk(0).set_capacity(world.disk(0).used_bytes());
-        world.run_for(REPAIR / 2);
-        lose_all_power(&mut world);
-        start_all(&mut world, 0..6);
-        world.run_for(15 * SECOND);
-        assert_eq!(read(&mut world, a, [X]), Ok([7]));
-    });
+    let (mut world, a) = busy_stage_with(Setup { trusts_disks: true, ..Setup::new(6, 2, 3) });
+    world.disk(0).set_capacity(world.disk(0).used_bytes());
+    world.run_for(REPAIR / 2);
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..6);
+    world.run_for(15 * SECOND);
+    assert_eq!(read(&mut world, a, [X]), Ok([7]));
 }
 
 #[test]
 fn so_they_do_beside_one_that_hangs_once_its_node_has_started() {
-    known_issue("unwritable-disk-stops-recovery", "Unavailable(Root)", || {
-        let storage = holdfast_storage::Config::default();
-        let (mut world, a) = busy_stage_with(Setup { trusts_disks: true, storage, ..Setup::new(6, 2, 3) });
-        lose_all_power(&mut world);
-        world.start(0);
-        world.run_for(SECOND);
-        world.drive(0).stalled_until = 3600 * SECOND;
-        start_all(&mut world, 1..6);
-        world.run_for(15 * SECOND);
-        assert_eq!(read(&mut world, a, [X]), Ok([7]));
-    });
+    let storage = holdfast_storage::Config::default();
+    let (mut world, a) = busy_stage_with(Setup { trusts_disks: true, storage, ..Setup::new(6, 2, 3) });
+    lose_all_power(&mut world);
+    world.start(0);
+    world.run_for(SECOND);
+    world.drive(0).stalled_until = 3600 * SECOND;
+    start_all(&mut world, 1..6);
+    world.run_for(15 * SECOND);
+    assert_eq!(read(&mut world, a, [X]), Ok([7]));
 }
 
 #[test]
@@ -200,4 +193,58 @@ fn nothing_moves_after_a_long_cut_of_all_links() {
     world.mend(&links);
     world.run_for(2 * REPAIR);
     assert_eq!(placement(&world), before);
+}
+
+#[test]
+fn trusted_disks_recover_whichever_of_them_hangs_and_whenever() {
+    for (nodes, hung) in [(3, 0), (3, 1), (3, 2), (6, 2), (6, 4)] {
+        for delay_ms in [0, 5, 20, 60] {
+            let (mut world, a) = busy_stage_with(Setup { trusts_disks: true, ..Setup::new(nodes, 2, 3) });
+            lose_all_power(&mut world);
+            world.start(hung);
+            world.run_for(SECOND);
+            start_all(&mut world, (0..nodes).filter(|&node| node != hung));
+            world.run_for(delay_ms * MILLI);
+            world.drive(hung).stalled_until = 3600 * SECOND;
+            let began = world.now();
+            world.run_for(5 * SECOND);
+            write(&mut world, a, Y, 2);
+            assert_eq!(read(&mut world, a, [X]), Ok([7]), "node {hung} of {nodes}, after {delay_ms} ms");
+            assert!(world.now() < began + 15 * SECOND);
+        }
+    }
+}
+
+/// Node 3 never leads the root.
+#[test]
+fn a_node_that_keeps_failing_briefly_loses_its_replicas_until_that_ends() {
+    for (up_ms, down_ms, crashes) in [(4_500, 50, true), (4_500, 1_500, false), (5_000, 3_000, true)] {
+        let (mut world, _) = busy_stage();
+        for nth in 0..16 {
+            if crashes {
+                world.kill(Peer::Node(3), Death::Killed)
+            } else {
+                world.pause(Peer::Node(3))
+            }
+            world.run_for(down_ms * MILLI);
+            if crashes {
+                world.start(3)
+            } else {
+                world.resume(Peer::Node(3))
+            }
+            let has_some = world.run_until(up_ms * MILLI, |world| nth >= 12 && !holds_nothing(world, 3));
+            assert!(!has_some, "up {up_ms} ms, down {down_ms} ms, spell {nth}");
+        }
+        assert!(world.run_until(3 * REPAIR, |world| !holds_nothing(world, 3)));
+    }
+}
+
+#[test]
+fn a_stall_that_all_disks_had_does_not_count_against_the_last_to_recover() {
+    let (mut world, _) = busy_stage_with(Setup::new(5, 2, 3));
+    let before = placement(&world);
+    let until = world.now() + REPAIR * 3 / 4;
+    world.nodes().for_each(|node| world.drive(node).stalled_until = until);
+    world.drive(1).stalled_until = until + REPAIR * 3 / 4;
+    assert!(!world.run_until(2 * REPAIR, |world| world.view().is_some() && placement(world) != before));
 }

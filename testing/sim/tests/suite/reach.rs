@@ -1,11 +1,12 @@
 //! Nodes that run, and that those who need them cannot get at: firewalls, and paths that lose large packets.
 
 use holdfast_client::Mode;
-use holdfast_sim::world::{Death, Limp, Wall};
+use holdfast_sim::world::{Death, Envelope, Limp, Wall};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
-use holdfast_wire::reach::{Obstacle, Unreachable};
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::reach::{Finding, Findings, Obstacle, TesterId, Unreachable};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::{GroupId, NodeId, Peer};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::stage::*;
 
@@ -426,4 +427,69 @@ fn a_closed_port_and_a_death_in_any_order_stop_no_program() {
         let new = world.attach();
         assert!(rewrite(&mut world, new) < BOUND);
     }
+}
+
+#[test]
+fn followers_replace_a_leader_that_is_out_of_reach_if_its_hand_over_is_lost() {
+    let (mut world, _) = cluster((5, 0), 0);
+    world.intercept(|envelope| is_raft(envelope, "take-over"));
+    world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(0));
+    assert!(world.run_until(BOUND, |world| world.leader(GroupId::Home(0)).is_some_and(|node| node != 0)));
+}
+
+/// One follower is no majority against it.
+#[test]
+fn a_leader_that_is_out_of_reach_hands_over_to_its_only_follower() {
+    let (mut world, programs) = cluster((3, 0), 1);
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(BOUND);
+    world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(1));
+    assert!(goes_on(&mut world, programs[0]));
+    world.run_for(BOUND);
+    assert!(world.replicas().into_keys().all(|group| world.leader(group) == Some(0)));
+}
+
+#[test]
+fn a_verdict_outlasts_its_testers_and_the_roots_leader() {
+    let (mut world, programs) = cluster((5, 0), 1);
+    world.build_wall(Wall::ClosedPort, |from, to| to == Peer::Node(3) && is_program(from));
+    assert!(goes_on(&mut world, programs[0]));
+    world.run_for(BOUND);
+    world.detach(programs[0]);
+    world.run_for(BOUND);
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    assert!(!world.run_until(3 * BOUND, |world| leads_anything(world, 3)));
+    assert!(verdict_on(&world, 3).is_some());
+}
+
+#[test]
+fn a_failed_dial_is_not_held_against_a_node_that_has_just_been_silent() {
+    let (mut world, programs) = cluster((3, 0), 1);
+    world.pause(Peer::Node(1));
+    world.run_for(2 * SECOND);
+    world.resume(Peer::Node(1));
+    let nodes = vec![(1, Finding::Blocked(Obstacle::NoConnection))];
+    let message = Message::ToRoot(RootRequest::Findings(Findings { by: TesterId::Program(0), nodes }));
+    let complaint = Envelope { from: programs[0], to: Peer::Node(0), message };
+    world.pause(programs[0]);
+    for (wait, is_believed) in [(500 * MILLI, false), (BOUND, true)] {
+        world.run_for(wait);
+        world.deliver(&complaint);
+        assert_eq!(world.run_until(SECOND, |world| verdict_on(world, 1).is_some()), is_believed);
+    }
+}
+
+#[test]
+fn a_closed_port_gets_its_verdict_however_many_of_the_next_machines_are_dead() {
+    let mut setup = Setup::new(8, 16, 3);
+    setup.layout.timing.repair_ms = 3_000;
+    let (mut world, ..) = stage_with(setup);
+    for dead in [2, 3, 4] {
+        world.kill(Peer::Node(dead), Death::PowerLoss);
+        world.run_for(20 * SECOND);
+    }
+    world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(1));
+    world.run_for(BOUND);
+    assert_eq!(verdict_on(&world, 1).map(|it| it.is_for_programs_only), Some(false));
+    assert!(!leads_anything(&world, 1));
 }

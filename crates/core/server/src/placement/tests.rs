@@ -354,3 +354,19 @@ fn a_lone_root_grows_only_once_it_has_shrunk_and_every_node_that_may_have_run_ha
     // This one is on its way from node 0 to node 1.
     assert!(may_grow(|view, _| view.root.wanted = vec![1]));
 }
+
+#[test]
+fn a_replica_on_an_unfit_node_moves_only_to_where_it_fits() {
+    let mut cluster = Cluster::new("m1 m2 m3 m4 m5", 1);
+    cluster.catch_up();
+    for (free_pages, stays) in [(99, true), (100, false)] {
+        let mut facts = cluster.facts();
+        facts.nodes.iter_mut().for_each(|node| node.free_pages = free_pages);
+        facts.groups.values_mut().for_each(|group| group.pages = 100);
+        facts.nodes[2].fitness = Fitness::LongUnfit;
+        if let Some(step) = cluster.planner.next_step(&cluster.view, &facts) {
+            cluster.view.apply(&step);
+        }
+        assert_eq!(cluster.view.homes[0].wanted.contains(&2), stays);
+    }
+}

@@ -1,7 +1,8 @@
 //! For how long each node has lately been unable to do its replicas' work.
 //!
 //! A timer that each sign of life resets would never run out for a node that is up only for moments. So downtime adds up, and
-//! only working for as long cancels it. It counts from the best node's, since moving replicas cures no trouble that all have.
+//! only working for as long cancels it. Each absence counts as half the time to repair at least, since one that recurs shows more than
+//! its length. It counts from the best node's, since moving replicas cures no trouble that all have.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -43,17 +44,17 @@ impl Downtime {
     pub fn count(&mut self, nodes: Vec<(NodeId, Work)>, cx: &Host) {
         let Some(step) = cx.clock.now.checked_sub(self.counted_at) else { return };
         self.counted_at = cx.clock.now;
+        // So a node that has been mended is soon of use again.
+        let most = cx.shared.config.layout.timing.repair() + cx.timers.stall;
         let next = |(node, work)| match work {
-            Work::Unable => (node, self.of(node) + step),
-            Work::Unproven => (node, self.of(node)),
+            Work::Unable if self.of(node) < most => (node, self.of(node) + step),
+            Work::Unable | Work::Unproven => (node, self.of(node)),
             Work::Able => (node, self.of(node).saturating_sub(step)),
         };
         self.nodes = nodes.into_iter().map(next).collect();
         let least = self.nodes.values().copied().min().unwrap_or_default();
-        // So a node that has been mended is soon of use again.
-        let most = cx.shared.config.layout.timing.repair() + cx.timers.stall;
         for downtime in self.nodes.values_mut() {
-            *downtime = most.min(*downtime - least);
+            *downtime -= least;
         }
         let all = self.nodes.iter().map(|(&node, &downtime)| (node, downtime));
         self.worst = all.filter(|&(_, downtime)| downtime > cx.timers.outage).collect();
@@ -61,9 +62,12 @@ impl Downtime {
         self.worst.truncate(MOST_NAMED);
     }
 
-    /// The node was [unproven](Work::Unproven) for this long, and then failed again.
-    pub fn add(&mut self, node: NodeId, spell: Duration) {
-        *self.nodes.entry(node).or_default() += spell;
+    /// The node is back from a restart or a silence, of which so much has been `counted`.
+    pub fn note_return(&mut self, node: NodeId, counted: Duration, cx: &Host) {
+        let repair = cx.shared.config.layout.timing.repair();
+        let downtime = self.nodes.entry(node).or_default();
+        // A node that keeps crashing stays well above the time to repair, and so gets no replicas back between two crashes.
+        *downtime = (*downtime + (repair / 2).saturating_sub(counted)).min(repair * 2);
     }
 
     pub fn of(&self, node: NodeId) -> Duration {

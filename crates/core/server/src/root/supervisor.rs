@@ -85,10 +85,12 @@ impl Supervisor {
         let running_since = known
             .filter(|known| known.process == process)
             .map_or(now, |known| known.running_since.max(since));
-        let ended_spell =
-            known.filter(|it| it.running_since != running_since).map(|it| it.until - it.running_since);
-        if let Some(spell) = ended_spell.filter(|&spell| spell < cx.timers.probation) {
-            self.downtime.add(node, spell);
+        // An absence begins with a stall that passes for work, or that a new leader does not count.
+        let counted_from = known.map_or(self.elected_at, |it| it.until + cx.timers.outage) + cx.timers.stall;
+        let has_restarted =
+            process != known.and_then(|it| it.process) && cx.view.registered_at(node).is_some();
+        if has_restarted || now >= known.map_or(self.elected_at, |it| it.until) + cx.timers.outage {
+            self.downtime.note_return(node, now.saturating_sub(counted_from), cx);
         }
         let distrusted_since =
             report.is_distrusted.then(|| known.and_then(|known| known.distrusted_since).unwrap_or(now));

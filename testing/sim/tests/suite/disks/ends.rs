@@ -1,5 +1,7 @@
 //! No damage passes for an earlier end of a log, and none behind its end blocks anything.
 
+use holdfast_known::known_issue;
+
 use super::*;
 
 impl Scene {
@@ -109,4 +111,53 @@ fn a_torn_write_beside_a_missing_file_blocks_nothing() {
     scene.world.disk(1).remove(&scene.find(1, "log", last)[0].0).unwrap();
     scene.restart_all();
     scene.assert_all_served();
+}
+
+/// Its checkpoint is ruined and it is lent no other, so it gives its files up and catches up without them. Until it restarts, it knows where their log ended.
+fn refill_one_of_a_pair(restarts_midway: bool) {
+    let mut scene = Scene::with(Setup::new(3, 1, 2));
+    scene.commit_to_all();
+    scene.checkpoint(1);
+    for nth in 1..4 {
+        let body = async move |attempt: &mut Try<Program>| attempt.write(nth << 20, &vec![1; 1 << 20]);
+        scene
+            .world
+            .perform(scene.peer, async move |program| run(&program, Mode::Writing, body).await)
+            .unwrap();
+    }
+    let last = scene.replica(0).last;
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    let disk = scene.world.disk(1);
+    for (name, _) in disk.list().unwrap().iter().filter(|(name, _)| name.starts_with("checkpoint")) {
+        disk.tamper(name, |bytes| bytes.fill(1));
+    }
+    let mut has_copy = false;
+    scene.world.intercept(move |envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        has_copy |= matches!(message.body, ReplicaBody::Copy { .. });
+        has_copy && is_raft(envelope, "append")
+            || matches!(message.body, ReplicaBody::Repair(RepairMessage::Part { .. }))
+    });
+    scene.world.start(1);
+    assert!(scene.world.run_until(20 * SECOND, |world| replica_of(world, 1).term > last.term));
+    scene.world.run_for(SECOND);
+    assert!((1..=last.index).contains(&scene.replica(1).applied), "{}", scene.world.describe());
+    if restarts_midway {
+        scene.world.kill(Peer::Node(1), Death::Killed);
+        scene.world.start(1);
+    }
+    scene.world.stop_intercepting();
+    scene.world.run_for(10 * SECOND);
+    let has_waited = scene.world.awaited() == [1];
+    if has_waited {
+        give_the_word(&mut scene.world, &[1]);
+    }
+    scene.assert_all_served();
+    assert!(!has_waited, "it waits for the word");
+}
+
+#[test]
+fn a_pair_goes_on_when_its_half_refilled_replica_restarts() {
+    refill_one_of_a_pair(false);
+    known_issue("half-refilled-pair-waits", "it waits for the word", || refill_one_of_a_pair(true));
 }
