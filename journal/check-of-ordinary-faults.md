@@ -24,11 +24,11 @@ These did not: [wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [w
 All four have been fixed since.
 
 ## The six rules that no test needed
-Each was kept, and now has a test that fails with that rule alone switched off.
+Followers no longer act on a verdict. We thought that they had to if the leader's hand-over was lost, but that leader abdicates, and one that does not hear the root hands over for that reason.
+Each of the other five now has a test that fails with that rule alone switched off.
 
 | rule | where it matters |
 |---|---|
-| followers act on a verdict | The leader's hand-over is lost. |
 | the node acts on its own | One follower is dead, and the other is no majority. |
 | a new leader keeps the verdicts | The programs that failed have left, so nobody would find it again. |
 | heard for 2 s | A dial that failed during a pause is reported after it. |

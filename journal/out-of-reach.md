@@ -28,7 +28,7 @@ nodes, and 2.5 to 4.2 s with nine nodes in cells.
 ## What went wrong on the way
 - A node that came back behind a closed port led its groups twice before it stayed out. Its probation and the verdict both take 2 s,
   and as the root's leader it handed over before any pulse had carried the verdict. A suspect's probation is now doubled, and a
-  node acts on its own verdict half a second after the others can.
+  node acts on its own verdict half a second after the others have heard it.
 - A dial first failed 1.5 s after it began. A node whose packets were 300 ms late needs that long for its five round trips, so an
   overloaded heir was deposed, and blamed on the MTU. `overload.rs` caught it. The time now counts from the dial's last step.
 - A program does not know which node is on its own machine, unless the cluster has cells. Such a node would pass as a control while

@@ -430,10 +430,10 @@ fn a_closed_port_and_a_death_in_any_order_stop_no_program() {
 }
 
 #[test]
-fn followers_replace_a_leader_that_is_out_of_reach_if_its_hand_over_is_lost() {
+fn a_leader_that_is_out_of_reach_is_replaced_even_if_its_hand_over_is_lost() {
     let (mut world, _) = cluster((5, 0), 0);
     world.intercept(|envelope| is_raft(envelope, "take-over"));
-    world.build_wall(Wall::ClosedPort, |_, to| to == Peer::Node(0));
+    world.build_wall(Wall::NewConnections, |_, to| to == Peer::Node(0));
     assert!(world.run_until(BOUND, |world| world.leader(GroupId::Home(0)).is_some_and(|node| node != 0)));
 }
 
