@@ -95,7 +95,7 @@ checkpoints.** But the code from before all this fell too, from 70,000 to 24,000
 | the directories in memory | 3 | 70,181 | 153 | the same | The log's threads took 46 us. |
 
 So a shortest round is not for BOX: 625 threads that each wait for five rounds lose more rate than the nodes save. Between machines the
-[pacer](../crates/io/transport/src/pacer.rs) has one.
+pacer has one.
 
 On paper only: a hand-written encoding of the five hot messages (serde is about 5% of the nodes' samples), and shorter headers. Of the 14.9 KB
 that a section sends, 11.8 are its data and 0.5 its failed tries; the rest is about 330 bytes for each home, of which we saw how to save 55.

@@ -150,7 +150,7 @@ section then took about 0.1 s. A cut or a pause has to time out, and took 0.58 t
 
 The rate is **76% of the 64,292** of the minute without faults just before it, which misses the target. The faults explain little of that: the run did 51,250
 before its first one, 48,100 in the half minutes that begin with one, and 49,400 in the rest. It differs in another way. So that they can be cut off,
-its nodes are in network namespaces on a bridge, and not on loopback. They then count as several machines, so at that commit the [pacer](../crates/io/transport/src/pacer.rs) spaced their rounds.
+its nodes are in network namespaces on a bridge, and not on loopback. They then count as several machines, so at that commit the pacer spaced their rounds.
 
 A second sitting, on a busier host, ran both networks in turn with no fault (`--parts 4 --seconds 20`, which ends before the first fault is due):
 

@@ -5,6 +5,7 @@
 //! it. It sends them message batches, with the envelopes of all its machine's processes and those that are passing through; one such hop
 //! for each dimension reaches any machine. Raft's own messages keep their direct links.
 //!
+//! - `pace`: how many packets a process can afford, with or without cells, and so what it does between two rounds
 //! - `timetable`: when the message batches leave. That is at once under a light load, and under a heavy one when they have filled
 //! - `shortcuts`: whether the load is so light that envelopes had better go straight to their machines
 //! - `links`: the message batches' heartbeats, which say within a third of a second that a way is blocked
@@ -22,6 +23,7 @@
 
 mod bypass;
 mod links;
+mod pace;
 mod receipts;
 mod relay;
 mod router;
@@ -32,6 +34,7 @@ mod timetable;
 mod uplink;
 
 pub use self::bypass::{Bypasses, Forwarder};
+pub use self::pace::{Pace, Pause};
 pub use self::relay::Relay;
 pub use self::router::Router;
 pub use self::stamps::Tally;

@@ -20,6 +20,8 @@ use std::time::Duration;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
+use crate::pace::Debt;
+
 /// What replication takes of each period: in packets, and in steps.
 const REPLICATION_PACKETS: u32 = 4;
 const REPLICATION_STEPS: u32 = 2;
@@ -56,8 +58,8 @@ pub struct Timetable {
     dimensions: u32,
     /// This machine can afford one packet in this time.
     packet_interval: Option<Duration>,
-    /// When the packets sent so far are paid for, at the rate of a quiet gateway.
-    paid_at: Now,
+    /// At the rate of a quiet gateway.
+    allowance: Debt,
 }
 
 impl Timetable {
@@ -114,7 +116,7 @@ impl Timetable {
     }
 
     pub(crate) fn is_quiet(&self, now: Now) -> bool {
-        self.paid_at <= now
+        self.allowance.left(now).is_zero()
     }
 
     /// Whether a gateway that sent so many packets in this time would stay quiet.
@@ -125,7 +127,7 @@ impl Timetable {
     pub(crate) fn note_packet(&mut self, now: Now) {
         let saved = self.period * SAVED_PERIODS;
         let cost = self.packet_interval.unwrap_or_default() * QUIET_SHARE;
-        self.paid_at = (self.paid_at.max(now.saturating_sub(saved)) + cost).min(now + saved);
+        self.allowance.add(cost, saved, saved, now);
     }
 }
 

@@ -54,3 +54,16 @@ pub enum Limp {
     /// Its disk is slow to flush.
     SlowDisk,
 }
+
+/// What a driver has written to its sockets in one round.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    /// Each is one write.
+    pub packets: u32,
+    /// Of all the packets together.
+    pub bytes: u64,
+    /// How many peers it deals with, in this round or others.
+    pub peers: u32,
+    /// Its machine can afford one packet in this time. Zero until that is known.
+    pub packet_interval: Duration,
+}

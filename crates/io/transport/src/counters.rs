@@ -3,7 +3,7 @@
 /// Totals since the endpoint was made. A packet is one write or read; bytes include TLS's own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
-    /// Writes to sockets. Each costs a system call, so this is what the [`Pacer`](crate::Pacer) limits.
+    /// Writes to sockets. Each costs a system call, so this is what a loop's allowance limits.
     pub packets_sent: u64,
     /// Reads from sockets.
     pub packets_received: u64,

@@ -36,10 +36,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::rc::Rc;
 
+use holdfast_server::node::Pace;
 use holdfast_server::node::{CONTRADICTION, Ending, Node};
 use holdfast_wire::disk::DiskEvent;
 use holdfast_wire::identity::History;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::links::Sent;
 use holdfast_wire::note::Note;
 use holdfast_wire::{Message, NodeId, Peer};
 use rand::rngs::SmallRng;
@@ -73,8 +75,6 @@ use crate::{Coverage, Micros, Setup};
 const ROUND_DELAY: Micros = 40;
 /// A process that asks for this many rounds in a row, with no input, is spinning.
 const MAX_IDLE_ROUNDS: u32 = 2_000;
-/// Between two rounds, as in the transport's pacer with four cores.
-const LONGEST_PAUSE: Micros = 8_000;
 /// How often [`World::run_until`] looks at its condition.
 const POLL_PERIOD: Micros = 50_000;
 
@@ -172,6 +172,7 @@ struct Process {
     idle_rounds: u32,
     /// No round begins before this.
     rests_until: Micros,
+    pace: Pace,
 }
 
 #[derive(Clone)]
@@ -195,7 +196,15 @@ impl Process {
     fn new(setup: &Setup, rng: &mut SmallRng) -> Process {
         let rate = rng.random_range(1000 - setup.skew..=1000 + setup.skew);
         let clock = Clock::new(rng.random_range(0..=setup.skew) * 1000 * crate::SECOND, rate);
-        Process { clock, pauses: 0, inbox: Vec::new(), round_at: Micros::MAX, idle_rounds: 0, rests_until: 0 }
+        Process {
+            clock,
+            pauses: 0,
+            inbox: Vec::new(),
+            round_at: Micros::MAX,
+            idle_rounds: 0,
+            rests_until: 0,
+            pace: Pace::direct(false),
+        }
     }
 }
 
@@ -477,8 +486,17 @@ impl World {
             envelope.message.write(&mut packets[index].1);
         }
         let is_paced = self.setup.layout.cells == 0 || matches!(from, Peer::Compute(_));
-        let pause =
-            LONGEST_PAUSE.min(self.setup.pause_per_packet * packets.len() as Micros) * Micros::from(is_paced);
+        let sent = Sent {
+            packets: packets.len() as u32,
+            bytes: packets.iter().map(|(_, packet)| packet.len() as u64).sum(),
+            // Small clusters stand in for large ones.
+            peers: u32::MAX,
+            packet_interval: std::time::Duration::from_micros(
+                self.setup.pause_per_packet * Micros::from(is_paced),
+            ),
+        };
+        let now = std::time::Duration::from_micros(self.now);
+        let pause = self.process(from).pace.pause_after(sent, now).rest.as_micros() as Micros;
         self.process(from).rests_until =
             self.now + pause + self.network.limps.wait_for_core(from, &mut self.rng);
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
