@@ -9,11 +9,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use holdfast_wire::checksum;
 use holdfast_wire::chunk::ChunkContent;
 use holdfast_wire::disk::{DiskEvent, DiskOp, FileId};
 use holdfast_wire::space::PageNo;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::Buffer;
 use crate::disk::File;
@@ -82,7 +82,7 @@ impl Aid<'_> {
             ChunkContent::Pages(runs) => {
                 let summed = runs.into_iter().map(|(bytes, pages)| Run {
                     bytes: bytes.len() as u32,
-                    sum: xxh3_64(bytes).to_le_bytes(),
+                    sum: checksum::sum(bytes).to_le_bytes(),
                     pages,
                 });
                 Remedy::Runs(summed.collect())
@@ -314,7 +314,7 @@ fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -
             Remedy::Runs(runs) => {
                 for run in runs {
                     let bytes = reader.bytes(offset, run.bytes.into())?;
-                    let is_intact = xxh3_64(bytes).to_le_bytes() == run.sum;
+                    let is_intact = checksum::sum(bytes).to_le_bytes() == run.sum;
                     visit(if is_intact {
                         Part::Intact(Bytes::copy_from_slice(bytes))
                     } else {

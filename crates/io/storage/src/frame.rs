@@ -8,7 +8,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use holdfast_wire::checksum;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::buffer::Buffer;
 use crate::disk::File;
@@ -78,13 +79,13 @@ pub(crate) struct Header {
 impl Header {
     pub fn new(kind: Kind, payload: &[u8]) -> Header {
         let payload_bytes = payload.len().try_into().expect("batches and chunks are far below 4 GiB");
-        Header { kind, payload_bytes, payload_sum: xxh3_64(payload) }
+        Header { kind, payload_bytes, payload_sum: checksum::sum(payload) }
     }
 
     /// For a frame of cells, given their headers. They have the checksums of the rest, so no byte is summed twice.
     pub fn around_cells(kind: Kind, payload_bytes: usize, cell_headers: &[u8]) -> Header {
         let payload_bytes = payload_bytes.try_into().expect("batches are far below 4 GiB");
-        Header { kind, payload_bytes, payload_sum: xxh3_64(cell_headers) }
+        Header { kind, payload_bytes, payload_sum: checksum::sum(cell_headers) }
     }
 
     pub fn frame_bytes(self) -> u64 {
@@ -181,7 +182,7 @@ impl Reader {
     /// The payload of the frame at `offset`, if it is whole.
     pub fn payload(&mut self, offset: u64, header: Header) -> Option<&[u8]> {
         let payload = &self.bytes(offset, header.frame_bytes())?[HEADER_BYTES..];
-        (xxh3_64(payload) == header.payload_sum).then_some(payload)
+        (checksum::sum(payload) == header.payload_sum).then_some(payload)
     }
 
     /// The first valid header from `offset` on, at any byte.
@@ -226,7 +227,7 @@ impl Reader {
             let cell = Header::decode(rest.get(..HEADER_BYTES)?, seed, name, offset)?;
             let (whole, later) = rest.split_at_checked(cell.frame_bytes() as usize)?;
             let (cell_header, payload) = whole.split_at(HEADER_BYTES);
-            if xxh3_64(payload) != cell.payload_sum {
+            if checksum::sum(payload) != cell.payload_sum {
                 return None;
             }
             cell_headers.extend_from_slice(cell_header);
@@ -234,7 +235,7 @@ impl Reader {
             offset += cell.frame_bytes();
             rest = later;
         }
-        (header.payload_sum == xxh3_64(&cell_headers)).then_some(cells)
+        (header.payload_sum == checksum::sum(&cell_headers)).then_some(cells)
     }
 
     /// Unchecked. `None` if the file is too short.
