@@ -3,7 +3,12 @@
 use std::io;
 use std::ops::{Deref, DerefMut};
 
-const ALIGNMENT: usize = 4096;
+use rustix::mm::{Advice, madvise};
+
+const PAGE_BYTES: usize = 4096;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A shorter write has too few pages to be worth a huge one.
+const LEAST_HUGE_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub(crate) struct Buffer {
@@ -11,17 +16,39 @@ pub(crate) struct Buffer {
     memory: Vec<u8>,
     /// Where the boundary is in `memory`.
     start: usize,
+    is_lasting: bool,
 }
 
 impl Buffer {
+    /// One that is written from again and again. If it grows long it takes huge pages, so that the disk gets it in one piece.
+    pub fn lasting() -> Buffer {
+        Buffer { is_lasting: true, ..Buffer::default() }
+    }
+
     fn reserve(&mut self, length: usize) {
         if self.start + length > self.memory.capacity() {
-            let mut memory = Vec::<u8>::with_capacity(length.max(2 * self.len()) + ALIGNMENT);
-            let start = memory.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-            memory.resize(start, 0);
-            memory.extend_from_slice(self);
-            *self = Buffer { memory, start };
+            self.grow(length.max(2 * self.len()));
         }
+    }
+
+    #[cold]
+    fn grow(&mut self, length: usize) {
+        let is_huge = self.is_lasting && length >= LEAST_HUGE_BYTES;
+        let page_bytes = if is_huge { HUGE_PAGE_BYTES } else { PAGE_BYTES };
+        let length = length.next_multiple_of(page_bytes);
+        let mut memory = Vec::<u8>::with_capacity(length + page_bytes);
+        let start = memory.as_ptr().addr().wrapping_neg() % page_bytes;
+        if is_huge {
+            let pages = memory.spare_capacity_mut()[start..].as_mut_ptr();
+            // The small pages that it may have from an earlier use must go first.
+            for advice in [Advice::LinuxDontNeed, Advice::LinuxHugepage] {
+                // SAFETY: these whole pages lie within the vector, and hold nothing yet.
+                let _ = unsafe { madvise(pages.cast(), length, advice) };
+            }
+        }
+        memory.resize(start, 0);
+        memory.extend_from_slice(self);
+        (self.memory, self.start) = (memory, start);
     }
 
     /// Cuts the end off, or adds zeros.

@@ -204,7 +204,7 @@ impl Checkpoints {
             let new = Unsealed {
                 file: self.begin(file, payload.len() as u64)?,
                 written_bytes: 0,
-                gathered: Buffer::default(),
+                gathered: Buffer::lasting(),
                 aids: Vec::new(),
             };
             self.unsealed.insert(file, new);
