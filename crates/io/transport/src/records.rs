@@ -1,5 +1,4 @@
-//! Records, sealed and opened in place with the keys that rustls agreed. rustls keeps the key schedule, and aws-lc does the AEAD.
-//! Randomness and the handshake stay with ring, which asks the kernel each time: aws-lc keeps a generator in the process.
+//! Records, sealed and opened in place with the keys that rustls agreed. rustls keeps the key schedule, and ring does the AEAD.
 //!
 //! They differ from TLS 1.3's (RFC 8446, section 5) because a process may be [copied](holdfast_wire::copies) with its keys:
 //!
@@ -11,7 +10,7 @@
 //!
 //! A listener's first record is TLS's own, so that every release can read the wire version in it. All copies say the same there.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::rand::{SecureRandom, SystemRandom};
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
@@ -76,10 +75,12 @@ impl NonceMaker {
         aead(&key).map(NonceMaker)
     }
 
-    /// GMAC with a fixed nonce is a good hash only while nobody sees its values. So what is shown is the block cipher's image of
+    /// A tag with a fixed nonce is a good hash only while nobody sees it. So what is shown is the block cipher's image of
     /// the hash, which is what the tag of an empty text is.
-    fn nonce_for(&self, record: &[u8]) -> [u8; NONCE_LEN] {
-        let hash = seal_with(&self.0, [0; NONCE_LEN], record, &mut []);
+    ///
+    /// ring encrypts a text four times as fast as it only hashes one. So `record` is encrypted, and the caller must overwrite it.
+    fn nonce_for(&self, record: &mut [u8]) -> [u8; NONCE_LEN] {
+        let hash = seal_with(&self.0, [0; NONCE_LEN], &[], record);
         shorten(seal_with(&self.0, shorten(hash), &[], &mut []))
     }
 }
@@ -147,13 +148,17 @@ impl Records {
         let header = header_for(NONCE_LEN + plain.len() + 1 + TAG_BYTES);
         out.extend_from_slice(&header);
         let start = out.len();
-        // The last tag stands in the nonce's place for now, so that one pass hashes it with the text.
-        out.extend_from_slice(&shorten(self.tag_sent));
-        plain.chunks(COPY_BYTES).for_each(|part| out.extend_from_slice(part));
-        out.push(kind);
-        let nonce = self.nonces.nonce_for(&out[start..]);
-        let (place, text) = out[start..].split_at_mut(NONCE_LEN);
-        place.copy_from_slice(&nonce);
+        let fill = |out: &mut Vec<u8>, nonce: [u8; NONCE_LEN]| {
+            out.truncate(start);
+            out.extend_from_slice(&nonce);
+            plain.chunks(COPY_BYTES).for_each(|part| out.extend_from_slice(part));
+            out.push(kind);
+        };
+        // The last tag stands in the nonce's place at first, so that one pass hashes it with the text.
+        fill(out, shorten(self.tag_sent));
+        let nonce = self.nonces.nonce_for(&mut out[start..]);
+        fill(out, nonce);
+        let text = &mut out[start + NONCE_LEN..];
         self.tag_sent = seal_with(&self.sending.aead, nonce, &context(header, self.tag_sent), text);
         self.sending.sequence += 1;
         out.extend_from_slice(&self.tag_sent);
