@@ -2,12 +2,14 @@
 //!
 //! One thread runs the protocol in rounds (`server`): take in what has arrived, advance, send. It never waits
 //! for the disk. Encoding, checksums and flushes happen on the threads of `disk_threads`, which answer through
-//! a channel and wake it. Everything that arrives during a round or a flush shares the next one, so batches grow with the
+//! a channel and wake it. Under load, `helpers` apply the logs of the homes
+//! that it follows. Everything that arrives during a round or a flush shares the next one, so batches grow with the
 //! load, and no timer is involved.
 
 #![deny(missing_docs)]
 
 mod disk_threads;
+mod helpers;
 mod marker;
 mod memory;
 mod metrics;

@@ -11,8 +11,8 @@ use rustix::process::{Resource, getrlimit};
 const MACHINES_SPARE_ONE_IN: u64 = 16;
 /// What no count sees: stacks, storage's buffers, and the steps in which the allocator grows.
 pub(crate) const PROCESS_BYTES: u64 = 128 << 20;
-/// The stacks of the disk's four threads and the metrics' server, and a little to start them with.
-const THREADS_BYTES: usize = 5 * (2 << 20) + (1 << 20);
+/// The stacks of the disk's four threads, two helpers and the metrics' server, and a little to start them with.
+const THREADS_BYTES: usize = 7 * (2 << 20) + (1 << 20);
 
 /// A thread that finds no memory fails as it does for a limit on processes, or aborts once it runs. So this is asked first.
 pub(crate) fn has_room_for_threads() -> bool {

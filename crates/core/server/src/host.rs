@@ -109,6 +109,11 @@ pub(crate) fn log_budget_bytes(config: &Config, replicas: usize) -> usize {
     config.memory_budget_bytes / 4 / replicas
 }
 
+/// How much of its log a follower applies at a time.
+pub(crate) fn task_bytes(cx: &Host) -> usize {
+    (cx.settings.chunk_bytes * 2).min(cx.budget.log_bytes / 4).max(1)
+}
+
 /// The root gave `lease` when its view had this version. An older view may lack a fence that the lease leaves out.
 pub(crate) fn renew_lease(lease: Lease, view_version: u64, cx: &mut Host) {
     if cx.view.version >= view_version && lease.until >= cx.shared.lease.get().until {

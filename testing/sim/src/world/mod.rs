@@ -452,6 +452,8 @@ impl World {
         assert!(self.wiretap.tolerant || !node.has_met_contradiction(), "{CONTRADICTION}");
         let wake_at = clock.reaches(node.next_wake());
         let nodes = node.view().nodes.len();
+        // Chores may be left undone.
+        node.drain_tasks().filter(|(rank, _)| rank % 2 == 0).for_each(|(_, task)| task.run());
         for op in node.drain_disk().collect::<Vec<_>>() {
             self.submit(id, op);
         }

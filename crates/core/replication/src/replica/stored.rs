@@ -58,7 +58,7 @@ impl<M: StateMachine> Stored<M> {
     ) -> Stored<M> {
         let draft = salvaged.map(|(Stored { mut machine, log, applied, members, .. }, lost)| {
             if !M::policy(group).is_small {
-                cx.room.note_peak(group, machine.take_peak_pages());
+                cx.room.note_peak(group, machine.take_peak_pages(true));
             }
             let at = log.position(applied).expect("the applied entry is kept");
             Draft { machine, at, members, lost }

@@ -62,7 +62,7 @@ pub enum Command<O = Ops> {
     ForgetWith(Box<Mark>),
     /// Adds to [`Books::ruled_out`](super::state::Books::ruled_out).
     RuleOut(TryKey),
-    /// Alone in its entry.
+    /// Alone in its entry, so that a follower can tell.
     Step(Step),
     Progress(Progress),
 }
@@ -128,6 +128,11 @@ impl<'a> Command<Ops<&'a [u8]>> {
                 (!data.is_empty()).then(|| decode(data).expect("a logged entry is well formed"))?;
             Some(command)
         })
+    }
+
+    pub fn is_step(data: &'a [u8]) -> bool {
+        const LONGEST_BYTES: usize = 64;
+        data.len() <= LONGEST_BYTES && matches!(Command::decode_all(data).next(), Some(Command::Step(_)))
     }
 
     pub fn reports(data: &'a [u8]) -> impl Iterator<Item = (TryKey, Time, Box<Report>)> {

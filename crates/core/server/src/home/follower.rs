@@ -116,10 +116,10 @@ mod tests {
     fn a_try_in_doubt_does_not_keep_its_entry_in_memory() {
         let (entry, mut state) = (entry(), State::new(0, 1));
         apply_entry(&mut state, &entry);
-        let is_free = [0, 50, 100].map(|ms| {
-            state.release_buffers(std::time::Duration::from_millis(ms));
+        let is_free = [(); 2].map(|()| {
+            state.release_buffers();
             entry.is_unique()
         });
-        assert_eq!(is_free, [false, false, true]);
+        assert_eq!(is_free, [false, true]);
     }
 }

@@ -93,7 +93,7 @@ impl Restore {
         }
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
         let homes = self.groups.values_mut().filter_map(|stored| stored.machine.as_home());
-        let epochs = homes.map(|home| home.state.books.ledgers.late_epoch());
+        let epochs = homes.map(|home| home.state.get().books.ledgers.late_epoch());
         self.cx.inputs.identity.recalled_epoch = epochs.max().unwrap_or_default();
         for group in self.spoilt {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
@@ -116,7 +116,7 @@ impl Restore {
 /// The entries so far are applied first.
 fn set_ration(stored: &mut Stored, ration: Option<Ration>) {
     if let Some(home) = stored.machine.as_home() {
-        home.state.pages.ration = ration;
+        home.state.get().pages.ration = ration;
     }
 }
 

@@ -333,7 +333,7 @@ fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
     cx.inputs.view.history = cx.view.history.branch(1);
     cx.inputs.view.homes[0].leader = Some((0, 1));
     let mut home = Home::new(0, &cx);
-    home.state.apply(<Command>::Seal(1));
+    home.state.get().apply(<Command>::Seal(1));
     home.lead(1, &mut cx);
     home.advance(&Leadership::default(), true, &mut cx);
     let Some(Message::ToRoot(RootRequest::AskStamp { ask, .. })) =
