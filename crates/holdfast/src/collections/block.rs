@@ -53,6 +53,11 @@ impl Block {
         Ok(Block { addr, height, table, entry_bytes, entries, stored })
     }
 
+    /// Room for reading another block of the same form.
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.stored
+    }
+
     /// A new, empty block of the same form, on the same home if possible.
     pub async fn sibling(&self, section: &mut AsyncSection) -> Result<Block> {
         let addr = section.alloc(self.stored.len(), self.addr).await?;

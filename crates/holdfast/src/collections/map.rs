@@ -176,14 +176,17 @@ async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes:
     map.expect(Kind::Map)?;
     let identity = key::identity(map, key, value_bytes)?;
     let mut table = Table::first(map);
+    let mut stored = vec![0; bucket_bytes(map)];
     for _ in 0..MAX_DEPTH {
         let addr = table.bucket_of(&identity);
-        let bucket = Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await?;
+        section.read(addr, &mut stored).await?;
+        let bucket = Block::parse(addr, stored, map.entry_bytes())?;
         if bucket.table == 0 {
             let index = bucket.entries().position(|entry| entry.starts_with(&identity));
             return Ok(Place { bucket, table, index });
         }
         table = table.behind(&bucket);
+        stored = bucket.into_buffer();
     }
     Err(damaged(map.addr(), "leads into a cycle"))
 }

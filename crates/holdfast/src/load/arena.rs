@@ -6,12 +6,15 @@
 use std::collections::BTreeMap;
 
 use holdfast_wire::space::RUN_BYTES;
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::{Advice, MmapMut, MmapOptions};
 
 use crate::heap::block::{Block, parts_of};
 use crate::heap::books::{self, Books, ENTRY_BYTES, GRANULE, HEADER_BYTES, PAGE};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::{Error, Result};
+
+/// A larger arena may be one block that is hardly written, on which huge pages would waste memory.
+const MAX_DENSE_BYTES: u64 = 256 << 20;
 
 pub(super) struct Arena {
     pub data: Bytes,
@@ -42,8 +45,12 @@ impl Arena {
                 ))
             })
         };
+        let bytes = zeroed(len_of(&data))?;
+        if len_of(&data) <= MAX_DENSE_BYTES {
+            let _ = bytes.advise(Advice::HugePage);
+        }
         Ok(Arena {
-            bytes: zeroed(len_of(&data))?,
+            bytes,
             entries: zeroed(len_of(&data) / GRANULE * ENTRY_BYTES)?,
             runs: vec![Run::default(); (len_of(&data) / RUN_BYTES) as usize],
             long_blocks: BTreeMap::new(),
@@ -53,13 +60,14 @@ impl Arena {
 
     #[inline]
     pub fn read(&self, offset: u64, into: &mut [u8]) {
-        into.copy_from_slice(&self.bytes[(offset - self.data.start) as usize..][..into.len()]);
+        copy(&self.bytes[(offset - self.data.start) as usize..][..into.len()], into);
     }
 
     #[inline]
     pub fn write(&mut self, offset: u64, from: &[u8]) {
-        self.bytes[(offset - self.data.start) as usize..][..from.len()].copy_from_slice(from);
-        for page in offset / PAGE..(offset + from.len() as u64).div_ceil(PAGE) {
+        copy(from, &mut self.bytes[(offset - self.data.start) as usize..][..from.len()]);
+        self.run_at(offset).written |= page_bit(offset);
+        for page in offset / PAGE + 1..(offset + from.len() as u64).div_ceil(PAGE) {
             self.run_at(page * PAGE).written |= page_bit(page * PAGE);
         }
     }
@@ -163,4 +171,13 @@ impl Arena {
 #[inline]
 fn page_bit(offset: u64) -> u16 {
     1 << (offset % RUN_BYTES / PAGE)
+}
+
+/// Most accesses are of one word, which needs no call.
+#[inline]
+fn copy(from: &[u8], into: &mut [u8]) {
+    match (<&[u8; 8]>::try_from(from), <&mut [u8; 8]>::try_from(&mut *into)) {
+        (Ok(from), Ok(into)) => *into = *from,
+        _ => into.copy_from_slice(from),
+    }
 }

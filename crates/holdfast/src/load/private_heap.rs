@@ -11,11 +11,14 @@ use crate::heap::memory::{Bytes, len_of};
 use crate::heap::patch::preferred_alignment;
 
 const FIRST_ARENA_BYTES: u64 = 1 << 20;
+const HINTS: usize = 1 << 14;
 
 #[derive(Default)]
 pub(super) struct PrivateHeap {
     /// In address order.
     arenas: Vec<Arena>,
+    /// By a run's number: the arena that probably has it. Empty while there is none.
+    hints: Vec<u16>,
     /// The end of one arena, which no block has had yet.
     fresh: Bytes,
     /// The starts of free blocks, by length.
@@ -35,7 +38,13 @@ impl PrivateHeap {
 
     #[inline]
     pub fn arena_at(&mut self, offset: u64) -> Option<&mut Arena> {
-        self.find(offset).map(|index| &mut self.arenas[index])
+        let hint = (offset / RUN_BYTES) as usize % HINTS;
+        let mut index = usize::from(*self.hints.get(hint)?);
+        if !self.arenas[index].data.contains(&offset) {
+            index = self.find(offset)?;
+            self.hints[hint] = index as u16;
+        }
+        Some(&mut self.arenas[index])
     }
 
     /// From the least that holds `len` bytes to the most that is wanted. Arenas grow, so that a load has few.
@@ -47,6 +56,7 @@ impl PrivateHeap {
 
     pub fn add(&mut self, arena: Arena) {
         self.fresh = arena.data.clone();
+        self.hints.resize(HINTS, 0);
         let index = self.arenas.partition_point(|other| other.data.start < arena.data.start);
         self.arenas.insert(index, arena);
     }
