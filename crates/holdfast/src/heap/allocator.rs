@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use holdfast_wire::space::RUN_BYTES;
 use rand::Rng;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::block::Block;
@@ -38,6 +38,8 @@ const SPREAD_PART: u64 = 32;
 const BULK_BLOCKS: u64 = 2;
 /// A try that has freed this many blocks will probably free more, and may fetch a run's entries all at once.
 const BULK_FREES: usize = 32;
+/// If its blocks lie apart, it may fetch the entries of a *region* of this many runs.
+const REGION_RUNS: u64 = 64;
 /// How many of the blocks that it frees a try keeps in mind.
 const MAX_FREED: usize = 16;
 
@@ -148,6 +150,10 @@ pub(crate) struct Allocator {
     frees: usize,
     /// The runs in which it has freed blocks, after the first [`BULK_FREES`].
     runs_freed_in: FxHashSet<u64>,
+    /// Likewise the regions, each with its only such run until its entries are fetched.
+    regions_freed_in: FxHashMap<u64, Option<u64>>,
+    /// A region's entries did not come in time, so it asks for no more.
+    has_waited_for_region: bool,
     /// The small blocks that it has freed. Taking one of those again reads nothing new.
     freed: SmallVec<[Bytes; 2]>,
     /// The blocks that it has taken from an executor's [`Workshop`].
@@ -181,6 +187,8 @@ impl Allocator {
             blocks: 0,
             frees: 0,
             runs_freed_in: FxHashSet::default(),
+            regions_freed_in: FxHashMap::default(),
+            has_waited_for_region: false,
             freed: SmallVec::new(),
             reused: SmallVec::new(),
         }
@@ -262,6 +270,9 @@ impl Allocator {
         if self.books().covers(start) && self.frees_neighbours(start) {
             memory.bring_along(self.books().entries(&widen(&(start..start + 1), RUN_BYTES)));
         }
+        if self.frees > BULK_FREES && !memory.may_claim() {
+            self.fetch_region(memory, start).await?;
+        }
         let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(None) };
         let len = len_of(&data);
         if len <= CELL && self.freed.len() < MAX_FREED {
@@ -279,6 +290,22 @@ impl Allocator {
         }
         self.runs_freed_in.insert(start / RUN_BYTES);
         self.runs_freed_in.len() * 2 <= self.frees
+    }
+
+    /// Fetches the entries of a whole region, once the try frees in a second run of it.
+    async fn fetch_region(&mut self, memory: &mut impl Memory, start: u64) -> Result<()> {
+        let books = self.books();
+        let run = start / RUN_BYTES;
+        let only_run = self.regions_freed_in.entry(run / REGION_RUNS).or_insert(Some(run));
+        if self.has_waited_for_region || only_run.take_if(|only| *only != run).is_none() {
+            return Ok(());
+        }
+        let first = run / REGION_RUNS * REGION_RUNS;
+        let starts = (first..first + REGION_RUNS).map(|run| run * RUN_BYTES);
+        let starts = starts.filter(|&start| books.covers(start) && memory.is_reachable(start));
+        let entries = Vec::from_iter(starts.map(|start| books.entries(&(start..start + RUN_BYTES))));
+        self.has_waited_for_region = !memory.prefetch_briefly(&entries).await?;
+        Ok(())
     }
 
     /// What the next such `alloc` will probably read.

@@ -28,6 +28,11 @@ pub(crate) trait Memory {
         Ok(true)
     }
 
+    /// Whether fetching a line may claim it, and so keep others waiting.
+    fn may_claim(&self) -> bool {
+        true
+    }
+
     /// A hint: false if the home of this byte has stopped answering. It does not wait.
     fn is_reachable(&self, _offset: u64) -> bool {
         true

@@ -399,6 +399,10 @@ impl Memory for AsyncSection {
         self.attempt.prefetch_briefly(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
+    fn may_claim(&self) -> bool {
+        self.in_executor.is_some() || self.tries() > 1
+    }
+
     fn is_reachable(&self, offset: u64) -> bool {
         self.attempt.is_reachable(offset)
     }

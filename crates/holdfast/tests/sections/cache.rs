@@ -178,7 +178,21 @@ fn a_collection_is_not_called_damaged_by_lines_that_are_out_of_date() {
 /// The blocks lie apart, and the process that frees them has no cache, so that nothing comes early by chance.
 #[test]
 fn many_frees_share_their_round_trips() {
-    const FREES: u32 = 200;
+    let round_trips = round_trips_of_many_frees(1);
+    assert!(round_trips <= FREES / 4, "{round_trips} round trips for {FREES} frees");
+}
+
+#[test]
+fn so_do_the_many_frees_of_a_retry() {
+    let round_trips = round_trips_of_many_frees(2);
+    holdfast_known::known_issue("many-frees-are-slow", "round trips for", || {
+        assert!(round_trips <= FREES / 4, "{round_trips} round trips for {FREES} frees");
+    });
+}
+
+const FREES: u32 = 200;
+
+fn round_trips_of_many_frees(from_try: u32) -> u32 {
     const APART: u32 = (STRIPE / PAGE) as u32;
     let (cluster, space) = start();
     let allocate = |section: &mut Section| {
@@ -191,12 +205,13 @@ fn many_frees_share_their_round_trips() {
     let other = Space::attach_with(cluster.cluster_file(), options).unwrap();
     let mut round_trips = 0;
     let free_all = |section: &mut Section| {
+        if section.tries() < from_try {
+            return Err(section.fail(Error::Conflict(None)));
+        }
         let freed = blocks.iter().step_by(APART as usize).try_for_each(|&block| section.free(block));
         round_trips += section.footprint().round_trips;
         freed
     };
     other.run(free_all).unwrap();
-    holdfast_known::known_issue("many-frees-are-slow", "round trips for", || {
-        assert!(round_trips <= FREES / 4, "{round_trips} round trips for {FREES} frees");
-    });
+    round_trips
 }
