@@ -8,6 +8,7 @@ use holdfast_client::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
 use super::calls::{in_place_of_unknown, refuse_in_procedure};
+use super::long_reads::LONGEST_SHORT_READ;
 use super::snapshot::AsOf;
 use crate::heap::allocator::Heap;
 use crate::lane::{FORKED, LanePort};
@@ -24,6 +25,8 @@ pub struct AsyncSection {
     pub(super) heap: super::heap::TryState,
     /// Set if it may read at an earlier stamp than its own.
     pub(super) as_of: Option<AsOf>,
+    /// The ranges that other tries have read for this one.
+    pub(super) long_reads: Vec<(u64, usize)>,
     /// Set if it is a load.
     pub(crate) load: Option<Box<Load>>,
     /// Set if an executor runs procedures through this section. They then see its memory, and the try goes unused.
@@ -109,6 +112,7 @@ impl AsyncSection {
             attempt,
             heap: Default::default(),
             as_of: None,
+            long_reads: Vec::new(),
             load: None,
             in_executor: None,
             is_call: false,
@@ -235,6 +239,7 @@ impl AsyncSection {
         }
         self.heap.restart();
         self.error = None;
+        self.long_reads.clear();
         self.tries = self.tries.saturating_add(1);
         self.attempt.retry().await.map_err(|failure| self.explain(failure))?;
         if self.load.is_some() { self.restart_load().await } else { self.choose_moment().await }
@@ -253,6 +258,7 @@ impl AsyncSection {
                 self.fail(Error::Invalid("a snapshot never changes; wait in another kind of section".into()))
             );
         }
+        self.repeat_long_reads().await?;
         self.attempt.wait_for_change(timeout).await.map_err(|failure| self.explain(failure))
     }
 
@@ -392,6 +398,9 @@ impl AsyncSection {
     pub(crate) async fn read_at(&mut self, offset: u64, into: &mut [u8]) -> Result<()> {
         if let Some(read) = self.read_private(offset, into) {
             return read;
+        }
+        if into.len() > LONGEST_SHORT_READ && self.is_read_only() {
+            return Box::pin(self.read_long(offset, into)).await;
         }
         match &mut self.in_executor {
             Some(run) => run.workspace.read(offset, into),

@@ -6,6 +6,7 @@
 mod async_section;
 mod calls;
 mod heap;
+mod long_reads;
 mod section;
 pub(crate) mod siblings;
 mod snapshot;

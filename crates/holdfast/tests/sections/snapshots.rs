@@ -133,3 +133,26 @@ fn no_read_is_torn_or_too_old_while_nodes_are_killed_and_paused() {
     });
     assert!(steps.iter().all(|&steps| steps > 3) && snapshot_reads.into_inner() > 0, "{steps:?}");
 }
+
+/// Several tries share such a read.
+#[test]
+fn a_long_read_sees_its_sections_state_and_can_be_waited_on() {
+    const LEN: u64 = 9 << 20;
+    let (_cluster, space) = start();
+    let mark_all = |value| {
+        space.run(|section| {
+            (0..LEN)
+                .step_by(STRIPE as usize)
+                .try_for_each(|offset| put(section, at(offset), offset as i64 + value))
+        })
+    };
+    mark_all(1).unwrap();
+    let mut section = space.begin_read_only().unwrap();
+    assert_eq!(get(&mut section, at(2 * LEN)), Ok(0));
+    mark_all(2).unwrap();
+    let mut words = vec![0u64; LEN as usize / 8 - 1];
+    section.read(at(8), holdfast::bytemuck::cast_slice_mut(&mut words)).unwrap();
+    let expected = (8..LEN).step_by(8).map(|offset| if offset % STRIPE == 0 { offset + 1 } else { 0 });
+    assert!(words.into_iter().eq(expected));
+    assert_eq!(section.wait_for_change(LONG), Ok(true));
+}

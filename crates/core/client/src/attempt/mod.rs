@@ -48,7 +48,8 @@ use crate::{Shared, Stats};
 const MAX_BUFFER_BYTES: usize = 1 << 30;
 /// So much may be written whatever the buffer takes for it.
 const PROMISED_WRITE_BYTES: usize = 16 << 20;
-const TOO_LARGE: Failure = Failure::Invalid("the section writes too much; split it into smaller ones");
+const TOO_LARGE: Failure =
+    Failure::Invalid("the section writes too much; split it into smaller ones, or make new blocks in a load");
 const OUT_OF_MEMORY: Failure =
     Failure::Invalid("this process has no memory for the section; split it into smaller ones");
 /// Before a step that takes more memory than this, a try makes sure that the process can have it, since a refusal would abort.

@@ -17,7 +17,7 @@ pub struct Moment {
 
 impl<P: Port> Try<P> {
     /// Has a read-only try take its stamp, unless it has. The homes keep their versions of that time while the try is open.
-    /// Not for a try that has called [`Try::read_as_of`].
+    /// After [`Try::read_as_of`], only the stamp has a meaning.
     pub async fn moment(&mut self) -> Result<Moment, Failure> {
         self.begin_call()?;
         let stamp = self.stamp(false).await.map_err(|failure| self.fail(failure))?;
@@ -33,6 +33,33 @@ impl<P: Port> Try<P> {
         );
         self.this.slot_map = self.this.slot_map.as_of(moment.stamp, &self.shared.slot_map());
         self.this.stamp = Some(moment.stamp);
+    }
+
+    /// Whether a read of this length should fill the cache.
+    pub fn would_cache(&self, len: usize) -> bool {
+        self.is_worth_caching(len)
+    }
+
+    /// Like [`Try::read`], for a part of another try's read.
+    pub async fn read_part(
+        &mut self,
+        offset: u64,
+        into: &mut [u8],
+        is_cacheable: bool,
+    ) -> Result<(), Failure> {
+        self.join_calls(true);
+        self.fetch_ranges(&[(offset, into.len())], is_cacheable)
+            .await
+            .map_err(|failure| self.fail(failure))?;
+        self.read(offset, into).await
+    }
+
+    /// Counts what another try has read for this one.
+    pub fn count_help(&mut self, helper: &Try<P>) {
+        self.this.round_trips += helper.this.round_trips;
+        self.this.stats.round_trips += helper.this.stats.round_trips;
+        self.this.stats.cache_hits += helper.this.stats.cache_hits;
+        self.this.stats.cache_misses += helper.this.stats.cache_misses;
     }
 
     /// Has a writing try see every commit that has returned by now. It fails if one has changed what the try has read.

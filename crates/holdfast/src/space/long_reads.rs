@@ -1,0 +1,83 @@
+//! A read-only try's long reads, made in parts by several tries with its stamp.
+//!
+//! One try waits for each fetch before it copies the bytes out. With several, the homes, the lane and this thread all work at once.
+
+use std::slice::ChunksMut;
+use std::sync::Mutex;
+
+use futures_util::future::try_join_all;
+use holdfast_client::{Failure, Mode, Moment, Port, Try};
+use holdfast_wire::Now;
+
+use crate::lane::LanePort;
+use crate::lock::lock;
+use crate::{AsyncSection, Result};
+
+/// A try fetches this much at once by itself.
+pub(super) const LONGEST_SHORT_READ: usize = 4 << 20;
+const PART_BYTES: usize = 1 << 20;
+const PARTS_UNDER_WAY: usize = 6;
+
+/// The parts that are still to be read, each with its offset.
+type Parts<'a> = std::iter::Zip<std::iter::StepBy<std::ops::RangeFrom<u64>>, ChunksMut<'a, u8>>;
+
+struct LongRead<'a> {
+    section: Mutex<&'a mut AsyncSection>,
+    parts: Mutex<Parts<'a>>,
+    moment: Moment,
+    deadline: Now,
+    is_cacheable: bool,
+}
+
+impl LongRead<'_> {
+    async fn read_parts(&self) -> Result<(), Failure> {
+        loop {
+            let Some((offset, into)) = lock(&self.parts).next() else { return Ok(()) };
+            let mut helper = self.begin_helper();
+            helper.read_part(offset, into, self.is_cacheable).await?;
+            lock(&self.section).attempt.count_help(&helper);
+        }
+    }
+
+    fn begin_helper(&self) -> Try<LanePort> {
+        let section = lock(&self.section);
+        let shared = section.attempt.port().shared();
+        let mut port = LanePort::new(&section.space().0.lane_of(shared));
+        port.own_timeout = Some(self.deadline.saturating_sub(port.now()));
+        let mut helper = Try::begin(port, shared.clone(), Mode::ReadOnly);
+        helper.leave_uncounted();
+        helper.read_as_of(self.moment);
+        helper
+    }
+}
+
+impl AsyncSection {
+    pub(super) async fn read_long(&mut self, offset: u64, into: &mut [u8]) -> Result<()> {
+        let deadline = self.attempt.port().now().saturating_add(self.attempt.port().timeout());
+        let moment = self.attempt.moment().await.map_err(|failure| self.explain(failure))?;
+        self.long_reads.push((offset, into.len()));
+        let read = LongRead {
+            is_cacheable: self.attempt.would_cache(into.len()),
+            parts: Mutex::new((offset..).step_by(PART_BYTES).zip(into.chunks_mut(PART_BYTES))),
+            section: Mutex::new(self),
+            moment,
+            deadline,
+        };
+        let result = try_join_all((0..PARTS_UNDER_WAY).map(|_| read.read_parts())).await;
+        result.map(drop).map_err(|failure| {
+            self.attempt.fail(failure);
+            self.explain(failure)
+        })
+    }
+
+    /// Has the try itself read what its helpers did, so that it can wait for a change there.
+    pub(super) async fn repeat_long_reads(&mut self) -> Result<()> {
+        for (offset, len) in std::mem::take(&mut self.long_reads) {
+            let mut part = vec![0; LONGEST_SHORT_READ];
+            for done in (0..len).step_by(part.len()) {
+                self.read_at(offset + done as u64, &mut part[..LONGEST_SHORT_READ.min(len - done)]).await?;
+            }
+        }
+        Ok(())
+    }
+}
