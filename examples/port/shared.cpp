@@ -6,6 +6,7 @@
 #include <holdfast/containers.hpp>
 #include <limits>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <queue>
 #include <random>
@@ -185,35 +186,37 @@ struct Task {
 
 class Dispatcher {
  public:
-  Dispatcher() {
+  explicit Dispatcher(int order_count) {
     for (int number = 0; number < truck_count; ++number) {
       plan_.fleet.push_back({"tractor and trailer " + std::to_string(number), number * 37 % town_count, 6000 + number % 4 * 1000});
     }
+    for (int id = 0; id < order_count; ++id) book(read_order(id));
   }
 
   // Does nothing if the order is known.
   void book(const Shipment &order) {
-    holdfast::plain::atomically([&] {
-      if (!plan_.shipments.try_emplace(order.id, order).second) return;
-      plan_.waiting.push({order.due, order.id});
-      Account &account = plan_.accounts[order.customer];
-      account.kilos += order.kilos;
-      account.shipments.insert(order.id);
-    });
+    if (!plan_.shipments.try_emplace(order.id, order).second) return;
+    plan_.waiting.push({order.due, order.id});
+    Account &account = plan_.accounts[order.customer];
+    account.kilos += order.kilos;
+    account.shipments.insert(order.id);
   }
 
   std::optional<Task> take_task() {
+    std::unique_lock lock(mutex_);
     auto task = holdfast::plain::atomically([&]() -> std::optional<Task> {
       const std::optional<int> id = next_shipment();
       if (!id) return std::nullopt;
       plan_.in_hand.insert(*id);
       return Task{plan_.shipments.at(*id), {}};
     });
+    lock.unlock();
     if (task) task->fleet = holdfast::plain::atomically([&] { return plan_.fleet; }, holdfast::Mode::read_only);
     return task;
   }
 
   void finish_task(const Shipment &seen, std::optional<Offer> offer) {
+    const std::lock_guard lock(mutex_);
     holdfast::plain::atomically([&] {
       Shipment &shipment = plan_.shipments.at(seen.id);
       if (shipment.reviews != seen.reviews || !plan_.in_hand.erase(seen.id)) return;
@@ -258,6 +261,7 @@ class Dispatcher {
     ++truck.version;
   }
 
+  static inline std::mutex mutex_;
   Plan plan_;
   HOLDFAST_FIELDS(Dispatcher, plan_);
 };
@@ -271,10 +275,7 @@ void in_threads(Work work) {
   for (std::thread &thread : threads) thread.join();
 }
 
-void solve(Dispatcher &dispatcher, int order_count) {
-  in_threads([&](int first) {
-    for (int id = first; id < order_count; id += thread_count) dispatcher.book(read_order(id));
-  });
+void solve(Dispatcher &dispatcher) {
   in_threads([&](int nth) {
     for (int done = 1; const std::optional<Task> task = dispatcher.take_task(); ++done) {
       dispatcher.finish_task(task->shipment, best_offer(task->fleet, task->shipment));
@@ -318,8 +319,8 @@ int main(int argc, char **argv) try {
   const int order_count = argc > 1 ? std::stoi(argv[1]) : 400;
   const holdfast::Space space(argc > 2 ? argv[2] : "holdfast-local/cluster.toml");
   holdfast::plain::use(space);
-  Dispatcher &dispatcher = *holdfast::plain::root_or_create<Dispatcher>("dispatcher");
-  solve(dispatcher, order_count);
+  Dispatcher &dispatcher = *holdfast::plain::root_or_load<Dispatcher>("dispatcher", order_count);
+  solve(dispatcher);
 
   const Plan plan = dispatcher.copy_of_plan();
   audit(plan, order_count);
