@@ -104,7 +104,9 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
             for start in range(0, len(entries), _ENTRIES_PER_STEP):
                 self._raw.map_insert_records(entries[start : start + _ENTRIES_PER_STEP].tobytes())
             entries = ()
-        pairs = chain(dict(entries).items() if hasattr(entries, "keys") else entries, named.items())
+        if hasattr(entries, "keys"):
+            entries = dict(entries).items()
+        pairs: Iterator[tuple[Any, T]] = chain(entries, named.items())
         encoded = ((self._encode_key(key), self._encode(value)) for key, value in pairs)
         while part := list(islice(encoded, _ENTRIES_PER_STEP)):
             self._raw.map_insert_many(part)

@@ -3,6 +3,7 @@
 import multiprocessing
 import pickle
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest

@@ -302,3 +302,31 @@ fn a_salvage_of_a_half_restored_cluster_yields_no_backup() {
     succeeds(&folder, &words);
     walk(&attach(&folder));
 }
+
+#[test]
+fn a_load_that_a_backup_caught_half_saved_is_freed_after_the_restore() {
+    let mut source = Cluster::start(1, 2);
+    let space = attach(source.folder());
+    let mut load = space.begin_load().unwrap();
+    for _ in 0..100_000 {
+        let block = load.alloc(400, Addr(0)).unwrap();
+        load.write(block, &[1; 400]).unwrap();
+    }
+    let mut commit = std::pin::pin!(load.as_async().commit());
+    while source.status().used_bytes < 1 << 20 {
+        assert!(
+            commit.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending()
+        );
+    }
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    holdfast::block_on(commit).unwrap();
+    assert_eq!(space.run_read_only(|section| section.allocations()).unwrap().len(), 100_000);
+    source.kill_all();
+
+    let mut target = Cluster::start(1, 3);
+    succeeds(target.folder(), &restore_words(&source.folder().join("a.backup")));
+    let restored = attach(target.folder());
+    let is_all_free =
+        || restored.begin().unwrap().alloc_at(Addr(SPACE_BASE), restored.len_bytes() as usize).is_ok();
+    target.wait_for("an empty space", |status| status.used_bytes < 1 << 20 && is_all_free());
+}
