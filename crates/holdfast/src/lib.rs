@@ -18,7 +18,6 @@ mod forks;
 mod heap;
 mod id;
 mod lane;
-mod load;
 mod lock;
 mod options;
 mod space;

@@ -38,7 +38,10 @@ const SPREAD_PART: u64 = 32;
 const BULK_BLOCKS: u64 = 2;
 /// A try that has freed this many blocks will probably free more, and may fetch a run's entries all at once.
 const BULK_FREES: usize = 32;
-/// If its blocks lie apart, it may fetch the entries of a *region* of this many runs.
+/// Most tries free no more, and need not note where.
+const FEW_FREES: usize = 4;
+/// A try that has waited for this many runs' entries can afford to fetch those of a whole *region* at once.
+const SCATTERED_RUNS: usize = 16;
 const REGION_RUNS: u64 = 64;
 /// How many of the blocks that it frees a try keeps in mind.
 const MAX_FREED: usize = 16;
@@ -148,7 +151,7 @@ pub(crate) struct Allocator {
     stripe: Option<u64>,
     blocks: u64,
     frees: usize,
-    /// The runs in which it has freed blocks, after the first [`BULK_FREES`].
+    /// The runs in which it has freed blocks, after the first [`FEW_FREES`].
     runs_freed_in: FxHashSet<u64>,
     /// Likewise the regions, each with its only such run until its entries are fetched.
     regions_freed_in: FxHashMap<u64, Option<u64>>,
@@ -270,7 +273,7 @@ impl Allocator {
         if self.books().covers(start) && self.frees_neighbours(start) {
             memory.bring_along(self.books().entries(&widen(&(start..start + 1), RUN_BYTES)));
         }
-        if self.frees > BULK_FREES && !memory.may_claim() {
+        if self.runs_freed_in.len() > SCATTERED_RUNS && !memory.may_claim() {
             self.fetch_region(memory, start).await?;
         }
         let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(None) };
@@ -285,11 +288,10 @@ impl Allocator {
     /// Counts a free. Returns whether the try has made many, and two or more to a run: for fewer, a run's entries would come in vain.
     fn frees_neighbours(&mut self, start: u64) -> bool {
         self.frees += 1;
-        if self.frees <= BULK_FREES {
-            return false;
+        if self.frees > FEW_FREES {
+            self.runs_freed_in.insert(start / RUN_BYTES);
         }
-        self.runs_freed_in.insert(start / RUN_BYTES);
-        self.runs_freed_in.len() * 2 <= self.frees
+        self.frees > BULK_FREES && self.runs_freed_in.len() * 2 <= self.frees
     }
 
     /// Fetches the entries of a whole region, once the try frees in a second run of it.

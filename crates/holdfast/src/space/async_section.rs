@@ -8,11 +8,11 @@ use holdfast_client::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
 use super::calls::{in_place_of_unknown, refuse_in_procedure};
+use super::load::Load;
 use super::long_reads::LONGEST_SHORT_READ;
 use super::snapshot::AsOf;
 use crate::heap::allocator::Heap;
 use crate::lane::{FORKED, LanePort};
-use crate::load::Load;
 use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
 
 /// A failure-atomic section whose waits are futures, tied to no runtime. Dropping it drops whatever was not committed.

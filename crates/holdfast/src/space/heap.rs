@@ -6,12 +6,12 @@ use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
 
 use super::OneCall;
+use super::load::record;
 use crate::heap::allocator::{Allocator, Heap};
 use crate::heap::books::{Books, GRANULE, PAGE};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::roots::{self, Agreements, MAX_NAME_BYTES, RootValue};
 use crate::heap::survey;
-use crate::load::record;
 use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, block_on};
 
 #[derive(Default)]

@@ -6,6 +6,7 @@
 mod async_section;
 mod calls;
 mod heap;
+mod load;
 mod long_reads;
 mod section;
 pub(crate) mod siblings;
@@ -28,11 +29,11 @@ pub(crate) use self::async_section::OneCall;
 use self::calls::{Calls, refuse_in_procedure};
 pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input};
 pub use self::heap::{Allocation, Foresight};
+use self::load::sweeper::Sweeper;
 pub use self::section::Section;
 use self::snapshot::RecentMoment;
 pub use self::snapshot::Snapshot;
 use crate::lane::{FORKED, Lane, LanePort};
-use crate::load::sweeper::Sweeper;
 use crate::lock::lock;
 use crate::{Addr, Error, Options, PAGE_BYTES, Result, SPACE_BASE, SectionId, block_on};
 
