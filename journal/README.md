@@ -77,6 +77,8 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [priority-queues](priority-queues.md): queues whose every pointer costs a round trip, and the map
 - [string-keys](string-keys.md): string keys, cursors and removal from a queue, with no change to stored collections
 - [containers](containers.md): standard containers whose elements lie where they do, and a ported solver
+- [loads](loads.md): a section whose new blocks are private, who cleans up after it, long reads, and why the ported solver is slow
+- [snapshots](snapshots.md): reading at an earlier stamp, with an expiry or without
 - [python](python.md): tries that cannot be misused in a language without lifetimes, and the rate into NumPy
 - [dispatch](dispatch.md): the solver's sections
 

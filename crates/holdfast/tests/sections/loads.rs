@@ -103,6 +103,10 @@ fn a_load_is_private_and_one_that_is_dropped_leaves_nothing() {
     load.root_set("roads", *blocks.keys().next().unwrap()).unwrap();
     check_blocks(&space, &Blocks::new());
     assert_eq!(space.run_read_only(|section| section.roots()), Ok(vec![]));
+    let mut commit = Box::pin(load.as_async().commit());
+    assert!(commit.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending());
+    drop(commit);
+    assert!(matches!(load.check(), Err(Error::Invalid(_))));
     drop(load);
     cluster.wait_for("an empty heap", |_| is_all_free(&space));
 }

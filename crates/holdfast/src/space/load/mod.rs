@@ -37,7 +37,6 @@ pub(crate) struct Load {
     heap: PrivateHeap,
     ticket: Option<Ticket>,
     record: Option<Record>,
-    has_begun_commit: bool,
 }
 
 /// The id of a record that may exist. Dropping it has the record swept.
@@ -51,6 +50,24 @@ impl Drop for Ticket {
         if !self.space.0.is_inherited() {
             self.space.0.sweeper.abandon(self.id);
         }
+    }
+}
+
+/// Fails the load's try if a step's future is dropped, since the process's arenas may no longer be those of the record.
+struct Unfinished<'a>(&'a mut AsyncSection);
+
+impl Unfinished<'_> {
+    fn finish(self, result: Result<()>) -> Result<()> {
+        let result = result.map_err(|error| self.0.fail_load(error));
+        std::mem::forget(self);
+        result
+    }
+}
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        self.0
+            .fail(Error::Invalid("a step of the load was left unfinished: retry or end the section".into()));
     }
 }
 
@@ -176,7 +193,7 @@ impl AsyncSection {
         if let Some(start) = self.loading().heap.alloc(len) {
             return Ok(Some(start));
         }
-        self.reserve(len).await.map_err(|error| self.fail_load(error))?;
+        self.reserve(len).await?;
         Ok(self.loading().heap.alloc(len))
     }
 
@@ -233,31 +250,35 @@ impl AsyncSection {
     /// Adds an arena with room for `len` bytes, if the space has one.
     fn reserve(&mut self, len: u64) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
-            let mut record = self.record().await?;
-            let sizes = self.loading().heap.next_arena_bytes(len);
-            let Some(data) = record.reserve(&self.others(), sizes).await? else { return Ok(()) };
-            self.loading().record = Some(record);
-            // In an older state, the try could find pointers to blocks that lay where the arena now does.
-            self.catch_up().await?;
-            self.loading().heap.add(Arena::new(data)?);
-            Ok(())
+            let step = Unfinished(self);
+            let result = step.0.add_arena(len).await;
+            step.finish(result)
         })
+    }
+
+    async fn add_arena(&mut self, len: u64) -> Result<()> {
+        let mut record = self.record().await?;
+        let sizes = self.loading().heap.next_arena_bytes(len);
+        let Some(data) = record.reserve(&self.others(), sizes).await? else { return Ok(()) };
+        self.loading().record = Some(record);
+        // In an older state, the try could find pointers to blocks that lay where the arena now does.
+        self.catch_up().await?;
+        self.loading().heap.add(Arena::new(data)?);
+        Ok(())
     }
 
     /// Saves the arenas, and adds their publication to the try.
     pub(crate) fn prepare_load(&mut self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async move { self.save_arenas().await.map_err(|error| self.fail_load(error)) })
+        Box::pin(async move {
+            let step = Unfinished(self);
+            let result = step.0.save_arenas().await;
+            step.finish(result)
+        })
     }
 
     async fn save_arenas(&mut self) -> Result<()> {
         self.check()?;
         let Some(mut record) = self.loading().record else { return Ok(()) };
-        if self.loading().has_begun_commit {
-            return Err(Error::Invalid(
-                "the load's commit was left unfinished: retry or end the section".into(),
-            ));
-        }
-        self.loading().has_begun_commit = true;
         self.catch_up().await?;
         let others = self.others();
         record.take_turn(&others).await?;

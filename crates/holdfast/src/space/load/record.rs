@@ -18,7 +18,7 @@ use crate::chance::unshared;
 use crate::heap::block::Block;
 use crate::heap::memory::{Bytes, Memory};
 use crate::heap::{RootValue, roots, survey};
-use crate::{Addr, AsyncSection, Error, Ptr, Result, SPACE_BASE, Space};
+use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Space};
 
 /// Its last byte is the version of the records' layout.
 pub(crate) const ROOT_NAME: &[u8] = b"\0holdfast loads 1";
@@ -31,26 +31,42 @@ const MAX_ARENAS: u64 = (RECORD_BYTES - ARENAS_AT) / 16;
 /// A loader that has just died keeps its arenas until it is fenced, and a sweeper has noticed.
 const SWEEP_WAIT: Duration = Duration::from_secs(5);
 
-crate::plain! {
-    #[derive(PartialEq, Eq)]
-    pub(super) struct Owner {
-        pub id: u64,
-        /// Drawn anew at each step, so that only one copy of a process goes on. Zero once the load is over.
-        turn: u64,
-        epoch: u64,
-        /// Whose epoch that is. A backup may bring the record to another.
-        cluster: u64,
-        arenas: u64,
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Owner {
+    pub id: u64,
+    /// Drawn anew at each step, so that only one copy of a process goes on. Zero once the load is over.
+    turn: u64,
+    epoch: Epoch,
+    /// Whose epoch that is. A backup may bring the record to another.
+    cluster: u64,
+    arenas: u64,
 }
 
 impl Owner {
+    async fn read(section: &mut AsyncSection, record: Addr) -> Result<Owner> {
+        let [id, turn, epoch, cluster, arenas] = read_words(section, record + OWNER_AT).await?;
+        Ok(Owner { id, turn, epoch, cluster, arenas })
+    }
+
+    fn write(self, section: &mut AsyncSection, record: Addr) -> Result<()> {
+        write_words(section, record + OWNER_AT, &[self.id, self.turn, self.epoch, self.cluster, self.arenas])
+    }
+
     /// Whether the load has been published, or never can be.
     pub fn is_over(&self, sections: &Sections) -> bool {
         self.turn == 0
             || self.cluster != cluster_of(&sections.space)
             || sections.lane.shared.is_fenced(self.epoch)
     }
+}
+
+async fn read_words<const N: usize>(section: &mut AsyncSection, addr: Addr) -> Result<[u64; N]> {
+    let mut words = [0; N];
+    section.read(addr, bytemuck::cast_slice_mut(&mut words)).await.map(|()| words)
+}
+
+fn write_words(section: &mut AsyncSection, addr: Addr, words: &[u64]) -> Result<()> {
+    section.write(addr, bytemuck::cast_slice(words))
 }
 
 fn cluster_of(space: &Space) -> u64 {
@@ -74,20 +90,16 @@ impl Record {
         let link = async move |section: &mut AsyncSection| {
             let next = first(section).await?;
             let addr = section.alloc(RECORD_BYTES as usize, section.near_root(ROOT_NAME)).await?;
-            section.store(Ptr::at(addr), &next.0)?;
-            section.store(Ptr::at(addr + OWNER_AT), &owner)?;
+            write_words(section, addr, &[next.0])?;
+            owner.write(section, addr)?;
             set_first(section, addr).await?;
             Ok(Record { addr, owner })
         };
         sections.begin().run(link).await
     }
 
-    fn stored_owner(&self) -> Ptr<Owner> {
-        Ptr::at(self.addr + OWNER_AT)
-    }
-
-    fn stored_arena(&self, index: u64) -> Ptr<[u64; 2]> {
-        Ptr::at(self.addr + ARENAS_AT + 16 * index)
+    fn stored_arena(&self, index: u64) -> Addr {
+        self.addr + ARENAS_AT + 16 * index
     }
 
     fn block(&self) -> Bytes {
@@ -96,7 +108,7 @@ impl Record {
 
     /// After this, the section commits only if the load still has the record.
     pub async fn validate(&self, section: &mut AsyncSection) -> Result<()> {
-        if section.load(self.stored_owner()).await? == self.owner { Ok(()) } else { Err(Error::Fenced) }
+        if Owner::read(section, self.addr).await? == self.owner { Ok(()) } else { Err(Error::Fenced) }
     }
 
     /// Reserves an arena of one of these sizes, which are whole runs. None if there is no room for the least.
@@ -118,8 +130,8 @@ impl Record {
                 }
                 return Ok::<_, Error>(None);
             };
-            section.store(record.stored_arena(record.owner.arenas), &[arena.start, arena.end])?;
-            section.store(record.stored_owner(), &owner)?;
+            write_words(section, record.stored_arena(record.owner.arenas), &[arena.start, arena.end])?;
+            owner.write(section, record.addr)?;
             Ok(Some(arena))
         };
         Ok(sections.begin().run(reserve).await?.inspect(|_| self.owner = owner))
@@ -131,7 +143,7 @@ impl Record {
         let owner = Owner { turn: new_turn(), ..self.owner };
         let take = async move |section: &mut AsyncSection| {
             record.validate(section).await?;
-            section.store(record.stored_owner(), &owner)
+            owner.write(section, record.addr)
         };
         sections.begin().run(take).await?;
         self.owner = owner;
@@ -141,14 +153,14 @@ impl Record {
     /// Gives up the arenas in the try that turns them into blocks.
     pub async fn publish(&self, section: &mut AsyncSection) -> Result<()> {
         self.validate(section).await?;
-        section.store(self.stored_owner(), &Owner { turn: 0, arenas: 0, ..self.owner })
+        Owner { turn: 0, arenas: 0, ..self.owner }.write(section, self.addr)
     }
 
     /// Ends the load and frees its last arena or, if it has none, the record. The section has listed it, after `previous`.
     pub async fn shrink(&self, section: &mut AsyncSection, previous: Option<&Record>) -> Result<()> {
         if let Some(last) = self.owner.arenas.min(MAX_ARENAS).checked_sub(1) {
-            let [start, end] = section.load(self.stored_arena(last)).await?;
-            section.store(self.stored_owner(), &Owner { turn: 0, arenas: last, ..self.owner })?;
+            let [start, end] = read_words(section, self.stored_arena(last)).await?;
+            Owner { turn: 0, arenas: last, ..self.owner }.write(section, self.addr)?;
             if release(section, start..end).await? {
                 section
                     .books()
@@ -158,9 +170,9 @@ impl Record {
             }
             return Ok(());
         }
-        let next: u64 = section.load(Ptr::at(self.addr)).await?;
+        let [next] = read_words(section, self.addr).await?;
         match previous {
-            Some(previous) => section.store(Ptr::at(previous.addr), &next)?,
+            Some(previous) => write_words(section, previous.addr, &[next])?,
             None => set_first(section, Addr(next)).await?,
         }
         release(section, self.block()).await.map(drop)
@@ -204,8 +216,8 @@ pub(super) async fn list(section: &mut AsyncSection) -> Result<Vec<Record>> {
     // A program may have written anything over a record.
     while !addr.is_null() && records.iter().all(|record| record.addr != addr) {
         section.prefetch(&[(addr, ARENAS_AT as usize)]).await?;
-        records.push(Record { addr, owner: section.load(Ptr::at(addr + OWNER_AT)).await? });
-        addr = Addr(section.load(Ptr::at(addr)).await?);
+        records.push(Record { addr, owner: Owner::read(section, addr).await? });
+        [addr] = read_words(section, addr).await?.map(Addr);
     }
     Ok(records)
 }
@@ -216,7 +228,7 @@ pub(crate) async fn unpublished(section: &mut AsyncSection) -> Result<Vec<Bytes>
     for record in list(section).await? {
         blocks.push(record.block());
         for index in 0..record.owner.arenas.min(MAX_ARENAS) {
-            let [start, end] = section.load(record.stored_arena(index)).await?;
+            let [start, end] = read_words(section, record.stored_arena(index)).await?;
             blocks.push(start..end);
         }
     }
