@@ -5,6 +5,7 @@
 //! If the time asked for lies beyond that, there is no answer yet, and the request is [`Blocked`].
 
 use holdfast_planted::{Bug, planted};
+use holdfast_wire::arena::Arena;
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{
@@ -15,7 +16,6 @@ use holdfast_wire::space::{Extent, LineMask, Lines, PageNo, each_line};
 use holdfast_wire::time::{Now, Span, Time};
 use smallvec::{SmallVec, smallvec};
 
-use super::answer_buffer::AnswerBuffer;
 use super::clock::Clock;
 use super::interests::Interests;
 use super::moves::Moves;
@@ -44,7 +44,7 @@ pub(super) struct Source<'a> {
     pub locks: &'a Locks,
     pub versions: &'a Versions,
     pub moves: &'a Moves,
-    pub buffer: &'a mut AnswerBuffer,
+    pub buffer: &'a mut Arena,
 }
 
 /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.

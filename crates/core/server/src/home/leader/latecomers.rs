@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use holdfast_wire::ids::{HomeId, Peer, TryId, TryKey};
 use holdfast_wire::message::{HomeReply, Prepare};
+use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::{Now, Reading};
 
 use super::reply;
@@ -20,8 +21,6 @@ use crate::host::Host;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// For each coordinator. Any more are dropped.
 const MAX_PREPARES: usize = 4096;
-/// Smaller ops are copied out of their packet, or each would keep all of that.
-const LEAST_SHARED_BYTES: usize = 256 << 10;
 
 pub(super) struct Latecomers {
     home: HomeId,
@@ -46,7 +45,8 @@ impl Latecomers {
     }
 
     pub fn keep(&mut self, from: Peer, mut prepare: Prepare, cx: &mut Host) {
-        if prepare.ops.len_bytes() < LEAST_SHARED_BYTES {
+        // Small ops would keep a whole chunk of their arena.
+        if prepare.ops.len_bytes() < PAGE_BYTES {
             prepare.ops = prepare.ops.borrowed().into();
         }
         let none = Held { prepares: Vec::new(), since: cx.clock.now, challenge_at: cx.clock.now };

@@ -194,7 +194,6 @@ impl Reads {
         if self.fresh_reads.is_empty() {
             return;
         }
-        source.buffer.rewind();
         let mut reads = std::mem::take(&mut self.fresh_reads);
         let extents_of = |nth: usize| reads.get(nth).map_or(&[][..], |(_, read)| &read.extents);
         let valid_extents_of = |nth| extents_of(nth).iter().filter(|extent| extent.is_valid());
