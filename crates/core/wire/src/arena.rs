@@ -2,9 +2,12 @@
 
 use bytes::{Bytes, BytesMut};
 
+use crate::prefetch::prefetch_to_write;
 use crate::space::PAGE_BYTES;
 
 const CHUNK_BYTES: usize = 16 << 10;
+/// How far ahead of the last payload the chunk is fetched.
+const AHEAD_BYTES: usize = 1 << 10;
 
 /// Payloads share a chunk, which is used again as soon as they have all gone. Whoever keeps one for long must copy it.
 /// One of a page or more has a buffer of its own, since caches keep those.
@@ -22,6 +25,10 @@ impl Arena {
             self.0 = BytesMut::with_capacity(CHUNK_BYTES);
         }
         let rest = self.0.split_off(len);
+        prefetch_to_write(
+            rest.as_ptr().wrapping_add(AHEAD_BYTES),
+            len.min(rest.capacity().saturating_sub(AHEAD_BYTES)),
+        );
         std::mem::replace(&mut self.0, rest)
     }
 

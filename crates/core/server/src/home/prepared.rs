@@ -19,11 +19,12 @@ const SUMMED_BLOCK_BYTES: usize = 16 << 10;
 const MAX_COPIED_BYTES: usize = 1 << 20;
 
 /// The records lie close together, and a new one takes the memory of one that has just gone, which is still in the processor's cache.
-pub type PreparedTries = IndexMap<TryKey, Prepared, FxBuildHasher>;
+pub type ByTry<T> = IndexMap<TryKey, T, FxBuildHasher>;
+pub type PreparedTries = ByTry<Prepared>;
 
 /// The record that is most likely the try's. It is found without a look at any record, and so without waiting for one.
 #[inline]
-pub fn likely_record<'a>(tries: &'a PreparedTries, key: &TryKey) -> Option<(&'a TryKey, &'a Prepared)> {
+pub fn likely_record<'a, T>(tries: &'a ByTry<T>, key: &TryKey) -> Option<(&'a TryKey, &'a T)> {
     tries.raw_entry_v1().from_hash(FxBuildHasher.hash_one(key), |_| true)
 }
 

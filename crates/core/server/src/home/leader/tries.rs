@@ -12,12 +12,13 @@ use holdfast_wire::ids::{HomeId, Peer, TryKey};
 use holdfast_wire::message::{Decision, Mark, Participant};
 use holdfast_wire::ops::Ops;
 use holdfast_wire::time::{Now, Time};
-use rustc_hash::FxHashMap;
 
 use crate::home::command::Yes;
 use crate::home::locks::{Access, Locks, accesses};
+use crate::home::prepared::{ByTry, likely_record};
 use crate::home::ranges::PageRanges;
 use crate::home::state::State;
+use crate::home::warming::warm;
 
 /// A try of more steps than this keeps its line locks in a list of its own.
 const STEPS_OF_A_VERY_WIDE_TRY: usize = 4;
@@ -140,7 +141,7 @@ impl Settling {
 pub(super) struct Tries {
     ops_per_step: usize,
     /// From when a try's yes is queued for the log until its decision is enacted.
-    open: FxHashMap<TryKey, Open>,
+    open: ByTry<Open>,
     /// One lock for each access in the `ops` of `open`.
     locks: Locks,
     /// The sums over `open`.
@@ -173,6 +174,15 @@ impl Tries {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Starts to fetch the try's record.
+    #[inline]
+    pub fn warm(&self, key: TryKey) {
+        if let Some((key, open)) = likely_record(&self.open, &key) {
+            warm(open);
+            warm(key);
+        }
     }
 
     pub fn get(&self, key: TryKey) -> Option<&Open> {
@@ -248,7 +258,7 @@ impl Tries {
 
     /// Frees the lines of a try whose decision is enacted. Returns false if it was not open.
     pub fn close(&mut self, key: TryKey, on_unlock: impl FnMut(Access)) -> bool {
-        let Some(mut open) = self.open.remove(&key) else { return false };
+        let Some(mut open) = self.open.swap_remove(&key) else { return false };
         self.new_pages -= open.new_pages;
         self.bytes -= open.bytes;
         open.unlock(&mut self.locks, on_unlock);
