@@ -476,8 +476,14 @@ impl Commits {
         let is_needed = |(key, time, homes): &(TryKey, Time, Participants)| {
             homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time))
         };
-        // Only one that is about to go is checked.
-        recent.retain(|record| is_needed(record.peek()) || is_needed(record.get()));
+        recent.retain(|record| {
+            let stays = is_needed(record.peek());
+            if !stays {
+                // Only one that is about to go is checked.
+                record.get();
+            }
+            stays
+        });
         recent.shrink_to(4 * recent.len() + LEAST_RECORDS);
         self.recent = recent;
         self.index = Default::default();
