@@ -1,15 +1,16 @@
 //! How a message lies in a packet.
 //!
 //! Nearly all messages are of five kinds. Those have a fixed layout, and their payloads are handed on where they lie. Any other is
-//! in postcard's encoding, which begins with a byte below 128. Numbers are little-endian, and have eight bytes unless stated.
+//! in postcard's encoding, which begins with a byte below 128. Numbers are little-endian, and have eight bytes unless stated. But
+//! the home, the voucher, an epoch and a map's version are nearly always small, and are varints.
 //!
-//! | first byte | after the home (4) and the voucher |
+//! | first byte | after the home and the voucher |
 //! |---|---|
 //! | 128, read | request (16), flags (1), manner (1), time, age (16), count (4), and for each extent its page, start (2) and length (2) |
 //! | 129, data | request (16), flags (1), span (16), length (4), the bytes |
-//! | 130, prepare | key (24), flags (1), after, lease, read_at, age (16), the two delays (2), map_version, checksum (4), and the participants and the ops, each after its length (4) |
-//! | 131, yes | key (24), proposal |
-//! | 132, commit | key (24), time |
+//! | 130, prepare | epoch, order, tag, flags (1), after, lease, read_at, age (16), the two delays (2), map_version, checksum (4), and the participants and the ops, each after its length (4) |
+//! | 131, yes | epoch, order, tag, proposal |
+//! | 132, commit | epoch, order, tag, time |
 //!
 //! The optional fields come last, in postcard's encoding. The flags say which of them there are.
 
@@ -61,25 +62,31 @@ impl Message {
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
             Message::ToHome(home, HomeRequest::Read(request, read), voucher) => {
-                put!(out, READ, home, voucher.0, request);
+                put_head(READ, home, voucher, out);
+                put!(out, request);
                 put_read(read, out);
             }
             Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor, extras }, voucher) => {
                 let flags = flags([cursor.is_some(), extras.is_some()]);
-                put!(out, DATA, home, voucher.0, request, flags, span.from.0, span.until.time().0);
+                put_head(DATA, home, voucher, out);
+                put!(out, request, flags, span.from.0, span.until.time().0);
                 put_bytes(bytes, out);
                 put_optional(cursor, out);
                 put_optional(extras, out);
             }
             Message::ToHome(home, HomeRequest::Prepare(prepare), voucher) => {
-                put!(out, PREPARE, home, voucher.0);
+                put_head(PREPARE, home, voucher, out);
                 put_prepare(prepare, out);
             }
             Message::FromHome(home, HomeReply::Vote(key, Vote::Yes(time)), voucher) => {
-                put!(out, YES, home, voucher.0, key.epoch, key.order, key.tag, time.0)
+                put_head(YES, home, voucher, out);
+                put_key(key, out);
+                put!(out, time.0)
             }
             Message::ToHome(home, HomeRequest::Decide(key, Decision::Commit(time)), voucher) => {
-                put!(out, COMMIT, home, voucher.0, key.epoch, key.order, key.tag, time.0)
+                put_head(COMMIT, home, voucher, out);
+                put_key(key, out);
+                put!(out, time.0)
             }
             other => encode(other, out),
         }
@@ -91,9 +98,7 @@ impl Message {
     pub fn read(rest: &mut &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, Malformed> {
         let mut fields = Fields(rest);
         let [kind @ READ..=COMMIT, ..] = **fields.0 else { return fields.encoded() };
-        let [_] = fields.array()?;
-        let home = HomeId::from_le_bytes(fields.array()?);
-        let voucher = Voucher(fields.number()?);
+        let (_, home, voucher): (u8, HomeId, Voucher) = fields.encoded()?;
         Ok(match kind {
             READ => Message::ToHome(home, HomeRequest::Read(fields.request()?, fields.read()?), voucher),
             DATA => Message::FromHome(home, fields.data(share)?, voucher),
@@ -107,6 +112,17 @@ impl Message {
             }
         })
     }
+}
+
+#[inline]
+fn put_head(kind: u8, home: &HomeId, voucher: &Voucher, out: &mut Vec<u8>) {
+    encode(&(kind, home, voucher), out);
+}
+
+#[inline]
+fn put_key(key: &TryKey, out: &mut Vec<u8>) {
+    encode(&key.epoch, out);
+    put!(out, key.order, key.tag);
 }
 
 #[inline]
@@ -130,9 +146,11 @@ fn put_read(Read { when, extents, subscriber, extras }: &Read, out: &mut Vec<u8>
 fn put_prepare(prepare: &Prepare, out: &mut Vec<u8>) {
     let Prepare { key, age, echo, witness, batch, kept, .. } = prepare;
     let flags = flags([echo.is_some(), witness.is_some(), batch.is_some(), kept.is_some(), prepare.direct]);
-    put!(out, key.epoch, key.order, key.tag, flags, prepare.after.0, prepare.lease.0, prepare.read_at.0);
+    put_key(key, out);
+    put!(out, flags, prepare.after.0, prepare.lease.0, prepare.read_at.0);
     put!(out, age.born.0, age.tie_break, prepare.settle_delay, prepare.lag_steps);
-    put!(out, prepare.map_version, prepare.checksum);
+    encode(&prepare.map_version, out);
+    put!(out, prepare.checksum);
     put_bytes(&prepare.participants.0, out);
     put_bytes(prepare.ops.packed(), out);
     put_optional(echo, out);
@@ -213,7 +231,7 @@ impl<'p> Fields<'_, 'p> {
             direct,
             settle_delay,
             lag_steps,
-            map_version: self.number()?,
+            map_version: self.encoded()?,
             checksum: u32::from_le_bytes(self.array()?),
             participants: Participants(SmallVec::from_slice(self.items(1)?)),
             ops: Ops::new(share(self.items(1)?)),
@@ -271,7 +289,7 @@ impl<'p> Fields<'_, 'p> {
 
     #[inline(always)]
     fn key(&mut self) -> Result<TryKey, Malformed> {
-        Ok(TryKey { epoch: self.number()?, order: self.number()?, tag: self.number()? })
+        Ok(TryKey { epoch: self.encoded()?, order: self.number()?, tag: self.number()? })
     }
 
     #[inline(always)]
@@ -338,8 +356,8 @@ mod tests {
         let requests = reads.map(|read| HomeRequest::Read(request, read)).chain(decisions);
         let requests = requests.chain([HomeRequest::Prepare(prepare)]);
         let replies = [data, HomeReply::Vote(key, Vote::Yes(Time(35))), HomeReply::Vote(key, Vote::Unsure)];
-        let replies = replies.map(|reply| Message::FromHome(36, reply, Voucher(37)));
-        requests.map(|request| Message::ToHome(36, request, Voucher(37))).chain(replies).collect()
+        let replies = replies.map(|reply| Message::FromHome(36, reply, Voucher::of(Time::MAX)));
+        requests.map(|request| Message::ToHome(36, request, Voucher::of(Time::MAX))).chain(replies).collect()
     }
 
     #[test]
