@@ -21,5 +21,6 @@ mod log;
 mod machine;
 mod replica;
 
+pub use self::log::checked_commands;
 pub use self::machine::{CommandBatch, Leadership, Policy, StateMachine, StreamId, Streamed};
 pub use self::replica::{DIFFERENCE, LooseEntries, Pace, Replica, Stored, answer_as_absent, offer_nothing};

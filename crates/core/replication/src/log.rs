@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::Position;
 
@@ -78,6 +79,12 @@ pub fn stop_if_spoilt(entry: &Entry) {
         !entry.is_spoilt(),
         "an entry has changed in memory, so this node stops. Test this machine's memory"
     );
+}
+
+/// The commands of an entry that is about to be applied. Stops the node if they have changed in its memory.
+pub fn checked_commands(entry: &Entry) -> Bytes {
+    stop_if_spoilt(entry);
+    entry.commands()
 }
 
 fn size_of_entry(entry: &Entry) -> usize {

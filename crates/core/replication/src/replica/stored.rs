@@ -140,7 +140,7 @@ impl<M: StateMachine> Stored<M> {
             if entry.reconfigures {
                 self.members = membership::decode(&entry.data);
             } else {
-                self.machine.apply(&entry.commands(), cx);
+                self.machine.apply(entry, cx);
             }
         }
         self.applied = self.applied.max(commit);

@@ -132,7 +132,7 @@ impl<'a> Command<Ops<&'a [u8]>> {
 
     pub fn is_step(data: &'a [u8]) -> bool {
         const LONGEST_BYTES: usize = 64;
-        data.len() <= LONGEST_BYTES && matches!(Command::decode_all(data).next(), Some(Command::Step(_)))
+        data.len() <= LONGEST_BYTES && matches!(decode(data), Ok((Self::Step(_), _)))
     }
 
     pub fn reports(data: &'a [u8]) -> impl Iterator<Item = (TryKey, Time, Box<Report>)> {

@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use super::command::Command;
 use super::state::State;
-use super::warming::{MAX_WARMED_BYTES, warm};
 
 /// Enough to overlap their misses.
 const MAX_DUE: usize = 32;
@@ -37,7 +36,6 @@ impl Due {
 
 pub fn apply_entry(state: &mut State, entry: &Bytes) {
     let mut due = Due::default();
-    warm_entry(entry);
     for command in Command::decode_all(entry) {
         match command {
             Command::Prepare(yes) if !due.keys.contains(&yes.key) => {
@@ -57,12 +55,6 @@ pub fn apply_entry(state: &mut State, entry: &Bytes) {
         }
     }
     due.apply(state);
-}
-
-/// Decoding hops from one command to the next, which the processor cannot foresee.
-fn warm_entry(entry: &[u8]) {
-    const MAX_PARTS: usize = 64;
-    entry.chunks(MAX_WARMED_BYTES).take(MAX_PARTS).for_each(warm);
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use super::prepared::likely_record;
 use super::state::State;
 
 /// Beyond this, the processor sees the pattern by itself.
-pub const MAX_WARMED_BYTES: usize = 1 << 10;
+const MAX_WARMED_BYTES: usize = 1 << 10;
 /// Of one try. More would only push the first out of the cache again.
 pub const MAX_WARMED_OPS: usize = 1 << 10;
 
@@ -33,7 +33,9 @@ pub fn warm<T: ?Sized>(value: &T) {
 pub fn written<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Extent> {
     ops.iter().take(MAX_WARMED_OPS).filter_map(|op| match op {
         Op::Write { page, start, bytes, .. } => Some(Extent { page, start, len: bytes.len() as u16 }),
-        _ => None,
+        Op::Add { page, start, .. } => Some(Extent { page, start, len: 8 }),
+        Op::Scatter { lines, .. } => lines.extents().next(),
+        Op::Read(_) | Op::Zero { .. } => None,
     })
 }
 

@@ -36,7 +36,7 @@ impl<M: StateMachine> Draft<M> {
         if entry.reconfigures {
             self.members = membership::decode(&entry.data);
         } else {
-            self.machine.apply(&entry.commands(), cx);
+            self.machine.apply(entry, cx);
         }
         self.at = entry.at;
     }
