@@ -70,13 +70,19 @@ struct SharedLock {
     proposals: SmallVec<[Time; 2]>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Locks {
     holds: PageMap<SmallVec<[SharedLock; 1]>>,
     /// One for each try that has any.
     zeroes: Vec<(PageRanges, Time)>,
     /// At most [`MAX_WIDE_TRIES`]. Their lines are not in `holds`.
     wide: Vec<WideLocks>,
+}
+
+impl Default for Locks {
+    fn default() -> Locks {
+        Locks { holds: PageMap::roomy(), zeroes: Vec::new(), wide: Vec::new() }
+    }
 }
 
 impl Locks {

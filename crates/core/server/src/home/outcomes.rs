@@ -19,6 +19,8 @@ use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::warming::warm_successors;
+
 /// A day, and an hour of slack.
 pub const STEPS_TO_FORGET: u32 = 150;
 /// An acknowledgement that comes later than that is acted on after so many more steps.
@@ -398,6 +400,7 @@ impl Commits {
         let is_shared = participants.iter().nth(1).is_some();
         if is_shared && !planted(Bug::CommitForgottenEarly) {
             self.recent.push(Kept::new((key, time, participants)));
+            warm_successors(self.recent.last());
         }
     }
 

@@ -10,12 +10,15 @@ use holdfast_wire::space::{LINE_BYTES, PageNo};
 
 /// 2⁶⁴ over the golden ratio, which spreads evenly spaced numbers evenly.
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+/// A roomy map with more entries is as dense as any other.
+const MAX_ROOMY_LEN: usize = 1 << 11;
 
 /// At most two thirds of the places are taken.
 #[derive(Debug)]
 pub struct PageMap<V> {
     places: Vec<Option<(Key, V)>>,
     len: usize,
+    is_roomy: bool,
 }
 
 /// One more than a page's number, so that a free place needs no tag.
@@ -28,11 +31,16 @@ fn key_of(page: PageNo) -> Key {
 
 impl<V> Default for PageMap<V> {
     fn default() -> PageMap<V> {
-        PageMap { places: Vec::new(), len: 0 }
+        PageMap { places: Vec::new(), len: 0, is_roomy: false }
     }
 }
 
 impl<V> PageMap<V> {
+    /// For a few entries that come and go. It is at most a quarter full, so that a search seldom passes what was fetched for it.
+    pub fn roomy() -> PageMap<V> {
+        PageMap { is_roomy: true, ..PageMap::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -66,7 +74,7 @@ impl<V> PageMap<V> {
         let key = key_of(page);
         let at = self.find(key).unwrap_or_else(|free| {
             self.len += 1;
-            if 3 * self.len <= 2 * self.places.len() { free } else { self.grow_for(key) }
+            if self.least_places() <= self.places.len() { free } else { self.grow_for(key) }
         });
         &mut self.places[at].get_or_insert_with(|| (key, make())).1
     }
@@ -98,6 +106,15 @@ impl<V> PageMap<V> {
     }
 
     #[inline]
+    fn least_places(&self) -> usize {
+        if self.is_roomy && self.len <= MAX_ROOMY_LEN {
+            4 * self.len
+        } else {
+            self.len + self.len.div_ceil(2)
+        }
+    }
+
+    #[inline]
     fn first_choice(&self, key: Key) -> usize {
         ((u128::from(key.get().wrapping_mul(SPREAD)) * self.places.len() as u128) >> u64::BITS) as usize
     }
@@ -123,7 +140,7 @@ impl<V> PageMap<V> {
     /// Returns a place for the key, which is missing.
     #[cold]
     fn grow_for(&mut self, key: Key) -> usize {
-        let larger = std::iter::repeat_with(|| None).take(self.len * 9 / 4).collect();
+        let larger = std::iter::repeat_with(|| None).take(self.least_places() * 3 / 2).collect();
         for entry in std::mem::replace(&mut self.places, larger).into_iter().flatten() {
             let (Ok(at) | Err(at)) = self.find(entry.0);
             self.places[at] = Some(entry);
@@ -148,7 +165,8 @@ mod tests {
         for seed in 0..200 {
             let mut rng = SmallRng::seed_from_u64(seed);
             let pages = Vec::from_iter((0..seed / 2).map(|_| rng.random()).chain([0, PageNo::MAX - 1]));
-            let (mut map, mut plain) = (PageMap::default(), BTreeMap::new());
+            let (mut map, mut plain) =
+                (PageMap { is_roomy: seed % 4 == 0, ..PageMap::default() }, BTreeMap::new());
             for step in 0..2000 {
                 let page = *pages.choose(&mut rng).unwrap();
                 map.warm(page);

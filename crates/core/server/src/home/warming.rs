@@ -7,7 +7,7 @@
 
 use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops};
-use holdfast_wire::prefetch::prefetch;
+use holdfast_wire::prefetch::{prefetch, prefetch_to_write};
 use holdfast_wire::space::{Extent, LINE_BYTES};
 
 use super::prepared::likely_record;
@@ -30,6 +30,16 @@ pub fn warm<T: ?Sized>(value: &T) {
     }
 }
 
+/// For the last item of a list that grows. The next atomic instruction would wait for a store to cold memory.
+#[inline]
+pub fn warm_successors<T>(last: Option<&T>) {
+    const ITEMS_AHEAD: usize = 4;
+    if let Some(last) = last {
+        prefetch_to_write(std::ptr::from_ref(last).wrapping_add(ITEMS_AHEAD).cast(), size_of::<T>());
+    }
+}
+
+#[inline]
 pub fn written<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Extent> {
     ops.iter().take(MAX_WARMED_OPS).filter_map(|op| match op {
         Op::Write { page, start, bytes, .. } => Some(Extent { page, start, len: bytes.len() as u16 }),

@@ -13,7 +13,7 @@ use holdfast_replication::StreamId;
 use holdfast_wire::chunk::Piece;
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::encode;
-use holdfast_wire::space::{PAGE_BYTES, PageNo, Place, page_at, places_of_slot};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at, places_of_slot};
 
 use super::Pages;
 use super::table::Table;
@@ -118,18 +118,27 @@ impl Pages {
         let mut chunk = chunks.pop().unwrap_or_default();
         let full = chunk.len() + chunk_bytes;
         chunk.reserve(chunk_bytes + 2 * PAGE_BYTES);
+        let mut next = stream.next(&self.table);
         while chunk.len() < full
-            && let Some(place) = stream.next(&self.table)
+            && let Some(place) = next
         {
+            stream.passed = place + 1;
+            next = stream.next(&self.table);
+            // The next page arrives while this one is checked and copied, and so does the record of the one that is likely to follow.
+            if let Some(number) = next.map(page_at)
+                && let Some(page) = self.table.get(number)
+            {
+                page.warm(Extent::whole(number));
+                self.table.warm(number + 1);
+            }
             let page = self.table.get(page_at(place)).expect("the walk finds only records");
             let blank = self.zeroing.find(place).filter(|_| page.is_held()).map(|(_, blank)| blank);
             let time = page.written_at.max(blank.unwrap_or(page).written_at);
             let bytes = blank.unwrap_or(page).bytes.as_ref().map_or(&[][..], |it| it.read(0..PAGE_BYTES));
             encode(&Piece::Bytes { page: page_at(place), start: 0, time, bytes }, &mut chunk);
-            stream.passed = place + 1;
         }
         chunks.extend((!chunk.is_empty()).then_some(chunk));
-        let ended = stream.next(&self.table).is_none();
+        let ended = next.is_none();
 
         Some((chunks.into_iter().map(Bytes::from).collect(), ended))
     }
