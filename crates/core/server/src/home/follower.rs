@@ -39,7 +39,7 @@ pub fn apply_entry(state: &mut State, entry: &Bytes) {
     for command in Command::decode_all(entry) {
         match command {
             Command::Prepare(yes) if !due.keys.contains(&yes.key) => {
-                state.keep_with(yes, |ops| ops.within(entry))
+                state.keep(yes.map_ops(|ops| ops.within(entry)))
             }
             Command::Decide(key, decision) => {
                 due.keys.push(key);

@@ -6,12 +6,13 @@ use std::collections::hash_map::Entry;
 
 use holdfast_wire::space::{PAGES_PER_RUN, PageNo, Place, place_of};
 use holdfast_wire::time::Time;
+use holdfast_wire::view::SLOTS_PER_HOME;
 use rustc_hash::FxHashMap;
 
 use super::Page;
 use crate::home::page_map::PageMap;
 
-/// A map grows by moving all that it holds, so each is for one region of the space. This size makes that a few milliseconds.
+/// A map grows by moving all that it holds, so each is for one region of [indexes](Table::index_of). This size makes that a few milliseconds.
 const PAGES_PER_REGION: u64 = 1 << 16;
 
 /// Pages by their places, with a bit for each page of a run.
@@ -78,15 +79,27 @@ impl Table {
         place_of(page, self.slot_count)
     }
 
+    /// Runs are dealt to the homes in turn. This counts the pages of each home's first slots without gaps, so that nearly every
+    /// record lies in the first place where its map looks.
+    #[inline]
+    fn index_of(&self, page: PageNo) -> u64 {
+        let Ok(page) = u32::try_from(page) else { return u64::MAX };
+        let homes = (self.slot_count as u32 / SLOTS_PER_HOME).max(1);
+        let (run, within) = (page / PAGES_PER_RUN as u32, page % PAGES_PER_RUN as u32);
+        u64::from(run % homes) << u32::BITS | u64::from(run / homes * PAGES_PER_RUN as u32 + within)
+    }
+
     #[inline]
     pub fn get(&self, page: PageNo) -> Option<&Page> {
-        self.regions.get(&(page / PAGES_PER_REGION))?.get(page)
+        let index = self.index_of(page);
+        self.regions.get(&(index / PAGES_PER_REGION))?.get(index)
     }
 
     #[inline]
     pub fn warm(&self, page: PageNo) {
-        if let Some(region) = self.regions.get(&(page / PAGES_PER_REGION)) {
-            region.warm(page);
+        let index = self.index_of(page);
+        if let Some(region) = self.regions.get(&(index / PAGES_PER_REGION)) {
+            region.warm(index);
         }
     }
 
@@ -99,7 +112,8 @@ impl Table {
     #[inline]
     pub fn change(&mut self, number: PageNo, untouched_since: Time, change: impl FnOnce(&mut Page)) {
         let mut is_new = false;
-        let page = self.regions.entry(number / PAGES_PER_REGION).or_default().entry_or(number, || {
+        let index = self.index_of(number);
+        let page = self.regions.entry(index / PAGES_PER_REGION).or_default().entry_or(index, || {
             is_new = true;
             Page::untouched_since(untouched_since)
         });
@@ -124,10 +138,11 @@ impl Table {
 
     /// Drops the record of a page that holds no bytes.
     pub fn forget(&mut self, page: PageNo) {
-        let Entry::Occupied(mut region) = self.regions.entry(page / PAGES_PER_REGION) else {
+        let index = self.index_of(page);
+        let Entry::Occupied(mut region) = self.regions.entry(index / PAGES_PER_REGION) else {
             panic!("only a record can be forgotten")
         };
-        region.get_mut().remove(page);
+        region.get_mut().remove(index);
         if region.get().is_empty() {
             region.remove();
         }
