@@ -14,6 +14,7 @@ mod marker;
 mod memory;
 mod metrics;
 mod note;
+mod replay;
 mod salvage;
 mod server;
 mod snapshots;
