@@ -105,6 +105,15 @@ fn the_promises_hold_while_a_leader_is_out_of_reach() {
 }
 
 #[test]
+fn programs_go_round_a_closed_port() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=3", "--homes=3", "--computes=3", "--threads=4", "--think-ms=2"];
+    assert!(
+        succeed(chaos().args(cluster).arg("--faults=closed-to-one,closed-beside-dead")).contains("PASSED")
+    );
+}
+
+#[test]
 fn replicas_that_cannot_work_are_rebuilt_elsewhere() {
     let _alone = MACHINE.lock();
     let cluster = ["--nodes=6", "--homes=4", "--computes=2", "--threads=4", "--think-ms=2"];

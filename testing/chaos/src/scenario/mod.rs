@@ -198,6 +198,10 @@ pub enum Scenario {
     DiskStaysHung,
     /// The same, with a node that runs for half a second in every five
     UpForMoments,
+    /// A firewall closes a leader's port to one compute node, which must go through another node
+    ClosedToOne,
+    /// A node dies, and a firewall closes the port of another replica of the root: compute nodes must still get stamps
+    ClosedBesideDead,
 }
 
 impl Scenario {
@@ -294,6 +298,8 @@ impl Trial<'_, '_> {
             Scenario::CutComputeLink => self.cut_link(compute, any_leader),
             Scenario::CutWithClients => self.cut_with_clients(any_leader),
             Scenario::ClosedPort => self.close_port(any_leader, &self.all_but(&[any_leader])),
+            Scenario::ClosedToOne => self.close_port_for_a_while(any_leader, &[compute]),
+            Scenario::ClosedBesideDead => self.close_port_beside_dead(),
             Scenario::ClosedToPrograms => self.close_port(any_leader, &self.lab.computes()),
             Scenario::NoNewConnections => self.refuse_new_connections(any_leader),
             Scenario::LargePacketsIn => self.lose_large_packets(any_leader, networks::Way::In),

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use holdfast_checker::{Anomaly, Event, Outage};
 
+use super::majorities::hosts;
 use super::networks::Way;
-use super::trial::{SILENCE, Trial, now};
+use super::trial::{A_WHILE, SILENCE, Trial, now};
 use crate::lab::network::{self, Direction};
 use crate::lab::status::Status;
 use crate::lab::{Host, PORT};
@@ -33,11 +34,36 @@ impl Trial<'_, '_> {
         self.hold_wall(node, &way.between(&[node], &self.all_but(&[node])).1, "meta length > 1400")
     }
 
-    fn hold_wall(&mut self, node: Host, directions: &[Direction], packets: &str) -> Result<()> {
-        let (id, from, began) = (node.node().expect("it is a node"), now(), Instant::now());
+    /// The sections must go on, whoever leads.
+    pub(super) fn close_port_for_a_while(&mut self, node: Host, diallers: &[Host]) -> Result<()> {
+        self.say(node);
+        self.build_wall(&[(diallers, &[node])], &format!("tcp dport {PORT}"))?;
+        self.hold(TIME_TO_NOTICE + SILENCE)?;
+        self.heal_network()
+    }
+
+    pub(super) fn close_port_beside_dead(&mut self) -> Result<()> {
+        let mut voters = hosts(&self.status.root.replicas);
+        let dead = self.pick(&voters);
+        voters.retain(|&it| it != dead);
+        let walled = self.pick(&voters);
+        self.say(format_args!("{dead} killed"));
+        self.lab.kill(&[dead])?;
+        self.hold(A_WHILE)?;
+        self.close_port_for_a_while(walled, &self.all_but(&[walled]))?;
+        self.restart(&[dead])
+    }
+
+    fn build_wall(&mut self, directions: &[Direction], packets: &str) -> Result<()> {
+        let from = now();
         let to = from + TIME_TO_NOTICE.as_micros() as u64;
         self.events.push(Event::Outage(Outage { homes: None, from, to }));
-        network::drop_matching(directions, packets)?;
+        network::drop_matching(directions, packets)
+    }
+
+    fn hold_wall(&mut self, node: Host, directions: &[Direction], packets: &str) -> Result<()> {
+        let (id, began) = (node.node().expect("it is a node"), Instant::now());
+        self.build_wall(directions, packets)?;
         let is_relieved = |status: &Status| {
             status.node(id).is_some_and(|node| node.out_of_reach)
                 && status.groups().all(|group| group.leader.is_some_and(|leader| leader != id))
