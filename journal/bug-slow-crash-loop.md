@@ -12,4 +12,7 @@ One long absence costs what it did. With the default of 120 s, a node that fails
 | Cancel nothing until a spell has lasted `--repair-ms` | A machine that returns once would be of no use for two minutes. And each new leader of the root would start the spell afresh. |
 | Charge every spell shorter than `--repair-ms` in full | Two restarts that are nearly two minutes apart would cause a rebuild, and two in a row would not. |
 
+**What went wrong.** A node that had crashed four times then took no replica for two minutes, even as the only heir of a node that was being removed. Seed 4400064 showed it, as one of 750 fresh ones.
+Such a node is now the planner's last choice while it works.
+
 **Test.** `replicas_on_a_node_that_crashes_every_few_seconds_are_rebuilt_elsewhere`, in the simulator's `downtime.rs`.

@@ -248,3 +248,17 @@ fn a_stall_that_all_disks_had_does_not_count_against_the_last_to_recover() {
     world.drive(1).stalled_until = until + REPAIR * 3 / 4;
     assert!(!world.run_until(2 * REPAIR, |world| world.view().is_some() && placement(world) != before));
 }
+
+#[test]
+fn a_node_that_has_often_crashed_takes_replicas_that_have_no_other_place() {
+    let mut setup = Setup::new(4, 4, 3);
+    setup.layout.timing.repair_ms = 120_000;
+    let (mut world, ..) = stage_with(setup);
+    for _ in 0..5 {
+        world.kill(Peer::Node(3), Death::Killed);
+        world.start(3);
+        world.run_for(SECOND);
+    }
+    resize(&mut world, 0, &[1]);
+    await_removal(&mut world, &[1]);
+}

@@ -26,6 +26,8 @@ pub enum Fitness {
     Unfit,
     /// It has been unfit or away for so much of the time that its replicas are better made elsewhere.
     LongUnfit,
+    /// The same, but it is fit just now. It takes only replicas that are needed, and that no other node can take.
+    Erratic,
 }
 
 /// What is known of one node.

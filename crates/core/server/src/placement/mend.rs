@@ -38,7 +38,9 @@ impl Plan<'_> {
                 let mut replicas = without(&group.place.wanted, leaver);
                 // Only a group that had to share a machine may go on sharing one.
                 let heir = self.stand_in(group, &replicas, self.shared(leaver, &replicas).0, &suspects)?;
-                if !self.must_go(group, leaver) && !self.has_room_for(heir, group, 1) {
+                if !self.must_go(group, leaver)
+                    && (self.should_go(heir) || !self.has_room_for(heir, group, 1))
+                {
                     return None;
                 }
                 replicas.push(heir);
@@ -53,7 +55,7 @@ impl Plan<'_> {
 
     /// Its replicas may yet be of use, so they move only to where they fit.
     fn should_go(&self, node: NodeId) -> bool {
-        self.node(node).fitness == Fitness::LongUnfit
+        matches!(self.node(node).fitness, Fitness::LongUnfit | Fitness::Erratic)
     }
 
     fn must_go(&self, group: &Group, node: NodeId) -> bool {
@@ -66,7 +68,7 @@ impl Plan<'_> {
     }
 
     /// The best node to join `rest`, among those that share a machine with at most `sharers` of them. One that seems to lack
-    /// the room, or on which another group's replica is stalled, is the last choice. It takes nothing that it cannot hold.
+    /// the room, or on which another group's replica is stalled, is the last choice but for an erratic one. It takes nothing that it cannot hold.
     fn stand_in(
         &self,
         group: &Group,
@@ -78,11 +80,15 @@ impl Plan<'_> {
         let is_free =
             |node: &NodeId| !group.place.wanted.contains(node) && !group.facts.stalled.contains(node);
         let fits = |node: &NodeId| is_free(node) && (is_cramped || self.shared(*node, rest).0 <= sharers);
+        let mut candidates = Vec::from_iter(self.takers(Presence::Up).filter(fits));
+        if candidates.is_empty() {
+            candidates
+                .extend(self.available(Presence::Up).filter(|node| self.can_be_filled(*node) && fits(node)));
+        }
         // Two that the group cannot reach would otherwise take turns for ever.
         let last_tried = |node: NodeId| group.facts.tried.iter().position(|&it| it == node);
-        let longest_ago = self.takers(Presence::Up).filter(fits).map(last_tried).min()?;
-        let takers =
-            || self.takers(Presence::Up).filter(|&node| fits(&node) && last_tried(node) == longest_ago);
+        let longest_ago = candidates.iter().copied().map(last_tried).min()?;
+        let takers = || candidates.iter().copied().filter(|&node| last_tried(node) == longest_ago);
         self.heir(
             group,
             rest,

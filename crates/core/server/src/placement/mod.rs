@@ -213,7 +213,7 @@ impl<'a> Plan<'a> {
 
     fn can_be_filled(&self, node: NodeId) -> bool {
         let NodeFacts { presence, fitness, has_room, .. } = self.node(node);
-        presence >= Presence::Up && fitness == Fitness::Fit && has_room
+        presence >= Presence::Up && matches!(fitness, Fitness::Fit | Fitness::Erratic) && has_room
     }
 
     fn may_copy(&self, group: &Group) -> bool {
@@ -248,7 +248,8 @@ impl<'a> Plan<'a> {
 
     /// The nodes that may be given a replica.
     fn takers(&self, at_least: Presence) -> impl Iterator<Item = NodeId> {
-        self.available(at_least).filter(|&node| self.can_be_filled(node))
+        self.available(at_least)
+            .filter(|&node| self.can_be_filled(node) && self.node(node).fitness == Fitness::Fit)
     }
 
     /// Whether the node has room for so many replicas of the group's size.

@@ -231,8 +231,10 @@ impl Supervisor {
         let is_lone = view.root.wanted.len() == 1;
         let must_note = view.ordered_at.max(if is_lone { self.root_changed.1 } else { 0 });
         let has_room = self.nodes.get(&node).is_none_or(|it| it.has_room);
+        let is_often_down = self.downtime.of(node) > cx.shared.config.layout.timing.repair();
         let fitness = match self.nodes.get(&node).is_none_or(|it| it.is_fit) {
-            _ if self.downtime.of(node) > cx.shared.config.layout.timing.repair() => Fitness::LongUnfit,
+            _ if is_often_down && self.work_of(node, view, cx) == Work::Able => Fitness::Erratic,
+            _ if is_often_down => Fitness::LongUnfit,
             true => Fitness::Fit,
             false => Fitness::Unfit,
         };
