@@ -8,8 +8,9 @@ using namespace holdfast::plain;
 
 namespace {
 
+// These are apart, so that the quick ways need no stack.
 template <class Word>
-Word load(const void *from) {
+__attribute__((noinline)) Word load_slowly(const void *from) noexcept {
   Word value;
   if (is_shared(from)) {
     Block::current().read(&value, from, sizeof value);
@@ -21,11 +22,36 @@ Word load(const void *from) {
 }
 
 template <class Word>
-void store(void *to, Word value) {
+__attribute__((noinline)) void store_slowly(void *to, Word value) noexcept {
   if (is_shared(to)) return Block::current().copy(to, &value, sizeof value);
   Block::current().before_local_write(to, &value, sizeof value);
   std::memcpy(to, &value, sizeof value);
 }
+
+__attribute__((noinline)) void copy_slowly(void *to, const void *from, std::size_t len) noexcept { Block::current().copy(to, from, len); }
+
+template <class Word>
+Word load(const void *from) {
+  const void *const bytes = Block::readable(from, sizeof(Word));
+  if (!bytes) return load_slowly<Word>(from);
+  Word value;
+  std::memcpy(&value, bytes, sizeof value);
+  return value;
+}
+
+template <class Word>
+__attribute__((always_inline)) inline void store(void *to, Word value) {
+  if (!Block::begin_quick_write(to, &value, sizeof value)) return store_slowly(to, value);
+  std::memcpy(to, &value, sizeof value);
+}
+
+__attribute__((always_inline)) inline void copy(void *to, const void *from, std::size_t len) {
+  const void *const bytes = Block::readable(from, len);
+  if (!bytes || !Block::begin_quick_write(to, bytes, len)) return copy_slowly(to, from, len);
+  std::memmove(to, bytes, len);
+}
+
+__attribute__((noinline)) void copy_of_any_length(void *to, const void *from, std::size_t len) noexcept { copy(to, from, len); }
 
 // The bytes that hold a bit-field. Its neighbours in the first and the last keep their bits.
 class BitField {
@@ -83,7 +109,14 @@ void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits
   BitField(to, first_bit, bits).store(to, value);
 }
 
-void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept { Block::current().copy(to, from, len); }
+void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept {
+  switch (len) {
+    case 4: return copy(to, from, 4);
+    case 8: return copy(to, from, 8);
+    case 16: return copy(to, from, 16);
+    default: return copy_of_any_length(to, from, len);
+  }
+}
 
 static holdfast_plain_pointer_row row_of(const void *rows, std::size_t nth) {
   holdfast_plain_pointer_row row;
@@ -99,13 +132,13 @@ static void check_row(Block &block, void *to, const void *from, std::size_t len,
 
 void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
   Block &block = Block::current();
-  block.copy(to, from, len);
+  holdfast_plain_copy(to, from, len);
   for (std::size_t nth = 0; block.is_bound_for_space(to) && nth < row_count; ++nth) check_row(block, to, from, len, row_of(rows, nth));
 }
 
 void holdfast_plain_copy_elements(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
   Block &block = Block::current();
-  block.copy(to, from, len);
+  holdfast_plain_copy(to, from, len);
   const std::size_t stride = row_of(rows, 0).stride;
   for (std::size_t start = 0; block.is_bound_for_space(to) && start < len; start += stride) {
     for (std::size_t nth = 1; nth < row_count; ++nth) {

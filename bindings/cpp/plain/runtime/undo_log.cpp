@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstring>
 
 #include "guard.hpp"
 
@@ -25,25 +24,24 @@ bool Ranges::overlaps(const void *at, std::size_t len) const {
   return next != end_by_start_.begin() && std::prev(next)->second > address(at);
 }
 
+bool Ranges::covers(const void *at, std::size_t len) const {
+  const auto next = end_by_start_.upper_bound(address(at));
+  return next != end_by_start_.begin() && std::prev(next)->second >= address(at) + len;
+}
+
 void UndoLog::remember(void *at, const void *from, std::size_t len) {
-  keep_old_bytes(at, len);
-  watch(at, from, len);
+  for (hf_addr page = address(at) - address(at) % HF_PAGE_SIZE; page < address(at) + len; page += HF_PAGE_SIZE) {
+    if (!written_.has(page)) written_.add(page, is_own_page(page));
+  }
+  written_.note(at, from, len);
 }
 
-// A block of the try's own needs no watch. Only for a long write is it worth asking whether this is one.
-void UndoLog::watch(const void *at, const void *from, std::size_t len) {
-  if (from && (len <= LastStores::line_bytes || !was_allocated(at, len))) last_stores_.note(at, from, len);
-  else last_stores_.forget(at, len);
-}
-
-void UndoLog::keep_old_bytes(void *at, std::size_t len) {
-  std::uint32_t &guess = recent_[(address(at) * 0x9e3779b97f4a7c15 >> 32) % recent_.size()];
-  if (guess < changes_.size() && changes_[guess].at == at && changes_[guess].len >= len) return;
-  if (changes_.size() == changes_.capacity()) changes_.reserve(2 * changes_.size() + 16);
-  const auto *const bytes = static_cast<const unsigned char *>(at);
-  old_bytes_.insert(old_bytes_.end(), bytes, bytes + len);
-  guess = changes_.size();
-  changes_.push_back({at, len});
+bool UndoLog::is_own_page(hf_addr page) {
+  for (; long_blocks_covered_ < actions_.size(); ++long_blocks_covered_) {
+    const Action &action = actions_[long_blocks_covered_];
+    if (action.block_len >= HF_PAGE_SIZE) long_blocks_.add(action.argument, action.block_len);
+  }
+  return long_blocks_.covers(reinterpret_cast<const void *>(page), HF_PAGE_SIZE);
 }
 
 void UndoLog::reserve_action() {
@@ -67,15 +65,8 @@ bool UndoLog::was_freed(const void *at) {
   return freed_.overlaps(at, 1);
 }
 
-bool UndoLog::was_changed(const void *at, std::size_t len) {
-  for (; changes_covered_ < changes_.size(); ++changes_covered_) {
-    changed_.add(changes_[changes_covered_].at, changes_[changes_covered_].len);
-  }
-  return changed_.overlaps(at, len);
-}
-
 bool UndoLog::changed_older_memory() {
-  return std::any_of(changes_.begin(), changes_.end(), [&](const Change &change) { return !was_allocated(change.at, change.len); });
+  return written_.any_written([this](const void *at, std::size_t len) { return !was_allocated(at, len) || !allocated_.covers(at, len); });
 }
 
 void UndoLog::keep() {
@@ -93,15 +84,11 @@ bool UndoLog::is_older_and_not_errno(const void *at) const {
 
 // The bytes go first, since some lie in blocks that the actions free.
 void UndoLog::undo() {
-  if (last_stores_.any_overwritten([this](const void *at) { return is_older_and_not_errno(at); })) {
+  if (written_.any_overwritten([this](const void *at) { return is_older_and_not_errno(at); })) {
     stop({"a section cannot be undone, since it shares a variable with a HOLDFAST_PURE function, the program's own allocator or "
           "another thread, which has written to it too"});
   }
-  std::size_t end = old_bytes_.size();
-  for (auto change = changes_.rbegin(); change != changes_.rend(); ++change) {
-    end -= change->len;
-    std::memcpy(change->at, old_bytes_.data() + end, change->len);
-  }
+  written_.put_back();
   for (auto action = actions_.rbegin(); action != actions_.rend(); ++action) {
     if (action->on_undo) action->on_undo(action->argument);
   }
@@ -109,17 +96,15 @@ void UndoLog::undo() {
 }
 
 void UndoLog::clear() {
-  changes_.clear();
-  old_bytes_.clear();
   actions_.clear();
-  last_stores_.clear();
+  written_.clear();
   allocated_ = {};
   freed_ = {};
-  changed_ = {};
+  long_blocks_ = {};
   len_by_block_.clear();
   frees_covered_ = 0;
   actions_covered_ = 0;
-  changes_covered_ = 0;
+  long_blocks_covered_ = 0;
 }
 
 }  // namespace holdfast::plain

@@ -1,12 +1,11 @@
 // What a try has done to the process's own memory, so that it can be undone.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 
-#include "last_stores.hpp"
 #include "own_heap.hpp"
+#include "written_pages.hpp"
 
 namespace holdfast::plain {
 
@@ -26,6 +25,7 @@ class Ranges {
  public:
   void add(const void *start, std::size_t len);
   bool overlaps(const void *start, std::size_t len) const;
+  bool covers(const void *start, std::size_t len) const;
 
  private:
   // The ranges are disjoint.
@@ -38,8 +38,10 @@ class UndoLog {
  public:
   // Call before copying `from` there. It is null if the new bytes are not known.
   void remember(void *at, const void *from, std::size_t len);
+  // Does the same if that is quick, and says whether it did.
+  __attribute__((always_inline)) bool remember_quickly(void *at, const void *from, std::size_t len) { return written_.note_quickly(at, from, len); }
   // Call after a write whose new bytes were not known.
-  void watch(const void *at, std::size_t len) { watch(at, at, len); }
+  void watch(const void *at, std::size_t len) { written_.note(at, at, len); }
   // Makes sure that the next `add` does not throw.
   void reserve_action();
   void add(const Action &action) { actions_.push_back(action); }
@@ -47,7 +49,7 @@ class UndoLog {
   bool was_allocated(const void *at, std::size_t len);
   // Whether it is in a block that the try both allocated and freed.
   bool was_freed(const void *at);
-  bool was_changed(const void *at, std::size_t len);
+  bool was_changed(const void *at, std::size_t len) const { return written_.overlaps(at, len); }
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
 
@@ -56,29 +58,17 @@ class UndoLog {
   void undo();
 
  private:
-  struct Change {
-    void *at;
-    std::size_t len;
-  };
-
-  void keep_old_bytes(void *at, std::size_t len);
-  void watch(const void *at, const void *from, std::size_t len);
+  bool is_own_page(hf_addr page);
   bool is_older_and_not_errno(const void *at) const;
   void clear();
 
-  OwnVector<Change> changes_;
-  // What each change overwrote, one after another.
-  OwnVector<unsigned char> old_bytes_;
-  // Guesses, by a hash of the address, at an index of `changes_`. They keep a loop over the same few variables
-  // from filling the log.
-  std::array<std::uint32_t, 256> recent_{};
   OwnVector<Action> actions_;
-  LastStores last_stores_;
+  WrittenPages written_;
 
-  // Few tries ask, so these are brought up to date only then. They cover the first so many actions and changes.
-  Ranges allocated_, freed_, changed_;
+  // Few tries ask, so these are brought up to date only then. They cover the first so many actions.
+  Ranges allocated_, long_blocks_, freed_;
   OwnMap<const void *, std::size_t> len_by_block_;
-  std::size_t actions_covered_ = 0, frees_covered_ = 0, changes_covered_ = 0;
+  std::size_t actions_covered_ = 0, long_blocks_covered_ = 0, frees_covered_ = 0;
 };
 
 }  // namespace holdfast::plain

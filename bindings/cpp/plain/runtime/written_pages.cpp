@@ -1,0 +1,53 @@
+#include "written_pages.hpp"
+
+#include <algorithm>
+
+namespace holdfast::plain {
+
+template <class Visit>
+void WrittenPages::each_page(const void *at, std::size_t len, Visit visit) const {
+  for (std::size_t done = 0, part; done < len; done += part) {
+    const std::size_t offset = (address(at) + done) % HF_PAGE_SIZE;
+    part = std::min(len - done, HF_PAGE_SIZE - offset);
+    if (Page *const *const found = table_.find(address(at) + done)) visit(*found, offset, offset + part, done);
+  }
+}
+
+void WrittenPages::note(const void *to, const void *from, std::size_t len) noexcept {
+  each_page(to, len, [from](Page *page, std::size_t offset, std::size_t end, std::size_t done) {
+    if (!page) return;
+    page->saved.each_run(false, offset, end, [page](std::size_t at, std::size_t len) { std::memcpy(page->first + at, page->start + at, len); });
+    page->saved.set(true, offset, end);
+    page->compare(offset, end);
+    page->known.set(from != nullptr, offset, end);
+    if (from) std::memcpy(page->last + offset, static_cast<const char *>(from) + done, end - offset);
+  });
+}
+
+bool WrittenPages::overlaps(const void *at, std::size_t len) const {
+  bool does = false;
+  each_page(at, len, [&](Page *page, std::size_t offset, std::size_t end, std::size_t) { does |= !page || page->saved.first(true, offset, end) < end; });
+  return does;
+}
+
+void WrittenPages::put_back() const {
+  for (const Page &page : pages_) {
+    page.saved.each_run(true, 0, HF_PAGE_SIZE, [&](std::size_t at, std::size_t len) { std::memcpy(page.start + at, page.first + at, len); });
+  }
+}
+
+void WrittenPages::clear() {
+  table_.clear();
+  pages_.clear();
+}
+
+void WrittenPages::Page::compare(std::size_t from, std::size_t end) {
+  known.each_run(true, from, end, [this](std::size_t at, std::size_t len) {
+    if (std::memcmp(last + at, start + at, len) == 0) return;
+    for (std::size_t offset = at; offset < at + len; ++offset) {
+      if (start[offset] != last[offset]) overwritten.set(true, offset, offset + 1);
+    }
+  });
+}
+
+}  // namespace holdfast::plain

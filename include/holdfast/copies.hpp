@@ -1,0 +1,389 @@
+// A part of holdfast.hpp: the copies of objects that `->` works on.
+//
+// A try has one copy of each byte, which lasts to its end. So all expressions and references that reach an object see each
+// other's changes. A change is written to the section at the end of its expression, and one through a kept reference before
+// anything else touches those bytes, or else before the commit. The library itself says when that is, so nothing gets past.
+//
+// A copy cannot grow or move, since the program may have references into it. Yet a try may follow a Ptr to a part of an object
+// and then one to the whole. So each byte has its *place* beforehand: in a Mirror of the space, or, if none is to be had, in a
+// mirror of its page. A copy lies *apart* only if its place is not aligned for its type, or if it crosses such pages.
+//
+// In a read-only try copies cannot differ. It copies whole pages where the library lends them, and other objects apart.
+#ifndef HOLDFAST_COPIES_HPP
+#define HOLDFAST_COPIES_HPP
+
+#include <algorithm>
+#include <cstring>
+#include <forward_list>
+#include <map>
+#include <memory>
+#include <new>
+#include <vector>
+
+#include "errors.hpp"
+#include "mirror.hpp"
+#include "pages.hpp"
+
+namespace holdfast::detail {
+
+// Where some bytes are in a copy.
+struct View {
+  // What the program sees.
+  unsigned char *now;
+  // What the section had when it and the program last agreed. It is `now` if that is in several pieces, and null if a change
+  // need not be noticed before the commit.
+  const unsigned char *before;
+
+  View operator+(std::size_t offset) const noexcept { return {now + offset, before + offset}; }
+};
+
+class Copies {
+ public:
+  Copies(hf_section *section, bool is_read_only) : section_(section), is_read_only_(is_read_only), is_over_(hf_over_flag(section)) {}
+  Copies(const Copies &) = delete;
+
+  hf_section *section() const noexcept { return section_; }
+
+  // For `*`, which needs no copy to last.
+  __attribute__((always_inline)) void read(hf_addr addr, void *into, std::size_t len) {
+    const unsigned char *const bytes = *is_over_ ? nullptr : borrowed_.find(addr, len);
+    if (bytes) std::memcpy(into, bytes, len);
+    else read_slowly(addr, into, len);
+  }
+
+  // Where the program finds these bytes, up to date, for one expression.
+  __attribute__((always_inline)) View lend(hf_addr addr, std::size_t len, std::size_t alignment) {
+    View view = *is_over_ ? View{} : find(addr, len);
+    if (__builtin_expect(!view.now || !is_aligned(view.now, alignment), false)) view = make(addr, len, alignment);
+    ++loans_;
+    return view;
+  }
+  __attribute__((always_inline)) void take_back(hf_addr addr, std::size_t len, View view) noexcept {
+    --loans_;
+    if (view.before && (view.before == view.now || !are_equal(view.now, view.before, len))) end_loan(addr, len);
+  }
+
+  void before_commit() noexcept {
+    write_back(0, SIZE_MAX);
+    if (!is_read_only_) return;
+    // So that a change to one is refused, like any other.
+    for (const auto &[addr, object] : retired_) write_back(object->whole());
+    for (const WholePage &page : whole_pages_) write_changes(page.addr, HF_PAGE_SIZE, {page.copy.start(), borrowed_.find(page.addr, 1)});
+  }
+
+ private:
+  // Some bytes of one copy.
+  struct Piece {
+    hf_addr addr;
+    std::size_t len;
+    unsigned char *now, *before;
+
+    hf_addr end() const { return addr + len; }
+    Piece part(hf_addr from, hf_addr to) const { return {from, to - from, now + (from - addr), before + (from - addr)}; }
+    void forget_changes() const { std::memcpy(before, now, len); }
+  };
+
+  // Aligned bytes, which start with no value.
+  class Buffer {
+   public:
+    Buffer() = default;
+    Buffer(std::size_t len, std::size_t alignment)
+        : memory_(new unsigned char[len + alignment]), start_(memory_.get() + -reinterpret_cast<std::uintptr_t>(memory_.get()) % alignment) {}
+    unsigned char *start() const { return start_; }
+
+   private:
+    std::unique_ptr<unsigned char[]> memory_;
+    unsigned char *start_ = nullptr;
+  };
+
+  struct Apart {
+    hf_addr addr;
+    std::size_t len;
+    Buffer both;
+
+    Piece whole() const { return {addr, len, both.start(), both.start() + len}; }
+  };
+
+  // A page of a writing try, with the copies that lie in their places.
+  struct Page {
+    ByteSet held;
+    unsigned char *now;
+    // If there is no Mirror.
+    Buffer mirror;
+    unsigned char before[HF_PAGE_SIZE];
+  };
+
+  struct WholePage {
+    hf_addr addr;
+    Buffer copy;
+  };
+
+  static constexpr std::size_t line_bytes = 64, granule_bytes = 16;
+
+  static bool is_aligned(const void *at, std::size_t alignment) { return (reinterpret_cast<std::uintptr_t>(at) & (alignment - 1)) == 0; }
+  // The range is the program's, and may be anything.
+  static hf_addr end_of(hf_addr addr, std::size_t len) { return addr + std::min<hf_addr>(len, UINT64_MAX - addr); }
+
+  // ---- What the library tells ----
+
+  // A read or a write that fails here also fails the try, and so is not lost by being ignored.
+  static void observe(hf_event event, hf_addr addr, std::size_t len, void *self) noexcept {
+    Copies &copies = *static_cast<Copies *>(self);
+    if (!copies.is_own_access_) copies.on(event, addr, len);
+  }
+
+  __attribute__((noinline)) void on(hf_event event, hf_addr addr, std::size_t len) noexcept {
+    switch (event) {
+      case HF_BEFORE_ACCESS: write_back(addr, len); break;
+      case HF_AFTER_CHANGE: each_piece(addr, len, [&](Piece piece) { read_own(piece.addr, piece.now, piece.len), piece.forget_changes(); }); break;
+      case HF_AFTER_FREE: after_free(addr, len); break;
+      case HF_BEFORE_COMMIT: before_commit(); break;
+      case HF_AFTER_RETRY: after_retry(); break;
+    }
+  }
+
+  // Changes that are still to be written would land in whatever is allocated there next.
+  void after_free(hf_addr addr, std::size_t len) noexcept {
+    each_page(addr, len, [](Page &page, hf_addr, std::size_t from, std::size_t to) { page.held.set(false, from, to); });
+    each_apart(addr, len, [&](Apart &object, Piece piece) {
+      piece.forget_changes();
+      if (piece.len == object.len) retire(object);
+    });
+  }
+
+  void after_retry() noexcept {
+    borrowed_.clear();
+    whole_page_table_.clear();
+    // An expression that is not over yet needs its memory, but must not bring the last try's changes into this one.
+    if (loans_ > 0) {
+      after_free(0, SIZE_MAX);
+      for (const auto &[addr, object] : retired_) object->whole().forget_changes();
+      old_pages_.splice_after(old_pages_.before_begin(), whole_pages_);
+      return;
+    }
+    page_table_.clear();
+    pages_.clear();
+    apart_.clear();
+    retired_.clear();
+    whole_pages_.clear();
+    old_pages_.clear();
+  }
+
+  // ---- Finding and making copies ----
+
+  __attribute__((always_inline)) View find(hf_addr addr, std::size_t len) const noexcept {
+    if (!is_in_one_page(addr, len)) return {};
+    if (unsigned char *const *const whole = whole_page_table_.find(addr)) return {*whole + addr % HF_PAGE_SIZE, nullptr};
+    return find_held(addr, len);
+  }
+
+  __attribute__((noinline)) View find_held(hf_addr addr, std::size_t len) const noexcept {
+    const std::size_t offset = addr % HF_PAGE_SIZE;
+    Page *const *const page = page_table_.find(addr);
+    return page && (*page)->held.has_all(offset, len) ? View{(*page)->now, (*page)->before} + offset : View{};
+  }
+
+  __attribute__((noinline)) void read_slowly(hf_addr addr, void *into, std::size_t len) {
+    check(hf_read(section_, addr, into, len));
+    if (is_read_only_) borrowed_.borrow(section_, addr);
+  }
+
+  __attribute__((noinline)) View make(hf_addr addr, std::size_t len, std::size_t alignment) {
+    if (space_bytes_ == 0) check(hf_observe(section_, observe, this, &space_bytes_));
+    if (len > space_bytes_) throw Invalid("a holdfast::Ptr was followed to more bytes than the space has");
+    if (*is_over_) check(read_own(addr, nullptr, 0));
+    View found{};
+    bool meets_apart = false;
+    each_apart(addr, len, [&](Apart &, Piece piece) {
+      meets_apart = true;
+      if (piece.len == len && is_aligned(piece.now, alignment)) found = {piece.now, piece.before};
+    });
+    if (!found.now && is_read_only_) found = copy_page(addr, len, alignment);
+    if (!meets_apart && !is_read_only_) found = copy_in_place(addr, len, alignment);
+    return found.now ? found : copy_apart(addr, len, alignment);
+  }
+
+  View copy_page(hf_addr addr, std::size_t len, std::size_t alignment) {
+    if (!is_in_one_page(addr, len) || alignment > line_bytes || addr % alignment != 0) return {};
+    unsigned char first;
+    check(read_own(addr, &first, 1));
+    const unsigned char *const page = borrowed_.borrow(section_, addr);
+    if (!page) return {};
+    // It joins the others only once nothing more can throw.
+    std::forward_list<WholePage> made;
+    made.push_front({addr - addr % HF_PAGE_SIZE, Buffer(HF_PAGE_SIZE, line_bytes)});
+    unsigned char *const copy = whole_page_table_.add(addr, made.front().copy.start());
+    std::memcpy(copy, page, HF_PAGE_SIZE);
+    whole_pages_.splice_after(whole_pages_.before_begin(), made);
+    return {copy + addr % HF_PAGE_SIZE, nullptr};
+  }
+
+  // Adds what the copies so far lack.
+  View copy_in_place(hf_addr addr, std::size_t len, std::size_t alignment) {
+    if (addr - HF_SPACE_BASE > space_bytes_ - len) return {};
+    if (!mirror_ && pages_.empty() && apart_.empty()) mirror_ = Mirror::make(space_bytes_);
+    unsigned char *const mirrored = mirror_ ? mirror_->at(addr - HF_SPACE_BASE) : nullptr;
+    View view{mirrored, mirrored};
+    if (is_in_one_page(addr, len)) {
+      const Page &page = page_at(addr);
+      view = View{page.now, page.before} + addr % HF_PAGE_SIZE;
+    }
+    if (!view.now || !is_aligned(view.now, alignment)) return {};
+    hf_addr filled = addr;
+    each_in_place(addr, len, [&](Piece piece) {
+      fill(filled, piece.addr, view.now + (filled - addr));
+      filled = piece.end();
+    });
+    fill(filled, addr + len, view.now + (filled - addr));
+    return view;
+  }
+
+  void fill(hf_addr from, hf_addr end, unsigned char *place) {
+    if (from < end) check(read_own(from, place, end - from));
+    while (from < end) {
+      Page &page = page_at(from);
+      const std::size_t offset = from % HF_PAGE_SIZE, len = std::min<std::size_t>(end - from, HF_PAGE_SIZE - offset);
+      Piece{from, len, page.now + offset, page.before + offset}.forget_changes();
+      page.held.set(true, offset, offset + len);
+      from += len;
+    }
+  }
+
+  Page &page_at(hf_addr addr) {
+    Page *const *const known = page_table_.find(addr);
+    return known ? **known : add_page(addr - addr % HF_PAGE_SIZE);
+  }
+
+  Page &add_page(hf_addr start) {
+    std::unique_ptr<Page> made(new Page);
+    if (!mirror_) made->mirror = Buffer(HF_PAGE_SIZE, HF_PAGE_SIZE);
+    made->now = mirror_ ? mirror_->at(start - HF_SPACE_BASE) : made->mirror.start();
+    return *page_table_.add(start, pages_.emplace(start, std::move(made)).first->second.get());
+  }
+
+  View copy_apart(hf_addr addr, std::size_t len, std::size_t alignment) {
+    // Copies of what cannot change cannot differ.
+    if (is_read_only_) each_apart(addr, len, [&](Apart &object, Piece) { retire(object); });
+    each_piece(addr, len, [&](Piece) {
+      if (mirror_ || is_in_one_page(addr, len)) {
+        throw Invalid("a try followed holdfast::Ptrs to overlapping objects, and the address of one is not aligned for its type; "
+                      "align it, or use `*` for that one");
+      }
+      throw Invalid("a try that follows a holdfast::Ptr to a part of an object, and then one to a whole that crosses pages, needs as many "
+                    "addresses as the space has bytes, and too few are free; follow the pointer to the whole first, or lift `ulimit -v` and `-d`");
+    });
+    std::unique_ptr<Apart> made(new Apart{addr, len, Buffer(2 * len, std::max(alignment, alignof(std::max_align_t)))});
+    const Piece whole = made->whole();
+    check(read_own(addr, whole.now, len));
+    whole.forget_changes();
+    apart_.emplace(addr, std::move(made));
+    return {whole.now, whole.before};
+  }
+
+  // Its memory stays, since the program may have references into it.
+  void retire(Apart &object) noexcept { retired_.insert(apart_.extract(object.addr)); }
+
+  // ---- Visiting what there is of a range ----
+
+  // The visitor gets a page, its address, and the range's offsets in it.
+  template <class Visit>
+  void each_page(hf_addr addr, std::size_t len, Visit visit) {
+    const std::size_t offset = addr % HF_PAGE_SIZE;
+    if (is_in_one_page(addr, len)) {
+      if (Page *const *const page = page_table_.find(addr)) visit(**page, addr - offset, offset, offset + len);
+      return;
+    }
+    const hf_addr end = end_of(addr, len);
+    for (auto next = pages_.lower_bound(addr - offset); next != pages_.end() && next->first < end; ++next) {
+      const hf_addr start = next->first;
+      visit(*next->second, start, std::max(addr, start) - start, std::min<hf_addr>(end - start, HF_PAGE_SIZE));
+    }
+  }
+
+  template <class Visit>
+  void each_in_place(hf_addr addr, std::size_t len, Visit visit) {
+    each_page(addr, len, [&](Page &page, hf_addr start, std::size_t from, std::size_t end) {
+      page.held.each_run(true, from, end, [&](std::size_t at, std::size_t len) { visit(Piece{start + at, len, page.now + at, page.before + at}); });
+    });
+  }
+
+  // The visitor may retire the object that it is given.
+  template <class Visit>
+  void each_apart(hf_addr addr, std::size_t len, Visit visit) {
+    if (apart_.empty()) return;
+    auto next = apart_.upper_bound(addr);
+    if (next != apart_.begin() && std::prev(next)->second->whole().end() > addr) --next;
+    const hf_addr end = end_of(addr, len);
+    while (next != apart_.end() && next->first < end) {
+      Apart &object = *(next++)->second;
+      visit(object, object.whole().part(std::max(addr, object.addr), std::min(end, object.whole().end())));
+    }
+  }
+
+  template <class Visit>
+  void each_piece(hf_addr addr, std::size_t len, Visit visit) {
+    each_in_place(addr, len, visit);
+    each_apart(addr, len, [&](Apart &, Piece piece) { visit(piece); });
+  }
+
+  // ---- Keeping the copies and the section alike ----
+
+  hf_status read_own(hf_addr addr, void *into, std::size_t len) noexcept {
+    is_own_access_ = true;
+    const hf_status status = hf_read(section_, addr, into, len);
+    is_own_access_ = false;
+    return status;
+  }
+
+  __attribute__((noinline)) void end_loan(hf_addr addr, std::size_t len) noexcept {
+    write_back(addr, len);
+  }
+
+  void write_back(hf_addr addr, std::size_t len) noexcept {
+    each_piece(addr, len, [&](Piece piece) { write_back(piece); });
+  }
+
+  void write_back(Piece piece) noexcept {
+    if (write_changes(piece.addr, piece.len, {piece.now, piece.before})) piece.forget_changes();
+  }
+
+  // Writes the range's part of each granule that differs, and returns whether any does. No granule is in two lines, or in two blocks.
+  bool write_changes(hf_addr addr, std::size_t len, View view) noexcept {
+    if (std::memcmp(view.now, view.before, len) == 0) return false;
+    is_own_access_ = true;
+    for (std::size_t done = 0, part; done < len; done += part) {
+      part = std::min<std::size_t>(len - done, granule_bytes - (addr + done) % granule_bytes);
+      if (part == len || std::memcmp(view.now + done, view.before + done, part) != 0) hf_write(section_, addr + done, view.now + done, part);
+    }
+    is_own_access_ = false;
+    return true;
+  }
+
+  hf_section *const section_;
+  const bool is_read_only_;
+  const unsigned char *const is_over_;
+  bool is_own_access_ = false;
+  // How many expressions are using a copy.
+  std::size_t loans_ = 0;
+  // Known from the first `->` on, when the observing begins.
+  std::uint64_t space_bytes_ = 0;
+
+  // A read-only try's.
+  BorrowedPages borrowed_;
+  PageTable<unsigned char *> whole_page_table_;
+  std::forward_list<WholePage> whole_pages_, old_pages_;
+
+  // A writing try's.
+  std::unique_ptr<Mirror> mirror_;
+  std::map<hf_addr, std::unique_ptr<Page>> pages_;
+  PageTable<Page *> page_table_;
+
+  // No two of these overlap, nor does any overlap what a Page holds.
+  std::map<hf_addr, std::unique_ptr<Apart>> apart_;
+  // Of freed blocks, or in a read-only try of parts whose whole came later.
+  std::multimap<hf_addr, std::unique_ptr<Apart>> retired_;
+};
+
+}  // namespace holdfast::detail
+
+#endif

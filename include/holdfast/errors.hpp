@@ -1,0 +1,64 @@
+// A part of holdfast.hpp: C's statuses as exceptions.
+#ifndef HOLDFAST_ERRORS_HPP
+#define HOLDFAST_ERRORS_HPP
+
+#include <stdexcept>
+#include <string>
+
+#include "../holdfast.h"
+
+namespace holdfast {
+
+class Error : public std::runtime_error {
+ public:
+  Error(hf_status status, const std::string &what) : std::runtime_error(what), status_(status) {}
+  hf_status status() const noexcept { return status_; }
+
+ private:
+  hf_status status_;
+};
+
+template <hf_status Status>
+struct ErrorOf : Error {
+  explicit ErrorOf(const std::string &what = hf_status_name(Status)) : Error(Status, what) {}
+};
+using Unavailable = ErrorOf<HF_UNAVAILABLE>;
+using Invalid = ErrorOf<HF_INVALID>;
+using NoSpace = ErrorOf<HF_NO_SPACE>;
+using Denied = ErrorOf<HF_DENIED>;
+using Forgotten = ErrorOf<HF_FORGOTTEN>;
+using Cancelled = ErrorOf<HF_CANCELLED>;
+using Expired = ErrorOf<HF_EXPIRED>;
+
+// HF_CONFLICT or HF_FENCED: the next try may well succeed. Space::run catches it for you.
+struct Retry : Error {
+  using Error::Error;
+};
+
+// All of the try happened, or none. Space::outcome(id) says which.
+struct Unknown : Error {
+  Unknown(const std::string &what, hf_section_id id) : Error(HF_UNKNOWN, what), id(id) {}
+  hf_section_id id;
+};
+
+// Throws unless the status is HF_OK. `section` is the one that the call was made on, if any.
+inline void check(hf_status status, const hf_section *section = nullptr) {
+  if (status == HF_OK) return;
+  const std::string what = hf_last_error();
+  switch (status) {
+    case HF_CONFLICT:
+    case HF_FENCED: throw Retry(status, what);
+    case HF_UNAVAILABLE: throw Unavailable(what);
+    case HF_UNKNOWN: throw Unknown(what, section ? hf_id(section) : hf_section_id{});
+    case HF_NO_SPACE: throw NoSpace(what);
+    case HF_DENIED: throw Denied(what);
+    case HF_FORGOTTEN: throw Forgotten(what);
+    case HF_CANCELLED: throw Cancelled(what);
+    case HF_EXPIRED: throw Expired(what);
+    default: throw Invalid(what);
+  }
+}
+
+}  // namespace holdfast
+
+#endif
