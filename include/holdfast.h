@@ -154,6 +154,24 @@ void hf_snapshot_free(hf_snapshot *snapshot);
  * sections share a moment for that long, so they need no network for cached pages. None expires. */
 hf_status hf_begin_recent(hf_space *space, uint32_t max_age_ms, hf_section **section);
 
+/* The checking mode refuses a try, as HF_INVALID, if it writes past a block's end or to a freed one.
+ * It costs each such commit a round trip. This turns it on for later attachments, unless
+ * HOLDFAST_CHECK is 0. A file that is compiled with neither optimisation nor NDEBUG does so itself. */
+void hf_check_by_default(void);
+/* Says that the try writes at target by an index from base. The checking mode then refuses an
+ * overrun that lands in another live block too. */
+hf_status hf_check_index(hf_section *section, hf_addr base, hf_addr target);
+#if defined(__GNUC__) && !defined(__OPTIMIZE__) && !defined(NDEBUG)
+#define HF_DEBUG_BUILD 1
+/* Weak, since a program may load the library only later. */
+#pragma weak hf_check_by_default
+__attribute__((constructor(101))) static void hf_announce_debug_build(void) {
+  if (hf_check_by_default) hf_check_by_default();
+}
+#else
+#define HF_DEBUG_BUILD 0
+#endif
+
 /* HF_OK: saved, and in the one serial order. */
 hf_status hf_commit(hf_section *section);
 /* Drops the failed try and starts the next, keeping the section's place in line. */

@@ -79,6 +79,9 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [containers](containers.md): standard containers whose elements lie where they do, and a ported solver
 - [loads](loads.md): a section whose new blocks are private, who cleans up after it, long reads, and why the ported solver is slow
 - [snapshots](snapshots.md): reading at an earlier stamp, with an expiry or without
+- [cost-of-an-access](cost-of-an-access.md): tables of pages behind `p->`, plain loads and the undo log
+- [checking-mode](checking-mode.md): refusing overruns with no red zones and no new conflicts
+- [debugging-tools](debugging-tools.md): names of sections, gdb and ThreadSanitizer
 - [python](python.md): tries that cannot be misused in a language without lifetimes, and the rate into NumPy
 - [dispatch](dispatch.md): the solver's sections
 

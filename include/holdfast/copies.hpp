@@ -44,6 +44,10 @@ class Copies {
 
   hf_section *section() const noexcept { return section_; }
 
+  void check_index(hf_addr base, hf_addr target) const {
+    if (HF_DEBUG_BUILD && base != target && !is_read_only_) check(hf_check_index(section_, base, target));
+  }
+
   // For `*`, which needs no copy to last.
   __attribute__((always_inline)) void read(hf_addr addr, void *into, std::size_t len) {
     const unsigned char *const bytes = *is_over_ ? nullptr : borrowed_.find(addr, len);

@@ -65,6 +65,8 @@ void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, c
 // The same for any number of elements. The first row has only their stride, and the others describe one of them.
 void holdfast_plain_copy_elements(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept;
 void holdfast_plain_clear(void *to, std::size_t len) noexcept;
+// Without optimisation, this comes before a write whose address is computed from another pointer. It is for the checking mode.
+void holdfast_plain_before_indexed_write(const void *base, const void *to) noexcept;
 // Comes before a call that makes its result in place, and before a HOLDFAST_PURE constructor or destructor.
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept;
 

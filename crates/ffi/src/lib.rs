@@ -12,6 +12,7 @@
 
 mod calls;
 mod cancellation;
+mod checks;
 mod collections;
 mod debugger;
 mod exits;

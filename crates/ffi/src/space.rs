@@ -9,7 +9,7 @@ use holdfast::{Addr, Error, SectionId, Space, Stats};
 
 use crate::handle::{Handle, Out, SpaceHandle, buffer, cleared, string};
 use crate::status::{Status, contain, report};
-use crate::{debugger, races};
+use crate::{checks, debugger, races};
 
 /// For the functions that return no status. `space` must be null or a live space.
 unsafe fn ask<T>(space: *const SpaceHandle, question: impl FnOnce(&Space) -> T) -> Option<T> {
@@ -23,7 +23,7 @@ pub unsafe extern "C" fn hf_attach(cluster_file: *const c_char, space: Out<*mut 
         let space = cleared(space, "space", null_mut())?;
         // SAFETY: see the crate's rule.
         let path = OsStr::from_bytes(unsafe { string(cluster_file, "cluster_file") }?);
-        *space = Box::into_raw(Handle::new(Space::attach(path)?));
+        *space = Box::into_raw(Handle::new(Space::attach_with(path, checks::options()?)?));
         debugger::note_cluster_file(path.as_ref());
         Ok(())
     })

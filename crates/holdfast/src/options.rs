@@ -45,6 +45,11 @@ pub struct Options {
     /// How long a retry may keep other sections waiting: at first (`HOLDFAST_CLAIM_MS`), and at most, when it has doubled
     /// after each loss (`HOLDFAST_MAX_CLAIM_MS`).
     pub claim_bound: ClaimBound,
+    // Off by default in release builds. It finds writes past a block's end or to a freed one, before they commit. It costs a round trip
+    // for each commit that writes to an older block. Turn it on to hunt for corrupt data. See journal/checking-mode.md.
+    /// Whether a try is refused if it writes past a block's end, or to a freed one. With None, it is in debug builds.
+    /// `HOLDFAST_CHECK`: 0 or 1.
+    pub check_writes: Option<bool>,
     /// Only a backup may attach to a salvage.
     pub(crate) purpose: Purpose,
 }
@@ -59,6 +64,7 @@ impl Default for Options {
             direct: Direct::WhenLight,
             log_slow: None,
             claim_bound: ClaimBound::DEFAULT,
+            check_writes: None,
             purpose: Purpose::Program,
         }
     }
@@ -79,12 +85,20 @@ impl Options {
                 )));
             }
         };
+        let check_writes = match setting::<String>("HOLDFAST_CHECK")?.as_deref() {
+            None => None,
+            Some(digit @ ("0" | "1")) => Some(digit == "1"),
+            Some(other) => {
+                return Err(Error::Invalid(format!("HOLDFAST_CHECK is `{other}`; set it to 0 or 1")));
+            }
+        };
         Ok(Options {
             lanes: setting("HOLDFAST_LANES")?.unwrap_or(defaults.lanes),
             sections_per_lane: setting("HOLDFAST_SECTIONS_PER_LANE")?.unwrap_or(defaults.sections_per_lane),
             tries_in_flight: setting("HOLDFAST_TRIES_IN_FLIGHT")?,
             cache_mib: setting("HOLDFAST_CACHE_MIB")?.unwrap_or(defaults.cache_mib),
             direct,
+            check_writes,
             log_slow: setting("HOLDFAST_LOG_SLOW_MS")?.map(Duration::from_millis),
             claim_bound: ClaimBound {
                 first: setting("HOLDFAST_CLAIM_MS")?

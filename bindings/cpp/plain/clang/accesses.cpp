@@ -89,6 +89,11 @@ Value *typed_address(Builder &builder, Value *address, [[maybe_unused]] Type *ty
 #endif
 }
 
+void declare_index(Builder &builder, Value *to) {
+  if (!builder.GetInsertBlock()->getParent()->hasOptNone() || is_own_variable(to) || &base_of(to) == to) return;
+  builder.call("before_indexed_write", {&base_of(to), to});
+}
+
 // A pointer is loaded as one, or the optimiser would lose track of what it points to.
 void unroute_load(CallInst &call) {
   Builder builder(call);
@@ -173,6 +178,7 @@ void route_store(StoreInst &store) {
   Builder builder(store);
   Value *const to = store.getPointerOperand(), *const value = store.getValueOperand();
   Type *const type = value->getType();
+  declare_index(builder, to);
   if (type->isPointerTy()) {
     builder.call("store_pointer", {to, value});
   } else if (IntegerType *const word = word_for(type)) {
@@ -192,6 +198,7 @@ void route_copy(MemTransferInst &copy, bool is_of_whole_elements) {
   const DataLayout &layout = copy.getModule()->getDataLayout();
   Value *const len = builder.CreateZExt(copy.getLength(), builder.getInt64Ty());
   const auto *const known_len = dyn_cast<ConstantInt>(len);
+  if (known_len && !known_len->isZero()) declare_index(builder, to);
   const PointerRows rows = known_len && !is_own_variable(to) ? pointers_at(from, known_len->getZExtValue(), layout) : PointerRows();
   if (is_of_whole_elements && !known_len) copy_with(builder, "copy_elements", to, from, len, pointers_in_elements(to, layout));
   else copy_with(builder, "copy_pointers", to, from, len, rows);

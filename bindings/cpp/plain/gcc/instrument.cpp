@@ -302,6 +302,19 @@ bool copy_in_place(Builder &builder, tree to, tree from) {
   return true;
 }
 
+// The optimiser may compute an address from a pointer into another block.
+void declare_index(Builder &builder, tree to) {
+  const tree reference = get_base_address(to);
+  if (optimize || TREE_CODE(reference) != MEM_REF || Place(to).bits() == 0) return;
+  tree base = TREE_OPERAND(reference, 0);
+  while (TREE_CODE(base) == SSA_NAME) {
+    const gimple *const definition = SSA_NAME_DEF_STMT(base);
+    if (!is_gimple_assign(definition) || gimple_assign_rhs_code(definition) != POINTER_PLUS_EXPR) break;
+    base = gimple_assign_rhs1(definition);
+  }
+  builder.call("before_indexed_write", void_type_node, {base, Place(to).address(builder)});
+}
+
 void visit_assignment(gassign *assignment) {
   if (!gimple_assign_single_p(assignment) || gimple_clobber_p(assignment)) return;
   const tree to = gimple_assign_lhs(assignment), from = gimple_assign_rhs1(assignment);
@@ -320,6 +333,7 @@ void visit_assignment(gassign *assignment) {
   if (writes && is_static_guard(variable_behind(to))) {
     return builder.refuse("the initialiser of a static variable that was compiled with -fno-threadsafe-statics");
   }
+  if (writes) declare_index(builder, to);
   if (writes && TREE_THIS_VOLATILE(to)) builder.call("before_volatile", void_type_node, {Place(to).address(builder)});
   if (!is_gimple_reg_type(TREE_TYPE(to)) && copy_in_place(builder, to, from)) return builder.remove();
   const tree value = reads ? load(builder, from) : from;

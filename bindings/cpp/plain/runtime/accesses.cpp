@@ -151,6 +151,10 @@ void holdfast_plain_copy_elements(void *to, const void *from, std::size_t len, c
 
 void holdfast_plain_clear(void *to, std::size_t len) noexcept { Block::current().fill(to, 0, len); }
 
+void holdfast_plain_before_indexed_write(const void *base, const void *to) noexcept {
+  if (is_shared(to) && base != to) Block::current().check_index(base, to);
+}
+
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
   if (!is_shared(at)) Block::current().before_local_write(at, nullptr, len);
 }

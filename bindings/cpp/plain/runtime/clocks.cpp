@@ -1,8 +1,9 @@
-// Stand-ins for clocks and calendars. This file is compiled with the pass.
+// Stand-ins for clocks, calendars, and what else each try asks anew. This file is compiled with the pass.
 #include <sys/time.h>
 #include <unistd.h>
 
 #include <chrono>
+#include <cstdlib>
 #include <cstring>
 #include <ctime>
 #include <thread>

@@ -2,7 +2,7 @@
 
 use holdfast_testbed::Cluster;
 
-use crate::tools::{compile, in_repository, prefix, program, shell};
+use crate::tools::{compile, in_repository, prefix, program, run, shell};
 
 #[track_caller]
 fn assert_says(said: &str, part: &str) {
@@ -74,5 +74,29 @@ fn thread_sanitizer_reports_only_real_races() {
         assert_says(&said, "ThreadSanitizer: data race");
         assert_says(&said, "global 'unguarded'");
         assert_says(&said, "status 66");
+    }
+}
+
+#[test]
+fn a_debug_build_refuses_overruns_and_writes_to_freed_blocks() {
+    let cluster = Cluster::start(1, 2);
+    let refused = |compiler: &str, setting: &str| {
+        compile(&cluster, compiler, &program("cpp/inside/overruns.cpp"), "holdfast-plain");
+        shell(&cluster, &format!("{setting} ./overruns cluster.toml"))
+    };
+    let by_address = "plain memset\nfreed\nplain freed\n";
+    let all = format!("index\nborrow\nplain index\nplain struct\n{by_address}");
+    assert_eq!(refused("g++ -fchecking", ""), all);
+    assert_eq!(refused("clang++ -std=c++17", ""), all);
+    assert_eq!(refused("g++", "HOLDFAST_CHECK=0"), "");
+    assert_eq!(refused("g++ -O2", ""), "");
+    assert_eq!(refused("g++ -O2", "HOLDFAST_CHECK=1"), by_address);
+}
+
+#[test]
+fn accesses_that_skip_the_library_are_right() {
+    let cluster = Cluster::start(1, 2);
+    for compiler in ["g++ -O2", "clang++ -std=c++17 -O2"] {
+        run(&cluster, &compile(&cluster, compiler, &program("cpp/inside/pages.cpp"), "holdfast-plain"), &[]);
     }
 }

@@ -9,6 +9,7 @@
 //! - [`allocator`], [`stripe`], [`patch`]: choosing where, from hints that keep tries apart
 //! - [`workshop`]: more hints, for an executor, which cannot wait
 //! - [`survey`]: searching and walking the whole space
+//! - [`checks`]: whether writes stay within their blocks
 //! - [`gauge`]: how much is allocated
 //! - [`roots`]: names for the ways into the data
 //! - [`transcript`]: reading and writing the books for a backup
@@ -18,6 +19,7 @@
 pub(crate) mod allocator;
 pub(crate) mod block;
 pub(crate) mod books;
+pub(crate) mod checks;
 pub(crate) mod gauge;
 pub(crate) mod memory;
 pub(crate) mod patch;

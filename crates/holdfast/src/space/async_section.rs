@@ -12,6 +12,7 @@ use super::load::Load;
 use super::long_reads::LONGEST_SHORT_READ;
 use super::snapshot::AsOf;
 use crate::heap::allocator::Heap;
+use crate::heap::checks::Checks;
 use crate::lane::{FORKED, LanePort};
 use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
 
@@ -23,6 +24,8 @@ pub struct AsyncSection {
     // Dropped before the space, whose lane it has a last word with.
     pub(crate) attempt: Try<LanePort>,
     pub(super) heap: super::heap::TryState,
+    /// Set in the checking mode.
+    pub(super) checks: Option<Box<Checks>>,
     /// Set if it may read at an earlier stamp than its own.
     pub(super) as_of: Option<AsOf>,
     /// The ranges that other tries have read for this one.
@@ -111,6 +114,7 @@ impl AsyncSection {
         AsyncSection {
             attempt,
             heap: Default::default(),
+            checks: space.new_checks(),
             as_of: None,
             long_reads: Vec::new(),
             load: None,
@@ -205,12 +209,14 @@ impl AsyncSection {
     /// commit.
     pub fn write(&mut self, addr: Addr, from: &[u8]) -> Result<()> {
         let offset = self.offset_of(addr, from.len())?;
+        self.check_write(offset, from.len())?;
         self.write_at(offset, from)
     }
 
     /// Adds, wrapping, to the aligned `i64` at `addr` without reading it: adds never conflict with each other.
     pub fn add(&mut self, addr: Addr, delta: i64) -> Result<()> {
         let offset = self.offset_of(addr, size_of::<i64>())?;
+        self.check_write(offset, size_of::<i64>())?;
         self.add_at(offset, delta)
     }
 
@@ -218,6 +224,9 @@ impl AsyncSection {
     pub async fn commit(&mut self) -> Result<()> {
         self.refuse_if_lent("commit")?;
         self.check_age()?;
+        if self.checks.is_some() {
+            Box::pin(self.check_older_blocks()).await?;
+        }
         if self.load.is_some() {
             self.prepare_load().await?;
         }
@@ -238,6 +247,7 @@ impl AsyncSection {
             self.tries = 0;
         }
         self.heap.restart();
+        self.checks = self.space.new_checks();
         self.error = None;
         self.long_reads.clear();
         self.tries = self.tries.saturating_add(1);
@@ -375,7 +385,7 @@ impl AsyncSection {
     }
 
     #[inline]
-    fn inside(&self, addr: Addr, len: usize) -> Option<u64> {
+    pub(super) fn inside(&self, addr: Addr, len: usize) -> Option<u64> {
         let offset = addr.0.wrapping_sub(SPACE_BASE);
         (offset <= self.space_bytes && len as u64 <= self.space_bytes - offset).then_some(offset)
     }

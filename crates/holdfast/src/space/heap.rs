@@ -9,6 +9,7 @@ use super::OneCall;
 use super::load::record;
 use crate::heap::allocator::{Allocator, Heap};
 use crate::heap::books::{Books, GRANULE, PAGE};
+use crate::heap::checks::{Checks, HeapRuns};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::roots::{self, Agreements, MAX_NAME_BYTES, RootValue};
 use crate::heap::survey;
@@ -20,6 +21,8 @@ pub(crate) struct SpaceState {
     /// Set once the process has freed a block.
     books_if_freeing: OnceLock<Books>,
     agreements: Agreements,
+    /// Kept only in the checking mode.
+    pub(super) runs: HeapRuns,
 }
 
 #[derive(Default)]
@@ -81,6 +84,7 @@ impl AsyncSection {
     pub async fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         if let Some(start) = section.alloc_block(len as u64, near).await? {
+            section.check_block(start, len as u64, Checks::note_alloc)?;
             return Ok(Addr::at_offset(start));
         }
         let space_bytes = section.space().len_bytes();
@@ -115,6 +119,7 @@ impl AsyncSection {
         let taken = allocator.alloc_at(*section, offset_of(addr), len as u64).await;
         section.heap.0 = Some(allocator);
         if taken? {
+            section.check_block(offset_of(addr), len as u64, Checks::note_alloc)?;
             return section.check();
         }
         let error =
@@ -134,6 +139,7 @@ impl AsyncSection {
             section.space().0.heap.books_if_freeing.get_or_init(|| section.books());
         }
         if let Some(len) = section.free_block(offset_of(addr)).await? {
+            section.check_block(offset_of(addr), len, Checks::note_free)?;
             return section.check().map(|()| len);
         }
         let error = Error::Invalid(format!(

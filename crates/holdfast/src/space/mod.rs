@@ -5,6 +5,7 @@
 
 mod async_section;
 mod calls;
+mod checks;
 mod heap;
 mod load;
 mod long_reads;

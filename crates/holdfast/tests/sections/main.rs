@@ -3,6 +3,7 @@
 mod bytes;
 mod cache;
 mod calls;
+mod checks;
 mod contention;
 mod dropped;
 mod faults;

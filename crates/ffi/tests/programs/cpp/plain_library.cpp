@@ -253,6 +253,15 @@ static void clocks() {
   }));
 }
 
+static void hidden_generators() {
+  const auto draw = [] { return std::array<double, 5>{1.0 * rand(), 1.0 * random(), drand48(), 1.0 * lrand48(), 1.0 * mrand48()}; };
+  const auto seed = [] { srand(7), srand48(7); };
+  seed();
+  const auto first = draw(), second = draw();
+  seed();
+  CHECK(atomically(draw) == first && atomically(draw) == second);
+}
+
 MAIN(CASE(same<parsing>), CASE(same<strings_and_numbers>), CASE(same<printing>), CASE(same<scanning>), CASE(same<c_algorithms>),
      CASE(same<maths<float>>), CASE(same<maths<double>>), CASE(same<maths<long double>>), CASE(same<random_numbers>),
-     CASE(same<algorithms>), CASE(same<containers>), CASE(same<calendars>), CASE(clocks))
+     CASE(same<algorithms>), CASE(same<containers>), CASE(same<calendars>), CASE(clocks), CASE(hidden_generators))

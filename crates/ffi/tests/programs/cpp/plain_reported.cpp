@@ -1,5 +1,6 @@
 // The build must warn of each line whose comment says what it "cannot undo", and of no other. None of them is reached.
 #include <setjmp.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cassert>
@@ -27,7 +28,7 @@ __attribute__((noinline)) static void far_down(int depth) {
 }
 
 void visible_to_other_files() {
-  word = rand();  // cannot undo a call to rand
+  word = dup(0);  // cannot undo a call to dup
 }
 
 static jmp_buf landing;

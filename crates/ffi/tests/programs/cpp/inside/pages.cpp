@@ -1,0 +1,115 @@
+// What the tables of pages behind `->`, plain loads and the undo log must not get wrong.
+#include <holdfast/collections.hpp>
+#include <holdfast/plain.hpp>
+#include <numeric>
+#include <random>
+
+#include "../check.hpp"
+
+using namespace holdfast;
+
+namespace {
+
+// Some of an array cross pages.
+struct Triple {
+  long a, b, c;
+};
+constexpr long count = 10'000;
+
+Ptr<Triple> triples() {
+  return ours().run([](Section &section) {
+    const Ptr<Triple> made = section.alloc<Triple>(count);
+    for (long nth = 0; nth < count; ++nth) made[nth] = Triple{nth, 2 * nth, 3 * nth};
+    return made;
+  });
+}
+
+void a_reader_sees_every_object_by_every_way() {
+  plain::use(ours());
+  const Ptr<Triple> all = triples();
+  const auto sum = [](auto first) {
+    long sum = 0;
+    for (auto at = first; at != first + count; ++at) sum += at->c + Triple(*at).b + at->a;
+    return sum;
+  };
+  const long right = 3 * count * (count - 1);
+  CHECK(ours().run_read_only([&](Section &) { return sum(all); }) == right);
+  CHECK(plain::atomically([&] { return sum(reinterpret_cast<Triple *>(all.addr())); }, Mode::read_only) == right);
+}
+
+void a_readers_write_is_refused_and_spoils_no_cached_page() {
+  const Ptr<Triple> all = triples();
+  THROWS(Invalid, ours().run_read_only([&](Section &) { (all + 1)->a = all->a + 9; }));
+  CHECK(ours().run_read_only([&](Section &) { return (all + 1)->a; }) == 1);
+}
+
+void no_copy_outlasts_its_try() {
+  const Ptr<Triple> all = triples();
+  for (const Mode mode : {Mode::read_only, Mode::writing}) {
+    Section section(ours(), mode);
+    const Using scope(section);
+    const long old = all->a;
+    CHECK(Triple(*all).a == old);
+    poke(all.addr(), old + 1);
+    section.retry();
+    CHECK(all->a == old + 1 && Triple(*all).a == old + 1);
+    section.commit();
+    THROWS(Invalid, CHECK(all->a < 0));
+    THROWS(Invalid, CHECK(Triple(*all).a < 0));
+  }
+}
+
+HOLDFAST_PURE void set_meanwhile(hf_addr addr) { poke(addr, 7); }
+
+void a_plain_reader_that_starts_again_reads_anew() {
+  plain::use(ours());
+  const hf_addr flag = fresh(8);
+  const auto wait = [=] {
+    if (*reinterpret_cast<long *>(flag) == 0) set_meanwhile(flag), plain::restart_on_change();
+    return *reinterpret_cast<long *>(flag);
+  };
+  CHECK(plain::atomically(wait, Mode::read_only) == 7);
+}
+
+// A load uses a freed block again at once.
+void a_new_block_is_zero_where_a_freed_one_was_read() {
+  ours().load([](Section &section) {
+    const Ptr<Triple> old = section.make(Triple{1, 2, 3});
+    section.free(old);
+    [[maybe_unused]] const long unspecified = old->a;
+    const Ptr<Triple> made = section.alloc<Triple>();
+    CHECK(made == old && made->a == 0);
+  });
+}
+
+void random_local_writes_are_all_undone() {
+  plain::use(ours());
+  std::vector<unsigned char> older(5 * HF_PAGE_SIZE);
+  std::iota(older.begin(), older.end(), 0);
+  const auto before = older;
+  const auto scribble = [](std::vector<unsigned char> &bytes) {
+    std::minstd_rand dice;
+    std::vector<unsigned char> own(bytes.size(), 1);
+    for (long step = 0; step < 2000; ++step) {
+      unsigned char *const at = &bytes[dice() % (bytes.size() - 100)];
+      own[dice() % own.size()] = step;
+      switch (dice() % 4) {
+        case 0: *at += 1; break;
+        case 1: std::memcpy(at, &step, sizeof step); break;
+        case 2: std::memset(at, step, dice() % 100); break;
+        case 3: std::memcpy(at, &own[dice() % 9000], dice() % 100); break;
+      }
+    }
+  };
+  THROWS(Invalid, plain::atomically([&] { scribble(older), plain::allocate(8); }, Mode::read_only));
+  CHECK(older == before);
+  auto right = before;
+  scribble(right);
+  plain::atomically([&] { scribble(older); });
+  CHECK(older == right && older != before);
+}
+
+}  // namespace
+
+MAIN(CASE(a_reader_sees_every_object_by_every_way), CASE(a_readers_write_is_refused_and_spoils_no_cached_page), CASE(no_copy_outlasts_its_try),
+     CASE(a_plain_reader_that_starts_again_reads_anew), CASE(a_new_block_is_zero_where_a_freed_one_was_read), CASE(random_local_writes_are_all_undone))
