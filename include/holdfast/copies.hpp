@@ -57,8 +57,8 @@ class Copies {
 
   // Where the program finds these bytes, up to date, for one expression.
   __attribute__((always_inline)) View lend(hf_addr addr, std::size_t len, std::size_t alignment) {
-    View view = *is_over_ ? View{} : find(addr, len);
-    if (__builtin_expect(!view.now || !is_aligned(view.now, alignment), false)) view = make(addr, len, alignment);
+    View view = *is_over_ ? View{} : find(addr, len, alignment);
+    if (__builtin_expect(!view.now, false)) view = make(addr, len, alignment);
     ++loans_;
     return view;
   }
@@ -115,6 +115,12 @@ class Copies {
     // If there is no Mirror.
     Buffer mirror;
     unsigned char before[HF_PAGE_SIZE];
+
+    // Call when these bytes have been read into their place.
+    void hold(std::size_t offset, std::size_t len) {
+      std::memmove(before + offset, now + offset, len);
+      held.set(true, offset, offset + len);
+    }
   };
 
   struct WholePage {
@@ -125,6 +131,9 @@ class Copies {
   static constexpr std::size_t line_bytes = 64, granule_bytes = 16;
 
   static bool is_aligned(const void *at, std::size_t alignment) { return (reinterpret_cast<std::uintptr_t>(at) & (alignment - 1)) == 0; }
+  static bool is_ordinary(hf_addr addr, std::size_t len, std::size_t alignment) {
+    return is_in_one_page(addr, len) && alignment <= line_bytes && addr % alignment == 0;
+  }
   // The range is the program's, and may be anything.
   static hf_addr end_of(hf_addr addr, std::size_t len) { return addr + std::min<hf_addr>(len, UINT64_MAX - addr); }
 
@@ -175,16 +184,24 @@ class Copies {
 
   // ---- Finding and making copies ----
 
-  __attribute__((always_inline)) View find(hf_addr addr, std::size_t len) const noexcept {
-    if (!is_in_one_page(addr, len)) return {};
+  // The quick ways, for an aligned object on one page that the try has met.
+  __attribute__((always_inline)) View find(hf_addr addr, std::size_t len, std::size_t alignment) {
+    if (!is_ordinary(addr, len, alignment)) return {};
     if (unsigned char *const *const whole = whole_page_table_.find(addr)) return {*whole + addr % HF_PAGE_SIZE, nullptr};
-    return find_held(addr, len);
+    return find_in_place(addr, len);
   }
 
-  __attribute__((noinline)) View find_held(hf_addr addr, std::size_t len) const noexcept {
+  __attribute__((noinline)) View find_in_place(hf_addr addr, std::size_t len) {
+    Page *const *const found = page_table_.find(addr);
+    if (!found) return {};
+    Page &page = **found;
     const std::size_t offset = addr % HF_PAGE_SIZE;
-    Page *const *const page = page_table_.find(addr);
-    return page && (*page)->held.has_all(offset, len) ? View{(*page)->now, (*page)->before} + offset : View{};
+    if (!page.held.has_all(offset, len)) {
+      if (!apart_.empty() || page.held.first(true, offset, offset + len) < offset + len) return {};
+      check(read_own(addr, page.now + offset, len));
+      page.hold(offset, len);
+    }
+    return View{page.now, page.before} + offset;
   }
 
   __attribute__((noinline)) void read_slowly(hf_addr addr, void *into, std::size_t len) {
@@ -208,7 +225,7 @@ class Copies {
   }
 
   View copy_page(hf_addr addr, std::size_t len, std::size_t alignment) {
-    if (!is_in_one_page(addr, len) || alignment > line_bytes || addr % alignment != 0) return {};
+    if (!is_ordinary(addr, len, alignment)) return {};
     unsigned char first;
     check(read_own(addr, &first, 1));
     const unsigned char *const page = borrowed_.borrow(section_, addr);
@@ -247,8 +264,7 @@ class Copies {
     while (from < end) {
       Page &page = page_at(from);
       const std::size_t offset = from % HF_PAGE_SIZE, len = std::min<std::size_t>(end - from, HF_PAGE_SIZE - offset);
-      Piece{from, len, page.now + offset, page.before + offset}.forget_changes();
-      page.held.set(true, offset, offset + len);
+      page.hold(offset, len);
       from += len;
     }
   }

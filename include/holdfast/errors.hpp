@@ -41,9 +41,9 @@ struct Unknown : Error {
   hf_section_id id;
 };
 
-// Throws unless the status is HF_OK. `section` is the one that the call was made on, if any.
-inline void check(hf_status status, const hf_section *section = nullptr) {
-  if (status == HF_OK) return;
+namespace detail {
+
+[[noreturn]] __attribute__((noinline)) inline void throw_for(hf_status status, const hf_section *section) {
   const std::string what = hf_last_error();
   switch (status) {
     case HF_CONFLICT:
@@ -57,6 +57,13 @@ inline void check(hf_status status, const hf_section *section = nullptr) {
     case HF_EXPIRED: throw Expired(what);
     default: throw Invalid(what);
   }
+}
+
+}  // namespace detail
+
+// Throws unless the status is HF_OK. `section` is the one that the call was made on, if any.
+inline void check(hf_status status, const hf_section *section = nullptr) {
+  if (status != HF_OK) detail::throw_for(status, section);
 }
 
 }  // namespace holdfast
