@@ -18,3 +18,10 @@ pub fn recycle<T>(buffer: &mut Vec<T>) {
         *buffer = Vec::new();
     }
 }
+
+/// Takes some items out, in their order. Neither list has to grow again, which would copy the items several times.
+pub fn take_where<T>(list: &mut Vec<T>, is_taken: impl FnMut(&mut T) -> bool) -> Vec<T> {
+    let mut taken = Vec::with_capacity(list.len());
+    taken.extend(list.extract_if(.., is_taken));
+    taken
+}

@@ -22,6 +22,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
 use super::commits::LARGE_BYTES;
+use crate::buffers::take_where;
 
 /// What may be on its way beyond the windows, to all nodes together. It gets them started.
 const ALLOWANCE_BYTES: usize = 16 << 10;
@@ -134,7 +135,8 @@ impl Backlog {
         if now >= self.recent_bulk.1 {
             self.recent_bulk = (0, now + self.timers.outage);
         }
-        self.recent_bulk.0 += messages.iter().map(|(_, message)| bulk_bytes(message)).sum::<usize>();
+        let new_bytes: usize = messages.iter().map(|(_, message)| bulk_bytes(message)).sum();
+        self.recent_bulk.0 += new_bytes;
         if self.flows.is_empty() && self.recent_bulk.0 < LARGE_BYTES {
             return;
         }
@@ -146,7 +148,9 @@ impl Backlog {
             self.measured_since = now;
             self.flows.values_mut().for_each(Flow::close_window);
         }
-        self.hold_back(messages, new_name, now);
+        if new_bytes > 0 || self.flows.values().any(|flow| !flow.waiting.is_empty()) {
+            self.hold_back(messages, new_name, now);
+        }
         let busy = self.flows.values().filter(|flow| !flow.waiting.is_empty()).count();
         let allowance = (ALLOWANCE_BYTES / busy.max(1)).max(LEAST_PIECE_BYTES);
         for (&node, flow) in &mut self.flows {
@@ -172,7 +176,7 @@ impl Backlog {
         now: Now,
     ) {
         let mut all_waiting_bytes: usize = self.flows.values().map(|flow| flow.waiting_bytes).sum();
-        for (to, message) in std::mem::take(messages) {
+        for (to, message) in take_where(messages, |_| true) {
             let Peer::Node(node) = to else { continue };
             let is_bulk = bulk_bytes(&message) > 0;
             if is_bulk && self.flows.get(&node).is_some_and(|flow| flow.has_copy_of(&message)) {

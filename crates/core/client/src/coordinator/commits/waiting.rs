@@ -9,6 +9,7 @@ use holdfast_wire::ids::{GroupId, TryId, TryKey};
 use holdfast_wire::time::{Now, Time};
 
 use super::{Ended, LARGE_BYTES, Ready, Unsent};
+use crate::buffers::take_where;
 use crate::coordinator::clock::Clock;
 use crate::coordinator::open_tries::OpenTries;
 use crate::coordinator::router::Router;
@@ -145,6 +146,13 @@ impl<T> Waiting<T> {
             self.large.retain(|&(.., sent_at)| clock.now() < sent_at + clock.timers().outage * 2);
         }
         std::mem::take(self.queue(lack))
+    }
+
+    /// The commits that lacked a stamp, and for which that of this ask is new enough.
+    pub fn take_stamped(&mut self, ask: u64, tries: &OpenTries) -> Vec<Unsent<T>> {
+        let is_due =
+            |it: &mut Unsent<T>| tries.get(it.caller.number).is_none_or(|open| open.first_ask() <= ask);
+        take_where(&mut self.unstamped, is_due)
     }
 
     fn queue(&mut self, lack: Lack) -> &mut Vec<Unsent<T>> {
