@@ -268,7 +268,11 @@ impl<P: Port> Try<P> {
             true => (Lines { page, mask: writes.put_lines() | writes.added_lines() }, writes.added_lines()),
             false => (Lines { page, mask: writes.put_lines() & !writes.added_lines() }, 0),
         });
-        for (lines, guessed) in written.collect::<Vec<_>>() {
+        for (mut lines, guessed) in written.collect::<Vec<_>>() {
+            let unread = lines.mask & !self.this.reads.read_lines(lines.page);
+            if unread != 0 && !self.shared.cache.lines.policy.may_keep_unread(unread.count_ones()) {
+                lines.mask &= !unread;
+            }
             let home = self.this.slot_map.home_of(lines.page);
             let Some(cursor) = self.shared.cache.lines.known_from(home, lines.page) else { continue };
             let mut mask: LineMask = 0;

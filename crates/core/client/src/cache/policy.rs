@@ -21,6 +21,8 @@ const HEAT_OF_CHANGE: u8 = 2;
 const HEAT_OF_LOSS: u8 = 4;
 /// A round trip that is saved pays for subscribing so many reads.
 const READS_PER_SAVED_TRIP: i64 = 8;
+/// So many lines that are kept from a commit cost as much as one read.
+const LINES_PER_READ: u32 = 4;
 /// A process that is out of credit still subscribes one read in so many, to see whether things have changed.
 const SAMPLE: i64 = 64;
 /// A line that was fetched ahead and then wanted pays for so many more.
@@ -54,9 +56,13 @@ impl Account {
         }
     }
 
+    fn has_credit(&self) -> bool {
+        self.0.load(Relaxed) > 0
+    }
+
     /// Each refusal earns a little.
     fn spend(&self, amount: i64) -> bool {
-        let has_credit = self.0.load(Relaxed) > 0;
+        let has_credit = self.has_credit();
         self.0.fetch_add(if has_credit { -amount * SAMPLE } else { amount }, Relaxed);
         has_credit
     }
@@ -148,6 +154,12 @@ impl Policy {
         self.subscribing.spend(1)
     }
 
+    /// Whether to keep so many lines that a try has written without reading them. There is no sample of these, since each
+    /// would take a loader's whole section.
+    pub fn may_keep_unread(&self, lines: u32) -> bool {
+        self.subscribing.has_credit() && self.subscribing.spend(lines.div_ceil(LINES_PER_READ).into())
+    }
+
     pub fn may_fetch_ahead(&self, lines: Lines) -> bool {
         self.fetching_ahead[usize::from(is_of_books(lines))].spend(lines.mask.count_ones().into())
     }
@@ -203,5 +215,14 @@ mod tests {
         assert!((90..=110).contains(&subscribed(100 * SAMPLE)));
         policy.note_saved_trips(100);
         assert_eq!(subscribed(700), 700);
+    }
+
+    #[test]
+    fn a_loader_keeps_one_mebibyte_and_more_only_once_the_cache_pays() {
+        let policy = Policy::new(256 << 20);
+        let kept_pages = |pages| (0..pages).filter(|_| policy.may_keep_unread(64)).count();
+        assert_eq!(kept_pages(1 << 18), 256);
+        policy.note_saved_trips(100);
+        assert_eq!(kept_pages(1 << 18), 50);
     }
 }
