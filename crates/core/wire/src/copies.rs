@@ -14,8 +14,8 @@
 
 use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::checksum::sum;
 use crate::ids::{Salt, Tag, TryId};
 use crate::outcome::Outcome;
 use crate::time::{Now, Time};
@@ -68,9 +68,8 @@ impl Voice {
 /// Differs between two copies' tries unless their ids, reads and writes are the same, neither copy has made a connection
 /// yet, and they agree in their `random` bits and, to the nanosecond, in their clocks. They are then one try, as if it had been sent before the snapshot.
 pub fn try_tag(id: TryId, ops: &[u8], voice: &Voice, now: Now, random: u64) -> Tag {
-    let words =
-        [id.witness.into(), id.serial, voice.name, now.as_nanos() as u64, random].map(u64::to_le_bytes);
-    xxh3_64_with_seed(ops, xxh3_64(words.as_flattened()))
+    let words = [id.witness.into(), id.serial, voice.name, now.as_nanos() as u64, random, sum(ops)];
+    sum(words.map(u64::to_le_bytes).as_flattened())
 }
 
 /// What a witness still knows of the try that committed under an id.

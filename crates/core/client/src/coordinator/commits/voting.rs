@@ -311,7 +311,6 @@ impl<T> Voting<T> {
         }
         self.is_narrow &= !sent.is_large;
         let time = sent.time;
-        sent.buffer.clear();
         let buffer = Vec::from(std::mem::take(&mut sent.buffer));
         clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
         self.shared.learn_time(time);
