@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::{Context, Poll, Wake, Waker};
 
 use holdfast_transport::spawn_without_signals;
+use holdfast_wire::prefetch::prefetch_to_write;
 use rustix::thread::futex;
 
 const AWAKE: u32 = 0;
@@ -73,7 +74,15 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let mut future = pin!(future);
     // Another thread-local's destructor may use a section after ours is gone.
     let sleeper = SLEEPER.try_with(|spare| spare.take()).ok().flatten().unwrap_or_else(Sleeper::new);
-    let value = sleeper.run(|context| future.as_mut().poll(context));
+    let mut has_slept = false;
+    let value = sleeper.run(|context| {
+        if has_slept {
+            // Otherwise each of its levels would be a miss of its own.
+            prefetch_to_write((&raw const *future).cast(), size_of_val(&*future));
+        }
+        has_slept = true;
+        future.as_mut().poll(context)
+    });
     let _ = SLEEPER.try_with(|spare| spare.set(Some(sleeper)));
     value
 }

@@ -164,17 +164,6 @@ pub struct Request {
     pub(super) task: Task,
 }
 
-impl Request {
-    /// Has the processor fetch what the coordinator will need of it, which another core has just written.
-    pub fn warm(&self) {
-        match &self.task {
-            Task::Ask(_, asked) => warm(&asked.questions, 0..asked.questions.len()),
-            Task::Commit(_, commit) => warm(&commit.ops, 0..commit.ops.len()),
-            _ => {}
-        }
-    }
-}
-
 #[derive(Debug)]
 pub(super) enum Task {
     /// Waits until the compute node has an epoch.
@@ -202,6 +191,14 @@ pub(super) enum Task {
     Call(Box<NewCall>),
     /// Goes on waiting for a call, after [`CallNews::Volunteer`]. The first deadline stays.
     AwaitCall(CallId),
+}
+
+impl Task {
+    /// The addresses of the buffers in which its answers come back.
+    pub fn buffers(&self) -> Option<[usize; 2]> {
+        let Task::Ask(_, Questions { questions, gathered: Some(gathered), .. }) = self else { return None };
+        Some([questions.as_ptr().addr(), gathered.as_ptr().addr()])
+    }
 }
 
 /// A [`Call`](holdfast_wire::message::Call) that has no id yet.
@@ -282,9 +279,14 @@ impl Questions {
         }
     }
 
+    /// The questions are about to be sent.
+    pub fn warm_questions(&self) {
+        warm(&self.questions, 0..self.questions.len());
+    }
+
     /// The answers are about to be written.
     pub fn warm(&self) {
-        warm(&self.questions, 0..self.questions.len());
+        self.warm_questions();
         self.gathered.iter().for_each(|gathered| warm(gathered, 0..self.expected_bytes));
     }
 }

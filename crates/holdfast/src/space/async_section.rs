@@ -200,8 +200,10 @@ impl AsyncSection {
 
     /// A hint: fetches these ranges side by side, so that reading them waits no more.
     pub async fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
-        let offsets = ranges.iter().map(|&(addr, len)| Ok((self.offset_of(addr, len)?, len)));
-        let offsets = offsets.collect::<Result<SmallVec<[_; 24]>>>()?;
+        let mut offsets = SmallVec::<[_; 24]>::new();
+        for &(addr, len) in ranges {
+            offsets.push((self.offset_of(addr, len)?, len));
+        }
         self.prefetch_at(&offsets).await
     }
 

@@ -15,7 +15,10 @@ mod scanning;
 mod scouting;
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
 use std::mem::take;
+use std::pin::pin;
+use std::ptr::without_provenance;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +27,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Age, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
-use holdfast_wire::prefetch::warm;
+use holdfast_wire::prefetch::{prefetch, warm};
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::troubles::{SectionName, Trouble};
@@ -37,8 +40,8 @@ pub use self::scanning::{Changes, Copied, Copier};
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 use crate::port::{
-    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Query, Question, Questions, Role,
-    Scratch, Task,
+    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Query, Question, Questions,
+    Request, Role, Scratch, Task,
 };
 use crate::shared::SlotMap;
 use crate::slow_log::{Step, Timeline};
@@ -619,7 +622,18 @@ impl<P: Port> Try<P> {
     async fn wait_for(&mut self, deadline: Now, task: Task) -> Result<Done, Failure> {
         let is_timed = self.timeline.is_some() || self.this.caller.role == Role::Retry;
         let start = is_timed.then(|| (Step::of(&task), self.port.now()));
-        let result = port::call(&mut self.port, deadline, task).await;
+        let buffers = task.buffers();
+        let result = {
+            let mut completion = pin!(self.port.call(Request { deadline, task }));
+            // The thread wakes to cold caches. It asks for all that it will need at once, rather than miss one buffer after another.
+            let woken = poll_fn(|context| {
+                buffers.into_iter().flatten().for_each(|buffer| prefetch(without_provenance::<u8>(buffer)));
+                self.this.reads.warm();
+                self.this.writes.warm();
+                completion.as_mut().poll(context)
+            });
+            woken.await.0
+        };
         if let Some((step, from)) = start {
             let now = self.port.now();
             self.this.waited += now.saturating_sub(from);

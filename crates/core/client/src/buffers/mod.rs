@@ -25,3 +25,15 @@ pub fn take_where<T>(list: &mut Vec<T>, is_taken: impl FnMut(&mut T) -> bool) ->
     taken.extend(list.extract_if(.., is_taken));
     taken
 }
+
+/// Has `warm` fetch the memory of each item while the one before it is worked on.
+pub fn warming<T>(items: Vec<T>, warm: impl Fn(&T)) -> impl Iterator<Item = T> {
+    items.iter().take(1).for_each(&warm);
+    let mut items = items.into_iter();
+    std::iter::from_fn(move || {
+        if let Some(next) = items.as_slice().get(1) {
+            warm(next);
+        }
+        items.next()
+    })
+}

@@ -77,6 +77,12 @@ impl<V> PageMap<V> {
         self.entries.iter_mut().map(|(page, value)| (*page, value))
     }
 
+    /// Its first entries are about to be used, or the place of the first.
+    #[inline]
+    pub fn warm(&self) {
+        warm(&self.entries, 0..self.len().clamp(1, MOST_UNINDEXED));
+    }
+
     /// So many pages are about to be added.
     pub fn expect(&self, pages: usize) {
         warm(&self.entries, self.len()..self.len() + pages);

@@ -111,6 +111,11 @@ impl ReadSet {
         self.leapt_at = Time::ZERO;
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        self.pages.warm();
+    }
+
     /// No line joins that is not known to hold at `stamp` or later. The first call comes before any line has joined.
     pub fn start_at(&mut self, stamp: Time) {
         if self.span.from == Time::ZERO {

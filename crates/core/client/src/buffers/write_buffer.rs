@@ -115,6 +115,13 @@ impl WriteBuffer {
         self.step_bytes = 0;
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        self.pages.warm();
+        warm(&self.store.written, 0..1);
+        warm(&self.store.bytes, 0..1);
+    }
+
     /// So much may be about to be written.
     pub fn expect(&self, pages: usize, bytes: usize) {
         let lines = self.store.bytes.len()..self.store.bytes.len() + bytes / LINE_BYTES;

@@ -25,6 +25,12 @@ pub struct StampWaiter<T> {
 }
 
 impl<T> StampWaiter<T> {
+    pub fn warm(&self) {
+        if let Some(held) = &self.held {
+            held.warm_questions();
+        }
+    }
+
     /// How the wait ends, if it does now.
     pub fn poll(
         &self,

@@ -6,6 +6,7 @@
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{GroupId, TryId, TryKey};
+use holdfast_wire::prefetch::warm;
 use holdfast_wire::time::{Now, Time};
 
 use super::{Ended, LARGE_BYTES, Ready, Unsent};
@@ -45,6 +46,11 @@ pub enum Verdict<T> {
 }
 
 impl<T> Unsent<T> {
+    /// Its ops, which another core has packed, are about to be sent.
+    pub fn warm(&self) {
+        warm(&self.commit.ops, 0..self.commit.ops.len());
+    }
+
     fn fail(self, failure: Failure) -> Verdict<T> {
         Verdict::Failed(self.end(failure))
     }
