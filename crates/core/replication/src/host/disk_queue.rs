@@ -25,7 +25,7 @@ impl DiskQueue {
 
     /// How many records the open batch has.
     #[inline]
-    pub(crate) fn open_records(&self) -> usize {
+    pub fn open_records(&self) -> usize {
         self.records.len()
     }
 
