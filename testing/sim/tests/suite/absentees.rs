@@ -322,8 +322,16 @@ fn five_voters_bear_two_old_disks_beside_a_lost_one() {
         }
         start_all(&mut world, 0..4);
         assert_blocked(&mut world);
-        // A damaged replica says nothing while a peer that might mend it is away.
-        assert_eq!(world.awaited(), if is_empty { &[2, 4][..] } else { &[4] });
+        // A damaged replica says nothing while a peer that might mend it is away, unless it knows of nothing that it lacks.
+        let misses_nothing = world.replicas()[&GroupId::Root]
+            .iter()
+            .any(|(node, it)| *node == 2 && it.repair == Some(Default::default()));
+        assert_eq!(
+            world.awaited(),
+            if is_empty || misses_nothing { &[2, 4][..] } else { &[4] },
+            "{}",
+            world.describe()
+        );
         world.start(4);
         give_the_word(&mut world, &[2]);
         assert_serves(&mut world, 2);
