@@ -311,6 +311,9 @@ impl<T> Round<T> {
             let is_queued =
                 self.queued_at.is_some_and(|at| clock.since(at) < longest_resend + clock.timers().stall);
             if is_queued && self.asked.may_lose && router.is_alive(culprit.home, clock) {
+                if let Some(caller) = self.caller {
+                    tries.leave_places_to_retry(caller.number, clock);
+                }
                 return Some(Ok(()));
             }
             return Some(Err(Failure::Unavailable(GroupId::Home(culprit.home))));
