@@ -97,6 +97,8 @@ pub struct Node {
     pub limps: bool,
     /// It runs, and the other nodes, the programs or this command cannot reach it. The `problem` says why.
     pub out_of_reach: bool,
+    /// For how long it has lately been unable to work, by the root's count. Beyond `--repair-ms` its replicas are rebuilt elsewhere.
+    pub downtime_ms: u64,
     /// What the operator has ordered for it.
     pub duty: Option<&'static str>,
     /// How near its data is to what its memory and its disk can hold.
@@ -383,6 +385,7 @@ impl Node {
             state,
             problem,
             limps: status.is_some_and(|status| status.limp.is_some()),
+            downtime_ms: survey.downtime_of(id).as_millis() as u64,
             out_of_reach: reach.is_some() || survey.heard_by_peers.contains(&id),
             duty,
             fullness: status.map(|status| status.fullness),

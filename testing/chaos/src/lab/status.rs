@@ -28,6 +28,7 @@ pub struct Node {
     #[serde(default)]
     pub limps: bool,
     pub out_of_reach: bool,
+    pub downtime_ms: u64,
     pub duty: Option<String>,
 }
 

@@ -231,6 +231,17 @@ impl Scenario {
         )
     }
 
+    fn counts_on_placement(self) -> bool {
+        matches!(self, Scenario::NewestAway | Scenario::LoseMajority | Scenario::LongDoubt)
+    }
+
+    /// What earlier faults may have left of a node's downtime. With more, this one would pass for part of a crash loop, and replicas would move.
+    fn bearable_downtime(self, args: &Args) -> Duration {
+        let keeps_a_node_away = self.counts_on_placement()
+            || matches!(self, Scenario::DeadAndRestart | Scenario::RepairBesideLoss);
+        if keeps_a_node_away { Duration::ZERO } else { args.repair_after() / 2 }
+    }
+
     pub fn fits(self, args: &Args) -> Result<()> {
         let least_nodes = match self {
             // The root's five replicas need somewhere to go, and must outlast the home.
@@ -253,11 +264,10 @@ impl Scenario {
             "{self} needs {}",
             tunnel::DEVICE
         );
-        ensure!(self != Scenario::ClosedToPrograms || args.cells == 0, "{self} does not matter with cells");
-        let counts_on_placement =
-            matches!(self, Scenario::NewestAway | Scenario::LoseMajority | Scenario::LongDoubt);
+        let walls_off_programs = matches!(self, Scenario::ClosedToPrograms | Scenario::ClosedToOne);
+        ensure!(!walls_off_programs || args.cells == 0, "{self} does not matter with cells");
         ensure!(
-            !counts_on_placement || args.repair_after() >= Duration::from_secs(20),
+            !self.counts_on_placement() || args.repair_after() >= Duration::from_secs(20),
             "{self} needs the replicas to stay where they are: --repair-after-s 20 or more"
         );
         Ok(())
