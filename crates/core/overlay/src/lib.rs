@@ -34,7 +34,7 @@ mod timetable;
 mod uplink;
 
 pub use self::bypass::{Bypasses, Forwarder};
-pub use self::pace::{Pace, Pause};
+pub use self::pace::{BEAT, Pace, Pause};
 pub use self::relay::Relay;
 pub use self::router::Router;
 pub use self::stamps::Tally;

@@ -12,14 +12,14 @@ use std::time::Duration;
 use holdfast_wire::links::Sent;
 use holdfast_wire::time::Now;
 
-/// About one flush, which is the longest wait within a commit. The other times here are in proportion, and only speed depends on them.
-const LONGEST_POLL: Duration = Duration::from_millis(1);
-/// For how many polls' time unused allowance is kept, and traffic is remembered.
-const POLLS_REMEMBERED: u32 = 20;
-/// Traffic is steady with so many packets in the time of a poll. Signs of life stay well below that.
-const STEADY_PACKETS_PER_POLL: u32 = 2;
-/// A rest that is shorter than one in so many of a poll costs more than it saves.
-const RESTS_PER_POLL: u32 = 10;
+/// About one flush. No entry, frame or poll waits for longer. The other times here are in proportion, and only speed depends on them.
+pub const BEAT: Duration = Duration::from_millis(1);
+/// For how long unused allowance is kept, and traffic is remembered.
+const BEATS_REMEMBERED: u32 = 20;
+/// Signs of life stay well below this.
+const STEADY_PACKETS_PER_BEAT: u32 = 2;
+/// A rest that is shorter than one in so many of a beat costs more than it saves.
+const RESTS_PER_BEAT: u32 = 10;
 /// With so few peers, rounds fill their packets unaided. A packet counts in full with twice as many.
 const FEW_PEERS: u32 = 12;
 /// A rest makes up for no more packets than this, however many peers there are.
@@ -77,7 +77,7 @@ impl Pace {
 
     /// Call at the end of each round.
     pub fn pause_after(&mut self, sent: Sent, now: Now) -> Pause {
-        let memory = LONGEST_POLL * POLLS_REMEMBERED;
+        let memory = BEAT * BEATS_REMEMBERED;
         let excess_peers = if self.has_uplink { FEW_PEERS } else { sent.peers.saturating_sub(FEW_PEERS) };
         let per_packet = sent.packet_interval * excess_peers.min(FEW_PEERS) / FEW_PEERS;
         let of_round = (per_packet * PACKETS_PER_ROUND).min(Duration::from_micros(sent.bytes));
@@ -87,13 +87,13 @@ impl Pace {
             per_packet * MOST_PACKETS_OWED,
             now,
         );
-        self.traffic.add(LONGEST_POLL / STEADY_PACKETS_PER_POLL * sent.packets, memory, memory, now);
+        self.traffic.add(BEAT / STEADY_PACKETS_PER_BEAT * sent.packets, memory, memory, now);
 
         let rest = self.allowance.left(now);
-        if rest >= LONGEST_POLL / RESTS_PER_POLL {
+        if rest >= BEAT / RESTS_PER_BEAT {
             Pause { rest, poll: Duration::ZERO }
         } else if self.has_spare_core && excess_peers < FEW_PEERS {
-            Pause { rest: Duration::ZERO, poll: self.traffic.left(now).min(LONGEST_POLL) }
+            Pause { rest: Duration::ZERO, poll: self.traffic.left(now).min(BEAT) }
         } else {
             Pause::default()
         }
@@ -134,7 +134,7 @@ mod tests {
 
     #[test]
     fn only_steady_traffic_on_a_spare_core_is_polled_for() {
-        assert_eq!(run(Pace::direct(true), 5, 2_000).1.poll, LONGEST_POLL);
+        assert_eq!(run(Pace::direct(true), 5, 2_000).1.poll, BEAT);
         assert_eq!(run(Pace::direct(true), 5, 3_000).1, Pause::default());
         assert_eq!(run(Pace::direct(false), 5, 2_000).1, Pause::default());
     }

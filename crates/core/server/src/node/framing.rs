@@ -6,12 +6,11 @@
 
 use std::time::Duration;
 
+use holdfast_overlay::BEAT;
 use holdfast_wire::time::Now;
-use holdfast_wire::timers::Timers;
 
-/// The wait is one in so many of the last flush's time, and at most one in so many of a tick.
+/// The wait is one in so many of the last flush's time, and at most a beat.
 const WAITS_PER_FLUSH: u32 = 6;
-const WAITS_PER_TICK: u32 = 25;
 /// Records stop waiting after so many times in a row that no others came.
 const WAITS_IN_VAIN: u8 = 4;
 
@@ -29,13 +28,13 @@ pub(super) struct Framing {
 
 impl Framing {
     /// Whether the open batch, which has this number and so many records, is to be cut now.
-    pub fn cuts(&mut self, batch: u64, records: usize, timers: &Timers, now: Now) -> bool {
+    pub fn cuts(&mut self, batch: u64, records: usize, now: Now) -> bool {
         if records == 0 {
             return false;
         }
         let is_idle = self.unflushed.is_none();
         if is_idle && self.held_records == 0 {
-            self.moment = now..now + (self.flush_time / WAITS_PER_FLUSH).min(timers.tick / WAITS_PER_TICK);
+            self.moment = now..now + (self.flush_time / WAITS_PER_FLUSH).min(BEAT);
             self.waits_left = self.waits_left.saturating_sub(1);
         } else if records > self.held_records && self.moment.start < now && now <= self.moment.end {
             self.waits_left = WAITS_IN_VAIN + 1;
@@ -66,12 +65,11 @@ mod tests {
 
     /// A record comes at each of these times, and a flush takes 600. Returns when batches are cut. All are microseconds into the second.
     fn commit(framing: &mut Framing, second: u64, arrivals: &[u64]) -> Vec<u64> {
-        let timers = Timers::new(Duration::from_millis(200));
         let at = |us| Now::from_secs(second) + Now::from_micros(us);
         let (mut records, mut cuts) = (0, Vec::new());
         for us in 0..300 {
             records += usize::from(arrivals.contains(&us));
-            if framing.cuts(second, records, &timers, at(us)) {
+            if framing.cuts(second, records, at(us)) {
                 cuts.push(us);
                 records = 0;
             }

@@ -6,14 +6,12 @@
 //! On a machine that keeps to the cells' timetable, the beat is the timetable's, and no entry leaves before it.
 
 use bytes::Bytes;
+use holdfast_overlay::BEAT;
 use holdfast_replication::Leadership;
 use holdfast_wire::time::Now;
 
 use super::unapplied::Unapplied;
 use crate::host::Host;
-
-/// About one flush.
-const BEAT_US: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Gathering {
@@ -46,7 +44,8 @@ impl Gathering {
         if log.may_gather() && open_tries >= cx.shared.config.busy_tries && cx.clock.now < self.next_beat {
             return Vec::new();
         }
-        self.next_beat = Now::from_micros((cx.clock.now.as_micros() as u64 + 1).next_multiple_of(BEAT_US));
+        self.next_beat =
+            Now::from_micros((cx.clock.now.as_micros() as u64 + 1).next_multiple_of(BEAT.as_micros() as u64));
         log.take(leadership)
     }
 
