@@ -167,6 +167,8 @@ pub enum Seen {
     CallCancelled,
     /// A home refused a batch because one of its callers was fenced.
     CallerFenced,
+    /// A batch committed after its executor had sent a later one.
+    BatchesSideBySide,
     /// A home asked an executor for a line.
     LineRecalled,
     /// A home told an executor that somebody else may write a line.

@@ -4,6 +4,7 @@
 //! Meanwhile the program starts another executor, as the library's watchdog does.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
@@ -12,8 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_client::executor::{ExecutorConfig, Procedures, Ran, Vantage, Workspace, execute};
 use holdfast_client::{Completion, Note, Port, Request};
-use holdfast_wire::Now;
-use holdfast_wire::message::{Call, ProcedureId};
+use holdfast_wire::message::{Call, CallId, ProcedureId};
+use holdfast_wire::{Now, Time};
 
 use super::procedures::{self, Pointers};
 use crate::world::{Place, Program, place_in_books};
@@ -67,8 +68,10 @@ impl Executors {
         let mut runner = Runner {
             executors: self.clone(),
             port: port.clone(),
-            vantage: Vantage::default(),
-            standing: Vec::new(),
+            time: Time::ZERO,
+            showings: Vec::new(),
+            previous: None,
+            latest_runs: BTreeMap::new(),
             runs_at_once: (0, 0),
             is_dismissed: false,
         };
@@ -128,9 +131,11 @@ impl Port for HangingPort {
 struct Runner {
     executors: Rc<Executors>,
     port: HangingPort,
-    vantage: Vantage,
-    /// Its runs that have joined a batch and have not been undone, and perhaps some more after them.
-    standing: Vec<usize>,
+    /// For the next run.
+    time: Time,
+    showings: Vec<(usize, bool)>,
+    previous: Option<usize>,
+    latest_runs: BTreeMap<CallId, usize>,
     /// When it last ran anything, and how much.
     runs_at_once: (Micros, u32),
     is_dismissed: bool,
@@ -159,7 +164,9 @@ impl Procedures for Runner {
     }
 
     fn note_vantage(&mut self, vantage: Vantage) {
-        self.vantage = vantage;
+        self.time = vantage.time;
+        self.showings
+            .extend(vantage.showings.iter().map(|(call, is_shown)| (self.latest_runs[call], *is_shown)));
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -168,17 +175,19 @@ impl Procedures for Runner {
         let now = program.true_time();
         self.runs_at_once = (now, if self.runs_at_once.0 == now { self.runs_at_once.1 + 1 } else { 1 });
         assert!(self.runs_at_once.1 < MAX_RUNS_AT_ONCE, "an executor spins");
+        let id = call.id;
         let call = place_in_books(&call.input);
         if self.is_dismissed || self.executors.overran.borrow().contains(&call) {
             return Ran::Declined;
         }
-        self.standing.truncate(self.vantage.earlier_calls);
-        let place = Place::Executor { time: self.vantage.time, previous: self.standing.last().copied() };
+        let place = Place::Executor { time: self.time, previous: self.previous };
         let running = pin!(procedures::run(&program, call, place, &mut **workspace));
         let Poll::Ready((run, result)) = running.poll(&mut Context::from_waker(Waker::noop())) else {
             unreachable!("nothing in a workspace waits")
         };
-        self.standing.push(run);
+        self.previous = Some(run);
+        self.latest_runs.insert(id, run);
+        program.books.borrow_mut().runs[run].showings = std::mem::take(&mut self.showings);
         let hangs_for = program.books.borrow().calls[call].hangs_for;
         if let Some(duration) = hangs_for.filter(|_| result.is_ok() && now >= self.port.hang.until.get()) {
             self.hang(call, duration);

@@ -126,7 +126,15 @@ pub async fn run(
     };
     let at = program.true_time();
     let runs = &mut program.books.borrow_mut().runs;
-    runs.push(ProcedureRun { call, at, strokes: pen.strokes, succeeded: result.ok(), record, place });
+    runs.push(ProcedureRun {
+        showings: Vec::new(),
+        call,
+        at,
+        strokes: pen.strokes,
+        succeeded: result.ok(),
+        record,
+        place,
+    });
     (runs.len() - 1, result)
 }
 

@@ -45,6 +45,8 @@ pub struct ProcedureRun {
     pub record: Option<holdfast_checker::Try>,
     /// Where it ran.
     pub place: Place,
+    /// Since its executor's previous run, these runs have become part of the state that it shows (true), or have ceased to be.
+    pub showings: Vec<(usize, bool)>,
 }
 
 /// Where a procedure ran.
@@ -52,11 +54,11 @@ pub struct ProcedureRun {
 pub enum Place {
     /// In its caller's thread, with the try's id if that changed something and called commit.
     Caller(Option<TryId>),
-    /// In an executor, which claims to have shown it the state at `time` plus the runs that lead up to `previous`.
+    /// In an executor, which claims to have shown it the state at `time` plus the runs that it [shows](ProcedureRun::showings).
     Executor {
         /// The executor's time.
         time: Time,
-        /// The last of that executor's runs that had joined a batch and had not been undone.
+        /// That executor's run before this one, whatever became of it.
         previous: Option<usize>,
     },
 }

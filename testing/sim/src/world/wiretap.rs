@@ -32,6 +32,9 @@ pub struct Wiretap {
     sent_pieces: FxHashMap<Peer, Assembler>,
     arrived_pieces: FxHashMap<Peer, Assembler>,
     keys: FxHashMap<TryId, TryKey>,
+    /// The executor of each batch, and the last batch of each executor.
+    executors: FxHashMap<TryKey, Peer>,
+    last_batches: FxHashMap<Peer, TryKey>,
     questions: FxHashMap<(Peer, RequestId), TryId>,
     /// Whether the witness has said that the try committed.
     outcomes: FxHashMap<TryId, bool>,
@@ -139,6 +142,12 @@ impl Wiretap {
         request: &HomeRequest,
         coverage: &mut Coverage,
     ) -> Result<(), String> {
+        if let HomeRequest::Prepare(prepare) = request
+            && prepare.batch.is_some()
+            && self.executors.insert(prepare.key, from).is_none()
+        {
+            self.last_batches.insert(from, prepare.key);
+        }
         match *request {
             HomeRequest::Prepare(ref prepare) => match prepare.witness {
                 Some(witness) if !self.has_copies => {
@@ -151,6 +160,11 @@ impl Wiretap {
                 match (from, decision) {
                     (Peer::Node(_), Decision::Commit(_)) => coverage.note(Seen::SettledToCommit),
                     (Peer::Node(_), Decision::Abort) => coverage.note(Seen::SettledToAbort),
+                    (_, Decision::Commit(_))
+                        if self.executors.get(&key).is_some_and(|it| self.last_batches[it] != key) =>
+                    {
+                        coverage.note(Seen::BatchesSideBySide)
+                    }
                     _ => {}
                 }
                 self.decided(key, decision)

@@ -1,7 +1,5 @@
 //! A batch: the calls that an executor commits as one section.
 
-use std::collections::BTreeSet;
-
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, HomeId, TryId};
 use holdfast_wire::message::{BatchPart, CallId, Return};
@@ -9,47 +7,68 @@ use holdfast_wire::ops::{Op, OpsBuilder};
 use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::{Now, Time};
-use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
+use super::log::Log;
 use super::mixing::Needs;
 use super::sessions::Sessions;
-use super::store::{LINES_PER_PAGE, Line, LineNo, RunNo, Store, Ticket, as_lines, line_at};
-use super::workspace::{Log, Workspace};
+use super::store::{BatchNo, LINES_PER_PAGE, Line, LineNo, Store, Ticket, as_lines, line_at};
+use super::workspace::Workspace;
 use crate::port::{Caller, Commit, Shares};
 
 /// How many lines ahead of its copying packing has the processor fetch.
 const PREFETCH_DISTANCE: usize = 12;
 
-/// The calls that have run since the last batch was sealed.
 #[derive(Default)]
-pub struct Open {
-    pub tickets: Vec<Ticket>,
+pub struct Batch {
+    pub calls: Vec<(Ticket, CallId)>,
+    /// Until it is sealed.
     pub returns: Vec<Return>,
-    pub result_bytes: usize,
+    pub size: Size,
     pub needs: Needs,
+    pub log: Log,
+    /// The sealed batches with which it shares a line that either writes. It stays open until they have committed.
+    pub after: SmallVec<[BatchNo; 8]>,
+    /// It has had a wait already, and takes no run that would give it another. It might never be sealed otherwise.
+    pub is_due: bool,
+    /// None while it is open.
+    pub sealed: Option<Sealed>,
 }
 
-/// A batch that takes no more calls.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    /// Counted for each run that touches them.
+    pub lines: usize,
+    pub result_bytes: usize,
+}
+
+impl Size {
+    pub fn add(&mut self, other: Size) {
+        self.lines += other.lines;
+        self.result_bytes += other.result_bytes;
+    }
+
+    pub fn subtract(&mut self, other: Size) {
+        self.lines -= other.lines;
+        self.result_bytes -= other.result_bytes;
+    }
+}
+
+/// What a batch has once it takes no more calls.
 pub struct Sealed {
-    pub tickets: Vec<Ticket>,
-    /// The same calls, by witness.
-    pub calls: Vec<(HomeId, FxHashSet<CallId>)>,
-    /// One of them was cancelled after the batch had gone out. It may come back, and must not run on its own writes.
-    pub has_lost_a_call: bool,
-    pub log: Log,
     pub caller: Caller,
     pub id: TryId,
     /// None once it is with the coordinator. From then on only the homes can end it.
     pub unsent: Option<Unsent>,
 }
 
-/// A sealed batch waits for two things. Its reads must be known to hold at a time after the last batch's commit, since it
-/// may have read that one's writes. And each participant must have carried out the orders from before the sealing, or
-/// a late release could undo the hold that its prepare takes.
+/// A sealed batch may wait for two things. Its reads must be known to hold at a time after the commits whose writes it has
+/// read. And a home must have carried out the earlier orders before it gets a line that it has not sent, or a late release could
+/// undo the hold that the prepare takes.
 pub struct Unsent {
     commit: Commit,
     not_before: Time,
-    syncs: Vec<(HomeId, u64)>,
+    syncs: SmallVec<[(HomeId, u64); 4]>,
 }
 
 /// What a batch did to one line. Of several for the same line, the first in this order says it all.
@@ -72,37 +91,48 @@ struct Item {
     access: Access,
 }
 
-impl Sealed {
-    /// Ends the open batch. The lines must be packed now, since the next batch changes them in place.
-    pub fn new(
-        open: Open,
+impl Batch {
+    pub fn is_sent(&self) -> bool {
+        self.sealed.as_ref().is_some_and(|sealed| sealed.unsent.is_none())
+    }
+
+    /// The lines must be packed now, since the next batch changes them in place.
+    pub fn seal(
+        &mut self,
         caller: Caller,
-        workspace: &mut Workspace,
+        workspace: &Workspace,
         sessions: &mut Sessions,
         now: Now,
-    ) -> Sealed {
-        let log = workspace.seal();
-        let last_voter = open.needs.last_voter(caller.number as usize);
-        let (shares, ops) = pack(&items(&log, &open.returns, last_voter), &workspace.store);
-        let callers: BTreeSet<Epoch> = open.returns.iter().map(|it| it.call.id.epoch).collect();
+    ) -> TryId {
+        let last_voter = self.needs.last_voter();
+        let items = items(&self.log, &self.returns, last_voter);
+        let (shares, ops) = pack(&items, &workspace.store);
+        let mut callers: Vec<Epoch> = self.returns.iter().map(|it| it.call.id.epoch).collect();
+        callers.sort_unstable();
+        callers.dedup();
         let part = |&(home, _): &(HomeId, u32)| BatchPart {
             session: sessions.id(home).expect("a batch ends with the sessions that it needs"),
             returns: Vec::new(),
-            callers: callers.iter().copied().collect(),
+            callers: callers.clone(),
             callers_lease: Time::ZERO,
             votes_last: last_voter == Some(home),
         };
         let mut parts: Vec<BatchPart> = shares.iter().map(part).collect();
-        for returned in open.returns {
+        for returned in self.returns.drain(..) {
             let place = shares.binary_search_by_key(&returned.call.id.witness, |&(home, _)| home);
             parts[place.expect("every witness takes part")].returns.push(returned);
         }
-        let witnesses = shares.iter().zip(&parts).filter(|(_, part)| !part.returns.is_empty());
-        let calls =
-            witnesses.map(|(&(home, _), part)| (home, part.returns.iter().map(|it| it.call).collect()));
-        let calls = calls.collect();
-        let not_before = sessions.aim_at(Time::ZERO);
-        let syncs = shares.iter().map(|&(home, _)| (home, sessions.sync(home, now))).collect();
+        let lines = self.log.lines.iter().filter_map(|&(number, _)| workspace.store.get(number));
+        let not_before = lines.map(|line| line.saved_at).max().unwrap_or_default();
+        let not_before =
+            if planted(Bug::BatchSentBeforeItsPredecessorsTime) { Time::ZERO } else { not_before };
+        let needs_sync = |item: &Item| {
+            item.access == Access::Created || (item.access <= Access::Read && sessions.time() < not_before)
+        };
+        let shares_of_items = items.chunk_by(|a, b| a.home == b.home);
+        let unsynced: SmallVec<[HomeId; 16]> =
+            shares_of_items.filter(|share| share.iter().any(needs_sync)).map(|share| share[0].home).collect();
+        let syncs = unsynced.into_iter().map(|home| (home, sessions.sync(home, not_before, now))).collect();
         let map = workspace.map();
         let id = map.new_id(last_voter.unwrap_or(shares[caller.number as usize % shares.len()].0));
         let commit = Commit {
@@ -118,43 +148,38 @@ impl Sealed {
             kept: Vec::new(),
         };
         let unsent = Some(Unsent { commit, not_before, syncs });
-        Sealed { tickets: open.tickets, calls, has_lost_a_call: false, log, caller, id, unsent }
+        self.sealed = Some(Sealed { caller, id, unsent });
+        id
     }
+}
 
-    pub fn first_run(&self) -> RunNo {
-        self.log.first_run
-    }
-
+impl Sealed {
     /// What to hand to the coordinator, once there is nothing more to wait for.
     pub fn take_commit(&mut self, sessions: &Sessions) -> Option<Commit> {
         let is_ready = |unsent: &mut Unsent| {
-            (sessions.time() >= unsent.not_before || planted(Bug::BatchSentBeforeItsPredecessorsTime))
-                && unsent.syncs.iter().all(|&(home, round)| sessions.has_answered(home, round))
+            unsent.syncs.iter().all(|&(home, round)| sessions.has_answered(home, round))
         };
-        let Unsent { commit, .. } = self.unsent.take_if(is_ready)?;
-        Some(Commit { read_at: Some(sessions.time()), ..commit })
+        let Unsent { commit, not_before, .. } = self.unsent.take_if(is_ready)?;
+        Some(Commit { read_at: Some(sessions.time().max(not_before)), ..commit })
     }
 }
 
 /// In the order of packing, and one for each line, but for adds.
 fn items(log: &Log, returns: &[Return], last_voter: Option<HomeId>) -> Vec<Item> {
-    let mut items = Vec::with_capacity(log.len());
-    items.extend(log.reads.iter().map(|&(number, home, _)| Item { home, number, access: Access::Read }));
-    items.extend(log.writes.iter().filter_map(|undo| {
-        let access = match undo.before {
-            None => Access::Created,
-            Some((_, written_by)) if written_by < log.first_run => Access::Updated,
-            Some(_) => return None,
-        };
-        Some(Item { home: undo.home, number: undo.line, access })
+    let mut items = Vec::with_capacity(log.lines.len() + log.writes.len() + log.adds.len() + 2);
+    items.extend(log.lines.iter().map(|&(number, home)| Item { home, number, access: Access::Read }));
+    items.extend(log.writes.iter().map(|undo| {
+        let access = if undo.before.is_some() { Access::Updated } else { Access::Created };
+        Item { home: undo.home, number: undo.line, access }
     }));
     items.extend(log.adds.iter().map(|add| Item {
         home: add.home,
         number: line_at(add.offset),
         access: Access::Added(add.offset, add.delta),
     }));
-    let witnesses: BTreeSet<HomeId> = returns.iter().map(|it| it.call.id.witness).chain(last_voter).collect();
-    items.extend(witnesses.into_iter().map(|home| Item {
+    let witnesses =
+        returns.chunk_by(|a, b| a.call.id.witness == b.call.id.witness).map(|it| it[0].call.id.witness);
+    items.extend(witnesses.chain(last_voter).map(|home| Item {
         home,
         number: LineNo::MAX,
         access: Access::Nothing,
@@ -166,7 +191,7 @@ fn items(log: &Log, returns: &[Return], last_voter: Option<HomeId>) -> Vec<Item>
             *sum = sum.wrapping_add(delta);
             true
         }
-        (access, _) => access == Access::Read,
+        (access, _) => matches!(access, Access::Read | Access::Nothing),
     });
     items
 }

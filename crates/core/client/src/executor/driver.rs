@@ -8,7 +8,8 @@ use std::task::{Context, Poll};
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::time::Now;
 
-use super::{Executor, ExecutorConfig, Procedures, Progress};
+use super::committing::Purpose;
+use super::{Executor, ExecutorConfig, Procedures};
 use crate::port::{self, Done, Failure, News, Note, Port, Task};
 use crate::shared::Shared;
 
@@ -39,33 +40,35 @@ pub async fn execute<P: Port>(
     let listener = shared.new_try();
     let mut executor = Executor::new(shared, epoch, config, port.now());
     let mut listening: Pending = None;
-    let mut task: Pending = None;
-    let mut stamping: Pending = None;
+    let mut tasks: Vec<(Purpose, Pending)> = Vec::new();
+    let mut results = Vec::new();
     loop {
         let has_more = executor.work(procedures, || port.now());
         procedures.end_round().await;
-        if executor.progress == Progress::Over || procedures.is_dismissed() {
+        if executor.is_over || procedures.is_dismissed() {
             break;
         }
         executor.set_now(port.now());
         let orders = executor.flush();
         executor.notes.extend((!orders.is_empty()).then_some(Note(News::Orders(orders))));
         executor.notes.drain(..).for_each(|note| port.tell(note));
-        if let Some(next) = executor.take_task() {
-            task = start(new_port(), executor.now + commit_timeout, next);
-        }
-        if let Some(next) = executor.take_stamp_task() {
-            stamping = start(new_port(), executor.now + commit_timeout, next);
+        executor.send_sealed();
+        executor.ask_for_stamp();
+        for (purpose, task) in executor.tasks.drain(..) {
+            tasks.push((purpose, start(new_port(), executor.now + commit_timeout, task)));
         }
         if listening.is_none() {
             listening = start(new_port(), executor.now + HEARTBEAT / 5, Task::Listen(listener));
         }
-        let (heard, result, stamp) = poll_fn(|context| {
+        let heard = poll_fn(|context| {
             procedures.poll_errands(context);
-            let news =
-                (poll(&mut listening, context), poll(&mut task, context), poll(&mut stamping, context));
-            let has_news = !matches!(news, (None, None, None));
-            if has_more || has_news || procedures.is_dismissed() { Poll::Ready(news) } else { Poll::Pending }
+            let heard = poll(&mut listening, context);
+            tasks.retain_mut(|(purpose, task)| {
+                results.extend(poll(task, context).map(|result| (*purpose, result)));
+                task.is_some()
+            });
+            let has_news = heard.is_some() || !results.is_empty();
+            if has_more || has_news || procedures.is_dismissed() { Poll::Ready(heard) } else { Poll::Pending }
         })
         .await;
         executor.set_now(port.now());
@@ -73,11 +76,11 @@ pub async fn execute<P: Port>(
             Some(Ok(Done::Events(messages))) => {
                 messages.into_iter().for_each(|(home, message)| executor.handle_message(home, message));
             }
-            Some(_) => break,
+            Some(_) => executor.is_over = true,
             None => {}
         }
-        result.into_iter().for_each(|result| executor.handle_result(result));
-        stamp.into_iter().for_each(|stamp| executor.handle_stamp(stamp));
+        results.drain(..).for_each(|(purpose, result)| executor.handle_result(purpose, result));
     }
+    tasks.iter().for_each(|&(purpose, _)| executor.abandon(purpose));
     executor.end().into_iter().for_each(|note| port.tell(note));
 }

@@ -6,22 +6,20 @@
 //!
 //! So all calls of a batch need one home in common, and that [votes last](holdfast_wire::message::BatchPart::votes_last). Until then it can
 //! abort the batch without a word from any other, and afterwards it knows that the batch has committed. Only its own loss leaves the
-//! batch in doubt. A call that has no home in common with the others waits for a later batch.
-//!
-//! The oldest call begins each batch, and that takes all who wait for its common home. So a call waits for one batch of each home at most.
+//! batch in doubt.
 
 use holdfast_wire::ids::HomeId;
 use smallvec::SmallVec;
 
 /// The homes that a run has needed, its call's witness among them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Homes(SmallVec<[HomeId; 4]>);
+pub struct Homes(SmallVec<[HomeId; 8]>);
 
 impl Homes {
     #[inline]
     pub fn insert(&mut self, home: HomeId) {
-        if let Err(place) = self.0.binary_search(&home) {
-            self.0.insert(place, home);
+        if !self.contains(home) {
+            self.0.insert(self.0.partition_point(|&other| other < home), home);
         }
     }
 
@@ -29,37 +27,43 @@ impl Homes {
         self.0.clear();
     }
 
-    fn contains(&self, home: HomeId) -> bool {
-        self.0.binary_search(&home).is_ok()
+    pub fn contains(&self, home: HomeId) -> bool {
+        self.0.contains(&home)
+    }
+
+    /// Returns whether any are left.
+    pub fn keep_those_of(&mut self, other: &Homes) -> bool {
+        self.0.retain(|home| other.contains(*home));
+        !self.0.is_empty()
     }
 }
 
 /// What the calls of a batch need.
 #[derive(Default)]
 pub struct Needs {
-    /// The homes that every one of them needs. Empty only while there is no call.
-    common: Homes,
-    /// Some of them need others too.
-    is_mixed: bool,
+    /// The homes that every one of them needs.
+    pub common: Homes,
+    /// One of those, and a witness of its calls if possible.
+    pub anchor: HomeId,
+    /// The homes that any of them needs.
+    pub all: Homes,
 }
 
 impl Needs {
-    pub fn allows(&self, homes: &Homes) -> bool {
-        self.common.0.is_empty() || self.common.0.iter().any(|&home| homes.contains(home))
+    pub fn of_call(homes: &Homes, witness: HomeId) -> Needs {
+        Needs { common: homes.clone(), anchor: witness, all: homes.clone() }
     }
 
-    /// A call that it [allows](Needs::allows) joins the batch.
-    pub fn add(&mut self, homes: &Homes) {
-        if self.common.0.is_empty() {
-            self.common = homes.clone();
-        } else if self.common != *homes {
-            self.is_mixed = true;
-            self.common.0.retain(|home| homes.contains(*home));
-        }
+    pub fn add(&mut self, other: &Needs) {
+        let has_common = self.common.keep_those_of(&other.common);
+        assert!(has_common, "a lost home would leave calls in doubt that do not need it");
+        other.all.0.iter().for_each(|&home| self.all.insert(home));
+        let anchors = [self.anchor, other.anchor].into_iter().find(|&home| self.common.contains(home));
+        self.anchor = anchors.unwrap_or(self.common.0[0]);
     }
 
     /// None if all calls need the same homes, which may then vote at once.
-    pub fn last_voter(&self, turn: usize) -> Option<HomeId> {
-        self.is_mixed.then(|| self.common.0[turn % self.common.0.len()])
+    pub fn last_voter(&self) -> Option<HomeId> {
+        (self.common != self.all).then_some(self.anchor)
     }
 }

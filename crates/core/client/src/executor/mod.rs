@@ -2,25 +2,29 @@
 //!
 //! A line that sections fight over across a network serves one of them per round trip. An executor instead keeps the busy
 //! lines, and all that they lead to, in its own memory. It runs calls on them one after another, and commits those that have
-//! gathered as one ordinary section, a *batch*. While one batch commits, the next already runs on its writes. If the first
-//! loses, both are undone and run again.
+//! gathered as one ordinary section, a *batch*. Batches that have nothing to do with each other commit side by side. While one
+//! commits, the next on its lines already runs on its writes. If the first loses, both are undone and run again.
 //!
 //! **Who executes never affects an answer.** A call waits at its witness, which hands it to one executor at a time, accepts it
 //! in one batch at most, and answers the caller from its own log. An executor may die, hang or be doubled.
 //!
 //! **What a procedure sees** is the state at the executor's *time*, plus the whole calls of its batches. Each home
 //! tells the executor of foreign writes to its lines before it vouches for a later time (`sessions`). If such a line was
-//! touched by an undecided batch, that batch is undone first. If that is too late, because its prepares are out, nothing runs until it is
+//! touched by an undecided batch, that batch is undone first. If that is too late, because its prepares are out, its writes are hidden until it is
 //! decided. A line that arrives stays invisible until the executor's time has reached its last change. A call does not run until that
 //! time has passed its start (`starts`).
 //!
-//! The parts: `queue` orders the calls, `workspace` is what a run sees and can be undone, `mixing` says which
-//! runs go together, `batch` packs them for the coordinator, `supply` and `crawl` keep the `store` filled, and `driver` connects all that to a port.
+//! The parts: `queue` orders the calls, `workspace` is what a run sees and can be undone, `joining`, `batches` and `mixing` say which
+//! runs go together, `batch` packs them for the coordinator, `committing` follows them to their end, `supply` and `crawl` keep the `store` filled, and `driver` connects all that to a port.
 
 mod batch;
+mod batches;
+mod committing;
 mod crawl;
 mod driver;
 mod index;
+mod joining;
+mod log;
 mod mixing;
 mod queue;
 mod sessions;
@@ -38,34 +42,31 @@ use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::kept::Kept;
 use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
-use holdfast_wire::space::{Lines, MAX_SPACE_BYTES};
+use holdfast_wire::space::MAX_SPACE_BYTES;
 use holdfast_wire::time::{Now, Time};
+use rustc_hash::FxHashMap;
 
-use self::batch::{Open, Sealed};
+use self::batch::Batch;
+use self::batches::Batches;
+use self::committing::Purpose;
 pub use self::crawl::Geometry;
 pub use self::driver::execute;
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
 use self::starts::Starts;
-use self::store::{
-    LINES_PER_PAGE, LineNo, MAX_STORE_BYTES, RunNo, State, Store, Ticket, as_lines, line_at, numbers,
-};
+use self::store::{BatchNo, LineNo, MAX_STORE_BYTES, State, Store, Ticket, as_lines, line_at, numbers};
 use self::supply::{Parts, Supply};
 use self::workspace::Stop;
 pub use self::workspace::Workspace;
-use crate::port::{Caller, Done, Failure, News, Note, Role, Task, TryNo};
+use crate::port::{Caller, Done, Failure, News, Note, Role, Task};
 use crate::shared::Shared;
 
 /// A round ends after this many runs or this long, so that messages are taken in and sent.
 const MAX_RUNS_PER_ROUND: usize = 256;
 /// About what a commit takes, so that a round adds little to a call.
 const MAX_ROUND: Duration = Duration::from_millis(2);
-/// A batch takes no more calls once it has touched this many lines, or has results of this size.
-const MAX_BATCH_LINES: usize = 1 << 18;
-const MAX_BATCH_RESULT_BYTES: usize = 8 << 20;
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
 const MAX_STOPS: u32 = 1024;
-const MAX_LOSSES: u32 = 8;
 /// A call that has missed this many lines one by one is probably on a long walk.
 const STEPS_PER_EXPLORATION: u32 = 5;
 
@@ -89,11 +90,11 @@ pub trait Procedures {
 
 /// The state that a run is shown: that at the executor's time, plus those of its earlier calls that were not saved by then.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Vantage {
+pub struct Vantage<'a> {
     /// The executor's time.
     pub time: Time,
-    /// How many of its runs have joined a batch and have not been undone. The latest are always undone first.
-    pub earlier_calls: usize,
+    /// Since the last run, the latest runs of these calls have become part of the state (true), or have been undone or hidden. In order.
+    pub showings: &'a [(CallId, bool)],
 }
 
 /// How a run ended, as far as its procedure knows. It is ignored if the workspace stopped the run.
@@ -126,13 +127,14 @@ struct Executor {
     supply: Supply,
     queue: Queue,
     starts: Starts,
-    open: Open,
-    sealed: Option<Sealed>,
-    /// When a batch's loss was last counted against its calls.
-    blamed_at: Option<Now>,
-    /// How many calls its batches have committed.
-    saved_calls: usize,
-    progress: Progress,
+    batches: Batches,
+    /// The sealed ones that are not yet with the coordinator.
+    unsent: Vec<BatchNo>,
+    /// The calls of the batches that are in doubt. One may be handed out again, and must not run beside its own earlier run.
+    calls_in_doubt: FxHashMap<CallId, BatchNo>,
+    /// For the next [`Vantage`].
+    showings: Vec<(CallId, bool)>,
+    is_over: bool,
     /// How many procedures the homes know of.
     offered: Vec<ProcedureId>,
     last_busy_at: Now,
@@ -140,19 +142,7 @@ struct Executor {
     is_superseded: bool,
     next_moment: Now,
     notes: Vec<Note>,
-}
-
-/// What the executor may do besides taking in messages.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Progress {
-    Running,
-    /// A line of the batch that is being committed has been lost. Whether its writes and the newer lines make one state
-    /// depends on whether it commits, so nothing runs or is fetched until that is known.
-    AwaitingDecision,
-    /// The last batch has committed at an unknown time. The next must be validated after that, so it needs a new stamp.
-    NeedingStamp,
-    AwaitingStamp(TryNo),
-    Over,
+    tasks: Vec<(Purpose, Task)>,
 }
 
 impl Executor {
@@ -163,18 +153,19 @@ impl Executor {
             sessions: Sessions::new(shared.clone(), epoch, homes, now),
             workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
             supply: Supply::new(config.geometry, config.memory_bytes),
-            queue: Queue::new(shared.timers.failover, shared.slow_log),
+            queue: Queue::new(homes, shared.timers.failover, shared.slow_log),
             starts: Starts::default(),
-            open: Open::default(),
-            sealed: None,
-            blamed_at: None,
-            saved_calls: 0,
-            progress: Progress::Running,
+            batches: Batches::new(homes),
+            unsent: Vec::new(),
+            calls_in_doubt: FxHashMap::default(),
+            showings: Vec::new(),
+            is_over: false,
             offered: Vec::new(),
             last_busy_at: now,
             is_superseded: false,
             next_moment: now,
             notes: Vec::new(),
+            tasks: Vec::new(),
             shared,
             epoch,
             now,
@@ -186,16 +177,8 @@ impl Executor {
         self.queue.now = now;
     }
 
-    fn first_undecided(&self) -> RunNo {
-        self.sealed.as_ref().map_or(self.workspace.log.first_run, Sealed::first_run)
-    }
-
     fn supply(&mut self) -> (&mut Supply, Parts<'_>) {
-        let first_undecided = self.first_undecided();
-        (
-            &mut self.supply,
-            Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided },
-        )
+        (&mut self.supply, Parts { workspace: &mut self.workspace, sessions: &mut self.sessions })
     }
 
     fn new_caller(&self) -> Caller {
@@ -236,7 +219,6 @@ impl Executor {
                 self.shared.note_seen(since);
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
-            Event::Leads(_) | Event::Explored(_) if self.progress == Progress::AwaitingDecision => {}
             Event::Leads(leads) => {
                 let (supply, mut parts) = self.supply();
                 supply.take_hints(&leads, &mut parts);
@@ -256,6 +238,7 @@ impl Executor {
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
             Event::Synced { round, until } => {
                 self.sessions.note_synced(home, round, until.time(), self.now);
+                self.queue.forget_saved(home, until.time());
                 self.queue.wake(Awaited::Home(home));
             }
         }
@@ -275,10 +258,8 @@ impl Executor {
             if let Some(ticket) = self.queue.next() {
                 return Some(ticket);
             }
-            let first_undecided = self.first_undecided();
             let (ticket, call, is_crowded) = self.queue.admit()?;
-            let mut parts =
-                Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
+            let mut parts = Parts { workspace: &mut self.workspace, sessions: &mut self.sessions };
             match self.supply.anticipate(call, is_crowded, &mut parts) {
                 Some(line) => self.queue.park(ticket, Awaited::Line(line)),
                 None => self.queue.put_back(ticket),
@@ -288,133 +269,41 @@ impl Executor {
 
     fn cancel(&mut self, id: CallId) {
         let Some(ticket) = self.queue.ticket_of(id) else { return };
-        if !self.queue.remove(ticket).is_some_and(|queued| queued.is_in_batch) {
-            return;
+        let was_in_batch = self.queue.remove(ticket).is_some_and(|queued| queued.is_in_batch);
+        if was_in_batch && !self.calls_in_doubt.contains_key(&id) {
+            self.distrust_where(|batch| batch.calls.iter().any(|call| call.0 == ticket));
         }
-        if self.open.tickets.contains(&ticket) {
-            self.undo_open();
-        } else if self.sealed.as_ref().is_some_and(|sealed| sealed.unsent.is_some()) {
-            self.undo_sealed();
-        } else if let Some(sealed) = &mut self.sealed {
-            sealed.has_lost_a_call = true;
+    }
+
+    fn distrust_where(&mut self, is_meant: impl Fn(&Batch) -> bool) {
+        for batch in self.batches.numbers() {
+            if !self.batches[batch].calls.is_empty() && is_meant(&self.batches[batch]) {
+                self.distrust(batch);
+            }
         }
     }
 
     fn lose_line(&mut self, home: HomeId, number: LineNo) {
-        let is_lost = |line: &&store::Line| line.home == home && !line.is_asked_for();
-        let touched_by =
-            |this: &Executor| this.workspace.store.get(number).filter(is_lost).map(|it| it.touched_by);
-        if touched_by(self) >= Some(self.first_undecided()) {
-            self.undo_open();
-        }
-        if touched_by(self) >= Some(self.first_undecided()) {
-            self.distrust_sealed();
-        }
-        if touched_by(self).is_some() {
+        if let Some(line) =
+            self.workspace.store.get(number).filter(|line| line.home == home && !line.is_asked_for())
+        {
+            for (batch, _) in line.users.clone() {
+                // It may have been undone with an earlier one.
+                if !self.batches[batch].calls.is_empty() {
+                    self.distrust(batch);
+                }
+            }
             self.supply.lose(number, &mut self.workspace);
         }
         self.supply.changed.push(number);
     }
 
     fn lose_home(&mut self, home: HomeId) {
-        self.undo_open();
-        self.distrust_sealed();
+        self.distrust_where(|batch| batch.needs.all.contains(home));
         self.supply.forget_home(home, &mut self.workspace);
         self.queue.remove_those_of(home);
         self.workspace.is_connected[home as usize] = false;
         self.sessions.reopen(home, self.now);
-    }
-
-    fn distrust_sealed(&mut self) {
-        match &self.sealed {
-            Some(Sealed { unsent: Some(_), .. }) => self.undo_sealed(),
-            Some(_) if planted(Bug::ExecutorRunsOnAfterLosingALine) => {}
-            Some(_) if self.progress == Progress::Running => self.progress = Progress::AwaitingDecision,
-            _ => {}
-        }
-    }
-
-    fn undo_open(&mut self) {
-        self.workspace.undo_open_batch();
-        self.queue.wake(Awaited::Batch);
-        std::mem::take(&mut self.open).tickets.into_iter().for_each(|ticket| self.queue.put_back(ticket));
-    }
-
-    fn undo_sealed(&mut self) {
-        self.undo_open();
-        let Some(sealed) = self.sealed.take() else { return };
-        self.workspace.undo_sealed_batch(sealed.log);
-        sealed.tickets.into_iter().for_each(|ticket| self.queue.put_back(ticket));
-        self.notes.push(Note(News::Ended { number: sealed.caller.number, urgent: false }));
-    }
-
-    /// The result of the last [`Executor::take_task`].
-    fn handle_result(&mut self, result: Result<Done, Failure>) {
-        if let Progress::AwaitingStamp(number) = self.progress {
-            self.notes.push(Note(News::Ended { number, urgent: false }));
-            self.progress = Progress::Over;
-            if let Ok(Done::Stamp(stamp)) = result {
-                self.sessions.aim_at(stamp);
-                self.progress = Progress::Running;
-            }
-            return;
-        }
-        let id = self.sealed.as_ref().expect("a batch that is out stays sealed").id;
-        self.notes.push(Note(News::Unasked(id)));
-        self.progress = Progress::Running;
-        match result {
-            Ok(Done::Committed(..)) => self.keep_sealed(),
-            Ok(_) => {
-                self.keep_sealed();
-                self.progress = Progress::NeedingStamp;
-            }
-            // Nobody can tell what the lines hold now. The homes settle the batch, and another executor starts afresh.
-            Err(Failure::Unknown | Failure::Fenced | Failure::OtherHistory) => self.progress = Progress::Over,
-            Err(failure) => self.lose_sealed(failure),
-        }
-    }
-
-    fn keep_sealed(&mut self) {
-        let sealed = self.sealed.take().expect("a batch that is out stays sealed");
-        self.workspace.keep_sealed_batch(&sealed.log);
-        self.saved_calls += sealed.tickets.len();
-        self.queue.remove_saved(sealed.calls);
-    }
-
-    fn lose_sealed(&mut self, failure: Failure) {
-        let tickets = self.sealed.as_ref().map(|sealed| sealed.tickets.clone()).unwrap_or_default();
-        self.undo_sealed();
-        // Such a failure is due to some of the calls only, and each finds out for itself.
-        let is_lasting = matches!(failure, Failure::NoSpace | Failure::Invalid(_));
-        // A home refuses all batches while it hands over a slot or its lead, and on a quick network that may be dozens.
-        // Declining their calls would have thousands of sections fight over the busy lines.
-        let is_counted = self.blamed_at.is_none_or(|at| self.now >= at + self.shared.timers.failover);
-        if is_counted {
-            self.blamed_at = Some(self.now);
-        }
-        for ticket in tickets {
-            let Some(queued) = self.queue.get_mut(ticket) else { continue };
-            let is_to_blame = match failure {
-                Failure::CallerFenced(epoch) => queued.call.id.id.epoch == epoch,
-                _ => {
-                    queued.losses += u32::from(is_counted);
-                    is_lasting || queued.losses > MAX_LOSSES
-                }
-            };
-            if is_to_blame {
-                self.decline(ticket);
-            }
-        }
-        // A refusal names only the page. Fetching its lines again waits in line behind whoever has claimed them,
-        // or, once a call has missed one, behind those who are older than the call.
-        if let Failure::Conflict(Some(offset)) = failure {
-            let age = self.new_caller().age;
-            let (supply, mut parts) = self.supply();
-            let page = Lines { page: line_at(offset) / LINES_PER_PAGE, mask: u64::MAX };
-            numbers(page).for_each(|line| _ = supply.release(line, &mut parts));
-            // If the batch wrote it whole without having it, the next would do the same and lose again.
-            _ = supply.demand(line_at(offset), age, &mut parts);
-        }
     }
 
     fn decline(&mut self, ticket: Ticket) {
@@ -426,7 +315,7 @@ impl Executor {
     /// Does a round's work, after its messages have been taken in. Returns whether there is more to do at once.
     fn work(&mut self, procedures: &mut impl Procedures, clock: impl Fn() -> Now) -> bool {
         self.keep_house(procedures);
-        if matches!(self.progress, Progress::AwaitingDecision | Progress::Over) {
+        if self.is_over {
             return false;
         }
         self.sessions.follow_leaps();
@@ -438,31 +327,29 @@ impl Executor {
         }
         let (supply, mut parts) = self.supply();
         supply.admit(&mut parts);
-        self.wake_for_changed_lines();
+        self.wake_for_changes();
         for _ in 0..MAX_RUNS_PER_ROUND {
             let is_over = !self.may_run() || clock() > self.now + MAX_ROUND;
             let Some(ticket) = (!is_over).then(|| self.next_call()).flatten() else { break };
             self.run(ticket, procedures);
         }
         self.seal();
-        let first_undecided = self.first_undecided();
-        let mut parts =
-            Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
+        let mut parts = Parts { workspace: &mut self.workspace, sessions: &mut self.sessions };
         self.supply.answer_recalls(&self.queue, &mut parts);
         let is_crawling = self.supply.replenish(&mut parts);
         self.supply.evict(&self.queue, &mut parts);
-        self.wake_for_changed_lines();
+        self.wake_for_changes();
         is_crawling || (self.queue.has_ready() && self.may_run())
     }
 
     fn keep_house(&mut self, procedures: &mut impl Procedures) {
-        if !self.queue.is_empty() || self.sealed.is_some() {
+        if !self.queue.is_empty() || !self.batches.is_empty() {
             self.last_busy_at = self.now;
         }
         let idle_life = if self.is_superseded { Duration::ZERO } else { self.shared.timers.probation };
         let is_idle = self.now > self.last_busy_at + idle_life;
         if is_idle || self.shared.epoch() != Some(self.epoch) {
-            self.progress = Progress::Over;
+            self.is_over = true;
         }
         if procedures.defined().len() > self.offered.len() {
             self.offered = procedures.defined().to_vec();
@@ -497,37 +384,30 @@ impl Executor {
         }
     }
 
-    fn wake_for_changed_lines(&mut self) {
+    fn wake_for_changes(&mut self) {
         self.supply.changed.drain(..).for_each(|line| self.queue.wake(Awaited::Line(line)));
+        self.batches.absorbed.drain(..).for_each(|batch| self.queue.wake(Awaited::Batch(batch)));
     }
 
     fn may_run(&self) -> bool {
-        self.sessions.is_past_leap()
-            && !self.is_batch_full()
-            && !self.sealed.as_ref().is_some_and(|sealed| sealed.has_lost_a_call)
-    }
-
-    fn is_batch_full(&self) -> bool {
-        self.workspace.log.len() >= MAX_BATCH_LINES || self.open.result_bytes >= MAX_BATCH_RESULT_BYTES
-    }
-
-    fn vantage(&self) -> Vantage {
-        let sealed_calls = self.sealed.as_ref().map_or(0, |sealed| sealed.tickets.len());
-        let earlier_calls = self.saved_calls + sealed_calls + self.open.tickets.len();
-        Vantage { time: self.sessions.time(), earlier_calls }
+        self.sessions.is_past_leap() && !self.batches.is_full()
     }
 
     fn run(&mut self, ticket: Ticket, procedures: &mut impl Procedures) {
-        procedures.note_vantage(self.vantage());
+        if self.passes_over_unrun(ticket) {
+            return;
+        }
         let queued = self.queue.get_mut(ticket).expect("the queue has just named it");
         // Another executor may have committed the call by now. Its witness cancels it here before it vouches for that time.
         let witness = queued.call.id.id.witness;
         if !self.sessions.has_vouched(witness) {
             return self.queue.park(ticket, Awaited::Home(witness));
         }
-        if queued.passed_over.as_ref().is_some_and(|homes| !self.open.needs.allows(homes)) {
-            return self.queue.park(ticket, Awaited::Batch);
+        if let Some(&batch) = self.calls_in_doubt.get(&queued.call.id) {
+            return self.queue.park(ticket, Awaited::Batch(batch));
         }
+        procedures.note_vantage(Vantage { time: self.sessions.time(), showings: &self.showings });
+        self.showings.clear();
         self.workspace.begin_run();
         let ran = procedures.run(&queued.call, &mut self.workspace);
         let (succeeded, result) = match (self.workspace.stopped(), ran) {
@@ -537,37 +417,20 @@ impl Executor {
         };
         let id = queued.call.id;
         self.workspace.homes.insert(witness);
-        if !self.open.needs.allows(&self.workspace.homes) {
-            return self.pass_over(ticket);
-        }
-        self.open.needs.add(&self.workspace.homes);
-        self.queue.note_in_batch(ticket);
-        if succeeded {
-            self.supply.note_writes_of_run(&self.workspace);
-        } else {
-            self.workspace.undo_writes_of_run();
-        }
-        self.open.result_bytes += result.len();
-        self.open.tickets.push(ticket);
-        self.open.returns.push(Return { call: id, succeeded, result: Kept::new(result) });
-        self.follow_hints();
+        self.join(ticket, Return { call: id, succeeded, result: Kept::new(result) });
     }
 
-    /// Undoes a run that has no home in common with the open batch's calls.
-    fn pass_over(&mut self, ticket: Ticket) {
-        let gathered = Vec::from_iter(self.workspace.reads_of_run());
-        self.workspace.undo_run();
+    /// The call will need the run's lines again.
+    fn undo_run(&mut self, ticket: Ticket) {
+        let gathered = std::mem::take(&mut self.workspace.touched);
         self.keep_for(ticket, &gathered);
-        let queued = self.queue.get_mut(ticket).expect("it has just run");
-        queued.passed_over = Some(self.workspace.homes.clone());
-        self.queue.park(ticket, Awaited::Batch);
+        self.workspace.touched = gathered;
+        self.workspace.undo_run();
     }
 
     /// Undoes a run that did not end, and has its call wait for what it lacked.
     fn set_aside(&mut self, ticket: Ticket, stop: Option<Stop>) {
-        let gathered = Vec::from_iter(self.workspace.reads_of_run());
-        self.workspace.undo_run();
-        self.keep_for(ticket, &gathered);
+        self.undo_run(ticket);
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
         queued.stops += u32::from(self.workspace.accesses_of_run() <= queued.farthest);
@@ -633,43 +496,14 @@ impl Executor {
         }
     }
 
-    fn seal(&mut self) {
-        let Some(&oldest) = self.open.tickets.iter().min() else { return };
-        if self.sealed.is_some() || self.progress != Progress::Running {
-            return;
+    /// For the calls that have come since the last.
+    fn ask_for_stamp(&mut self) {
+        let newest = self.queue.last_ticket();
+        if self.starts.wants_stamp(newest) {
+            let caller = self.new_caller();
+            self.starts.begin_ask(caller.number, newest);
+            self.tasks.push((Purpose::Start, Task::Stamp { caller, fresh: false }));
         }
-        let age = self.queue.get_mut(oldest).expect("a batch ends with a call that is removed").age;
-        let caller = Caller { age, ..self.new_caller() };
-        let open = std::mem::take(&mut self.open);
-        self.queue.wake(Awaited::Batch);
-        let sealed = Sealed::new(open, caller, &mut self.workspace, &mut self.sessions, self.now);
-        // This asks for its stamp, after the last of its calls has arrived.
-        self.notes.push(Note(News::Named(caller, sealed.id)));
-        self.sealed = Some(sealed);
-    }
-
-    /// What to ask of the coordinator. The next comes only after [`Executor::handle_result`].
-    fn take_task(&mut self) -> Option<Task> {
-        match self.progress {
-            Progress::Running => {
-                let sealed = self.sealed.as_mut()?;
-                Some(Task::Commit(sealed.caller, sealed.take_commit(&self.sessions)?))
-            }
-            Progress::NeedingStamp => {
-                let caller = self.new_caller();
-                self.progress = Progress::AwaitingStamp(caller.number);
-                Some(Task::Stamp { caller, fresh: true })
-            }
-            _ => None,
-        }
-    }
-
-    /// Asks for a stamp for the calls that have come, beside the other task. The next comes only after [`Executor::handle_stamp`].
-    fn take_stamp_task(&mut self) -> Option<Task> {
-        let newest = Some(self.queue.last_ticket()).filter(|&newest| self.starts.wants_stamp(newest))?;
-        let caller = self.new_caller();
-        self.starts.begin_ask(caller.number, newest);
-        Some(Task::Stamp { caller, fresh: false })
     }
 
     fn handle_stamp(&mut self, result: Result<Done, Failure>) {
@@ -691,10 +525,8 @@ impl Executor {
 
     /// Its last words to the coordinator.
     fn end(mut self) -> Vec<Note> {
-        self.end_ask_for_stamp(None);
-        if let Some(sealed) = &self.sealed {
-            self.notes.push(Note(News::Ended { number: sealed.caller.number, urgent: false }));
-            self.notes.push(Note(News::Unasked(sealed.id)));
+        for batch in std::mem::take(&mut self.unsent) {
+            self.abandon(Purpose::Commit(batch));
         }
         self.notes.push(Note(News::Orders(self.sessions.close(
             &self.workspace.store,

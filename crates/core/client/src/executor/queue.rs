@@ -2,18 +2,18 @@
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
 use holdfast_wire::space::LINE_BYTES;
-use holdfast_wire::time::Now;
+use holdfast_wire::time::{Now, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::mixing::Homes;
-use super::store::{LineNo, Ticket};
+use super::joining::PassedOver;
+use super::store::{BatchNo, LineNo, Ticket};
 use super::workspace::Stop;
 use crate::SlowLog;
 use crate::slow_log::{Step, Timeline};
@@ -31,8 +31,8 @@ pub enum Awaited {
     Line(LineNo),
     Home(HomeId),
     Moment,
-    /// An open batch whose calls have a home in common with it.
-    Batch,
+    /// Its sealing, or its end.
+    Batch(BatchNo),
 }
 
 pub struct Queued {
@@ -40,7 +40,9 @@ pub struct Queued {
     pub age: Age,
     /// How often it has been stopped without having got farther, and how often its batch has lost.
     pub stops: u32,
-    pub losses: u32,
+    losses: u32,
+    /// When the last of those losses was counted.
+    blamed_at: Option<Now>,
     /// When it first had to wait for room in the heap.
     pub first_postponed_at: Option<Now>,
     /// How often it has missed a single line, as it does at each step along a list.
@@ -55,8 +57,6 @@ pub struct Queued {
     patience: Duration,
     arrived_at: Now,
     pub is_in_batch: bool,
-    /// It has run to its end, and was undone since it needed these homes. Its next run will probably need the same.
-    pub passed_over: Option<Homes>,
     /// If the process has a slow log.
     trace: Option<Box<Trace>>,
 }
@@ -75,6 +75,16 @@ impl Queued {
             self.patience *= 1 + u32::from(was_stuck);
             self.got_on_at = now;
         }
+    }
+
+    /// Counts at most one in each `period`, and returns the count. A home refuses all batches while it hands over a slot or its lead,
+    /// and on a quick network that may be dozens. Declining their calls would have thousands of sections fight over the busy lines.
+    pub fn count_loss(&mut self, now: Now, period: Duration) -> u32 {
+        if self.blamed_at.is_none_or(|at| now >= at + period) {
+            self.blamed_at = Some(now);
+            self.losses += 1;
+        }
+        self.losses
     }
 
     /// How long it may keep its lines from younger sections without getting on.
@@ -105,7 +115,10 @@ struct Miss {
 #[derive(Default)]
 pub struct Queue {
     calls: FxHashMap<Ticket, Queued>,
+    /// Also those of the `saved` calls.
     tickets: FxHashMap<CallId, Ticket>,
+    /// The calls whose last runs were undone for want of a batch.
+    passed_over: BTreeMap<Ticket, PassedOver>,
     /// How many admitted calls are about each address. None is zero.
     backlogs: FxHashMap<u64, u32>,
     /// Their sum.
@@ -115,10 +128,10 @@ pub struct Queue {
     /// The last call that [`Queue::take_overdue`] has looked at.
     last_reviewed: Ticket,
     /// By witness: how many of the calls are its.
-    counts: FxHashMap<HomeId, usize>,
-    /// By witness: its calls in the last batch that committed with any. It may have handed one out again before it got that
-    /// batch. Such an event comes before its answer to the next batch's sync, so no older ones need be kept.
-    saved: FxHashMap<HomeId, FxHashSet<CallId>>,
+    counts: Vec<usize>,
+    /// By witness: the calls that have committed, and by when. It may have handed one out again before it got the batch. Such an
+    /// event comes before it vouches for that time.
+    saved: Vec<VecDeque<(CallId, Time)>>,
     last_ticket: Ticket,
     /// The calls that have not been admitted.
     arrivals: VecDeque<Ticket>,
@@ -147,8 +160,14 @@ fn count_down(counts: &mut FxHashMap<u64, u32>, about: u64) {
 }
 
 impl Queue {
-    pub fn new(patience: Duration, slow_log: Option<SlowLog>) -> Queue {
-        Queue { patience, slow_log, ..Queue::default() }
+    pub fn new(homes: usize, patience: Duration, slow_log: Option<SlowLog>) -> Queue {
+        Queue {
+            counts: vec![0; homes],
+            saved: vec![VecDeque::new(); homes],
+            patience,
+            slow_log,
+            ..Queue::default()
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -165,17 +184,16 @@ impl Queue {
     }
 
     pub fn has_calls_of(&self, witness: HomeId) -> bool {
-        self.counts.get(&witness).is_some_and(|&count| count > 0)
+        self.counts[witness as usize] > 0
     }
 
     /// Returns false, and adds nothing, if the call is here already or has just committed.
     pub fn add(&mut self, call: Call, age: Age) -> bool {
         let witness = call.id.id.witness;
-        let is_saved = self.saved.get(&witness).is_some_and(|saved| saved.contains(&call.id));
-        if is_saved || self.tickets.contains_key(&call.id) {
+        if self.tickets.contains_key(&call.id) {
             return false;
         }
-        *self.counts.entry(witness).or_default() += 1;
+        self.counts[witness as usize] += 1;
         *self.demands.entry(call.about).or_default() += 1;
         self.last_ticket += 1;
         let new_trace =
@@ -197,7 +215,7 @@ impl Queue {
                 losses: 0,
                 first_postponed_at: None,
                 is_in_batch: false,
-                passed_over: None,
+                blamed_at: None,
                 trace,
             },
         );
@@ -238,14 +256,18 @@ impl Queue {
     }
 
     pub fn remove(&mut self, ticket: Ticket) -> Option<Queued> {
+        self.take(ticket).inspect(|queued| _ = self.tickets.remove(&queued.call.id))
+    }
+
+    fn take(&mut self, ticket: Ticket) -> Option<Queued> {
         let mut queued = self.calls.remove(&ticket)?;
         queued.begin(Step::Turn, self.now);
         if let (Some(log), Some(trace)) = (self.slow_log, &queued.trace) {
             let details = || format!(" about offset {:#x}{}", queued.call.about, trace.timeline);
             log.report("a call, in the executor,", trace.timeline.age(self.now), details);
         }
-        self.tickets.remove(&queued.call.id);
-        self.counts.entry(queued.call.id.id.witness).and_modify(|count| *count -= 1);
+        self.passed_over.remove(&ticket);
+        self.counts[queued.call.id.id.witness as usize] -= 1;
         count_down(&mut self.demands, queued.call.about);
         if ticket <= self.last_admitted {
             count_down(&mut self.backlogs, queued.call.about);
@@ -267,22 +289,40 @@ impl Queue {
             self.calls.get(ticket).is_some_and(|queued| {
                 let is_next = (self.last_admitted + 1..=self.last_current).contains(ticket);
                 self.demands[&queued.call.about] <= MAX_CALLS_TO_DISPERSE
-                    && (is_next || queued.passed_over.is_some() || ready.contains(ticket))
+                    && (is_next || self.passed_over.contains_key(ticket) || ready.contains(ticket))
             })
         };
         (*unreviewed.start()..end).filter(is_overdue).collect()
     }
 
-    /// A batch has committed with these calls. One that was cancelled meanwhile may be back, with another ticket.
-    pub fn remove_saved(&mut self, calls_by_witness: Vec<(HomeId, FxHashSet<CallId>)>) {
-        for (witness, calls) in calls_by_witness {
-            for &id in &calls {
-                if let Some(ticket) = self.ticket_of(id) {
-                    self.remove(ticket);
-                }
-            }
-            self.saved.insert(witness, calls);
-        }
+    /// A batch has committed with the call. If that was cancelled meanwhile it may be back, with another ticket.
+    pub fn remove_saved(&mut self, id: CallId, saved_at: Time) {
+        let ticket = *self.tickets.entry(id).or_default();
+        self.take(ticket);
+        self.saved[id.id.witness as usize].push_back((id, saved_at));
+    }
+
+    /// The witness has vouched for this time.
+    pub fn forget_saved(&mut self, witness: HomeId, until: Time) {
+        let saved = &mut self.saved[witness as usize];
+        let count = saved.iter().take_while(|&&(_, saved_at)| saved_at <= until).count();
+        saved.drain(..count).for_each(|(id, _)| _ = self.tickets.remove(&id));
+    }
+
+    pub fn passed_over(&self, ticket: Ticket) -> Option<&PassedOver> {
+        self.passed_over.get(&ticket)
+    }
+
+    pub fn oldest_passed_over(&self) -> Ticket {
+        self.passed_over.first_key_value().map_or(Ticket::MAX, |(&ticket, _)| ticket)
+    }
+
+    pub fn take_passed_over(&mut self, ticket: Ticket) -> Option<PassedOver> {
+        self.passed_over.remove(&ticket)
+    }
+
+    pub fn note_passed_over(&mut self, ticket: Ticket, passed: PassedOver) {
+        self.passed_over.insert(ticket, passed);
     }
 
     pub fn remove_those_of(&mut self, witness: HomeId) {
@@ -322,7 +362,7 @@ impl Queue {
     pub fn note_in_batch(&mut self, ticket: Ticket) {
         if let Some(queued) = self.calls.get_mut(&ticket) {
             queued.is_in_batch = true;
-            queued.passed_over = None;
+            self.passed_over.remove(&ticket);
             queued.last_stop = None;
             queued.begin(Step::Batch, self.now);
         }
@@ -343,10 +383,11 @@ impl Queue {
                 Awaited::Line(line) => Step::Line(line * LINE_BYTES as u64),
                 Awaited::Home(home) => Step::Session(home),
                 Awaited::Moment => Step::Heap,
-                Awaited::Batch => Step::Turn,
+                Awaited::Batch(_) => Step::Turn,
             };
             queued.begin(step, self.now);
         }
+        self.passed_over.remove(&ticket);
         self.parked.entry(awaited).or_default().push(ticket);
     }
 

@@ -157,14 +157,14 @@ impl Sessions {
         self.time == self.target
     }
 
-    /// Returns the round to wait for with [`Sessions::has_answered`].
-    pub fn sync(&mut self, home: HomeId, now: Now) -> u64 {
-        let at = self.target;
+    /// Asks the home to vouch for `time`, and for the target. Returns the round to wait for with [`Sessions::has_answered`].
+    pub fn sync(&mut self, home: HomeId, time: Time, now: Now) -> u64 {
+        let at = self.target.max(time);
         let Some(session) = self.session_mut(home) else { return u64::MAX };
         session.round += 1;
-        session.asked = at;
+        session.asked = at.max(session.asked);
         session.waiting_since.get_or_insert(now);
-        session.channel.push(Order::Sync { round: session.round, at });
+        session.channel.push(Order::Sync { round: session.round, at: session.asked });
         session.round
     }
 
@@ -264,7 +264,7 @@ impl Sessions {
         for home in 0..self.homes.len() as HomeId {
             if is_relied_on(home, store, queue) && self.session(home).is_some_and(|it| it.asked < self.target)
             {
-                self.sync(home, now);
+                self.sync(home, self.target, now);
             }
             match &mut self.homes[home as usize] {
                 Phase::Opening { attempt, ask_at, .. } if now >= *ask_at => {

@@ -3,6 +3,8 @@
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::prefetch::prefetch_to_write;
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES, each_line};
+use holdfast_wire::time::Time;
+use smallvec::SmallVec;
 
 use super::ExecutorConfig;
 use super::index::{INDEX_BYTES_PER_LINE, Index, MAX_PLACES, memory_of};
@@ -11,8 +13,8 @@ use super::index::{INDEX_BYTES_PER_LINE, Index, MAX_PLACES, memory_of};
 pub type LineNo = u64;
 /// Counts the calls in the order of their arrival, from 1. That is the order in which they run.
 pub type Ticket = u64;
-/// Counts an executor's runs of procedures, from 1.
-pub type RunNo = u64;
+/// Names an undecided batch. It is used again once that has ended.
+pub type BatchNo = u16;
 
 pub const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 /// The [`Line::distance`] of a line that no busy line is known to lead to.
@@ -38,7 +40,7 @@ pub fn numbers(lines: Lines) -> impl Iterator<Item = LineNo> + Clone {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
-    /// A call needs it, but it cannot be fetched while a batch's add to it is undecided: the bytes might lack the add.
+    /// A call needs it, but it cannot be fetched while an undecided batch may change it unseen.
     Wanted,
     /// Asked for, in case a call will need it. The home may withhold it.
     Prefetching,
@@ -50,6 +52,8 @@ pub enum State {
     Ready,
     /// The home does not hold it, so procedures may only read it.
     Shared,
+    /// A batch that is in doubt has written it. No run may use it until that is decided.
+    InDoubt,
     /// It will be dropped once the undecided batches are done with it. No further run may use it.
     Leaving,
 }
@@ -64,17 +68,36 @@ pub enum Usage {
     Written,
 }
 
+/// The most that has been done to a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Touch {
+    None,
+    Read,
+    Written,
+}
+
+impl Touch {
+    pub fn clashes_with(self, other: Touch) -> bool {
+        self.max(other) == Touch::Written
+    }
+}
+
 #[derive(Clone, Debug)]
+#[repr(align(64))]
 pub struct Line {
     pub number: LineNo,
     pub bytes: [u8; LINE_BYTES],
     /// The home whose session reports others' writes to it.
     pub home: HomeId,
     pub state: State,
-    /// The last run that read or wrote it, and has not been undone.
-    pub touched_by: RunNo,
-    /// The last run that wrote it, and has not been undone.
-    pub written_by: RunNo,
+    /// The undecided batches that have touched this copy, each once.
+    pub users: SmallVec<[(BatchNo, Touch); 4]>,
+    /// By the run that is under way.
+    pub in_run: Touch,
+    /// By any batch, since it came.
+    pub so_far: Touch,
+    /// No batch of this executor's that has changed it has committed later.
+    pub saved_at: Time,
     pub usage: Usage,
     pub credit: u8,
     /// The oldest call that needs it for its next run and may still wait, or 0.
@@ -94,7 +117,28 @@ pub struct Line {
 impl Line {
     /// Whether the bytes are part of the state that procedures see.
     pub fn is_visible(&self) -> bool {
-        matches!(self.state, State::Ready | State::Shared | State::Leaving)
+        matches!(self.state, State::Ready | State::Shared | State::InDoubt | State::Leaving)
+    }
+
+    pub fn touch_by(&self, batch: BatchNo) -> Touch {
+        self.users.iter().find(|user| user.0 == batch).map_or(Touch::None, |user| user.1)
+    }
+
+    /// Returns what the batch had done to it before.
+    #[inline]
+    pub fn add_user(&mut self, batch: BatchNo, touch: Touch) -> Touch {
+        let Some((_, known)) = self.users.iter_mut().find(|user| user.0 == batch) else {
+            self.users.push((batch, touch));
+            return Touch::None;
+        };
+        std::mem::replace(known, touch.max(*known))
+    }
+
+    /// Returns what the batch has done to it.
+    #[inline]
+    pub fn remove_user(&mut self, batch: BatchNo) -> Touch {
+        let place = self.users.iter().position(|user| user.0 == batch);
+        place.map_or(Touch::None, |place| self.users.swap_remove(place).1)
     }
 
     pub fn is_asked_for(&self) -> bool {
@@ -143,7 +187,7 @@ impl Store {
     pub fn warm(&self, numbers: impl Iterator<Item = LineNo> + Clone) {
         numbers.clone().for_each(|number| self.index.prefetch(number));
         for line in numbers.filter_map(|number| self.get(number)) {
-            prefetch_to_write(std::ptr::from_ref(line).cast(), size_of::<Line>() + LINE_BYTES / 2);
+            prefetch_to_write(std::ptr::from_ref(line).cast(), size_of::<Line>());
         }
     }
 
@@ -183,8 +227,10 @@ impl Store {
             bytes: [0; LINE_BYTES],
             home,
             state,
-            touched_by: 0,
-            written_by: 0,
+            users: SmallVec::new(),
+            in_run: Touch::None,
+            so_far: Touch::None,
+            saved_at: Time::ZERO,
             usage: Usage::Unknown,
             credit: 0,
             needed_by: 0,

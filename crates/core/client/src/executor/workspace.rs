@@ -1,6 +1,6 @@
 //! The memory that a procedure sees when an executor runs it.
 //!
-//! A run changes the executor's lines in place, and an undo log can take back the run or its whole batch. Nothing here
+//! A run changes the executor's lines in place, and can be taken back until it joins a batch. Nothing here
 //! waits: a run that needs a line which is not at hand is stopped, undone, and made again when the line has come.
 
 use std::ops::Range;
@@ -9,11 +9,12 @@ use std::sync::Arc;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PageNo, pointee};
-use rustc_hash::FxHashMap;
+use holdfast_wire::time::Time;
 
+use super::log::{Add, Embargo, Log, Undo};
 use super::mixing::Homes;
 use super::store::{
-    CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, Store, UNREACHED, Usage, line_at,
+    BatchNo, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, State, Store, Touch, UNREACHED, Usage, line_at,
 };
 use crate::port::Failure;
 use crate::shared::SlotMap;
@@ -38,52 +39,6 @@ pub(super) enum Stop {
     Failed(Failure),
 }
 
-/// What a batch's runs have done.
-#[derive(Default)]
-pub(super) struct Log {
-    pub first_run: RunNo,
-    /// The lines to validate, each with its home, and the run that touched it before this batch did.
-    pub reads: Vec<(LineNo, HomeId, RunNo)>,
-    /// An entry for each run's first write to each line.
-    pub writes: Vec<Undo>,
-    /// Adds to lines that the executor does not have.
-    pub adds: Vec<Add>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Add {
-    pub home: HomeId,
-    pub offset: u64,
-    pub delta: i64,
-}
-
-pub(super) struct Undo {
-    pub line: LineNo,
-    pub home: HomeId,
-    /// The bytes and their writer. None if the executor did not have the line, and the run wrote all of it.
-    pub before: Option<([u8; LINE_BYTES], RunNo)>,
-    /// A busy line led to it before.
-    pub was_reached: bool,
-}
-
-/// A place in a [`Log`].
-#[derive(Clone, Copy, Default)]
-struct Savepoint {
-    reads: usize,
-    writes: usize,
-    adds: usize,
-}
-
-impl Log {
-    fn end(&self) -> Savepoint {
-        Savepoint { reads: self.reads.len(), writes: self.writes.len(), adds: self.adds.len() }
-    }
-
-    pub fn len(&self) -> usize {
-        self.reads.len() + self.writes.len() + self.adds.len()
-    }
-}
-
 /// An executor's memory, as one run of a procedure sees it: one state that whole sections and whole calls produced,
 /// plus the run's own writes. The first failure sticks.
 ///
@@ -91,15 +46,17 @@ impl Log {
 #[derive(Default)]
 pub struct Workspace {
     pub(super) store: Store,
-    /// The batch that runs join.
-    pub(super) log: Log,
-    /// How many of the undecided batches' adds fall on each line. None of these is visible or asked for.
-    added: FxHashMap<LineNo, u32>,
+    pub(super) embargo: Embargo,
+    /// No batch has committed later.
+    pub(super) saved_at: Time,
     pub(super) map: Option<Arc<SlotMap>>,
     /// By home: whether it has a session. A batch must not come to need a home that is away.
     pub(super) is_connected: Vec<bool>,
-    run: RunNo,
-    savepoint: Savepoint,
+    /// The lines that the run has read or written, each once.
+    pub(super) touched: Vec<LineNo>,
+    /// An entry for its first write to each.
+    pub(super) writes: Vec<Undo>,
+    adds: Vec<Add>,
     accesses: u32,
     stop: Option<Stop>,
     /// The lines that the run needed and could not use.
@@ -162,8 +119,8 @@ impl Workspace {
             match self.store.get_mut(number) {
                 Some(line) if matches!(line.state, State::Ready | State::Shared) => {
                     self.neighbours_used += u64::from(std::mem::take(&mut line.is_unused_neighbour));
-                    let is_cold = line.touched_by < self.log.first_run;
-                    touch(line, self.run, &mut self.log, &mut self.homes);
+                    let is_cold = line.in_run == Touch::None && line.users.is_empty();
+                    touch(line, &mut self.touched, &mut self.homes);
                     into[in_range].copy_from_slice(&line.bytes[in_line]);
                     if is_cold {
                         line.words().filter_map(pointee).for_each(|it| self.store.warm_index(line_at(it)));
@@ -190,7 +147,7 @@ impl Workspace {
         self.check_range(offset, from.len())?;
         for (number, in_line, in_range) in pieces(offset, from.len()) {
             let is_whole = in_line.len() == LINE_BYTES;
-            let is_fresh = is_whole && !self.store.has(number) && !self.added.contains_key(&number);
+            let is_fresh = is_whole && !self.store.has(number) && !self.embargo.covers(number);
             let line = if is_fresh {
                 Some(self.create(number)?)
             } else {
@@ -212,8 +169,8 @@ impl Workspace {
         let number = line_at(offset);
         if !self.store.has(number) {
             let home = self.connected_home(number)?;
-            *self.added.entry(number).or_default() += 1;
-            self.log.adds.push(Add { home, offset, delta });
+            self.embargo.impose(number);
+            self.adds.push(Add { home, offset, delta });
         } else if let Some(line) = self.prepare_write(number, None) {
             let word = &mut line.bytes.as_chunks_mut().0[offset as usize % LINE_BYTES / 8];
             *word = i64::from_le_bytes(*word).wrapping_add(delta).to_le_bytes();
@@ -239,8 +196,7 @@ impl Workspace {
         if offset.checked_add(len as u64).is_none_or(|end| end > OFFSET_LIMIT) {
             return Err(self.fail(Failure::Invalid("the range lies outside the space")));
         }
-        let Savepoint { reads, writes, adds } = self.savepoint;
-        if self.log.len() - (reads + writes + adds) + len / LINE_BYTES > MAX_LINES_PER_RUN {
+        if self.len_of_run() + len / LINE_BYTES > MAX_LINES_PER_RUN {
             return Err(self.decline());
         }
         Ok(())
@@ -263,10 +219,11 @@ impl Workspace {
     /// The home begins to hold the line when it accepts the batch.
     fn create(&mut self, number: LineNo) -> Result<&mut Line, Failure> {
         let home = self.connected_home(number)?;
-        self.log.writes.push(Undo { line: number, home, before: None, was_reached: false });
+        self.writes.push(Undo { line: number, home, before: None, was_reached: false });
         let line = self.store.insert(number, home, State::Ready);
-        line.touched_by = self.run;
-        line.written_by = self.run;
+        self.touched.push(number);
+        line.in_run = Touch::Written;
+        line.saved_at = self.saved_at;
         line.usage = Usage::Written;
         line.credit = CREDIT_FOR_USE;
         Ok(line)
@@ -280,18 +237,13 @@ impl Workspace {
         };
         let was_reached = line.distance != UNREACHED;
         // Memory that is zeroed, or overwritten unread, has been allocated anew, and what led to its former content says nothing.
-        if whole.is_some_and(|bytes| line.touched_by != self.run || bytes == [0; LINE_BYTES]) {
+        if whole.is_some_and(|bytes| line.in_run == Touch::None || bytes == [0; LINE_BYTES]) {
             line.distance = UNREACHED;
         }
-        touch(line, self.run, &mut self.log, &mut self.homes);
-        if line.written_by != self.run {
-            self.log.writes.push(Undo {
-                line: number,
-                home: line.home,
-                before: Some((line.bytes, line.written_by)),
-                was_reached,
-            });
-            line.written_by = self.run;
+        touch(line, &mut self.touched, &mut self.homes);
+        if line.in_run != Touch::Written {
+            self.writes.push(Undo { line: number, home: line.home, before: Some(line.bytes), was_reached });
+            line.in_run = Touch::Written;
             line.usage = Usage::Written;
         }
         Some(line)
@@ -299,30 +251,19 @@ impl Workspace {
 }
 
 #[inline]
-fn touch(line: &mut Line, run: RunNo, log: &mut Log, homes: &mut Homes) {
-    if line.touched_by != run {
+fn touch(line: &mut Line, touched: &mut Vec<LineNo>, homes: &mut Homes) {
+    if line.in_run == Touch::None {
+        line.in_run = Touch::Read;
+        line.credit = CREDIT_FOR_USE;
+        touched.push(line.number);
         homes.insert(line.home);
     }
-    if line.touched_by < log.first_run {
-        log.reads.push((line.number, line.home, line.touched_by));
-        if line.touched_by != 0 && line.usage == Usage::Unknown {
-            line.usage = Usage::Read;
-        }
-    }
-    line.touched_by = run;
-    line.credit = CREDIT_FOR_USE;
 }
 
 /// For the executor.
 impl Workspace {
     pub(super) fn new(map: Arc<SlotMap>, store: Store, homes: usize) -> Workspace {
-        Workspace {
-            store,
-            log: Log { first_run: 1, ..Log::default() },
-            map: Some(map),
-            is_connected: vec![false; homes],
-            ..Workspace::default()
-        }
+        Workspace { store, map: Some(map), is_connected: vec![false; homes], ..Workspace::default() }
     }
 
     pub(super) fn map(&self) -> &SlotMap {
@@ -333,13 +274,8 @@ impl Workspace {
         self.map().home_of(line / LINES_PER_PAGE)
     }
 
-    pub(super) fn has_undecided_add(&self, line: LineNo) -> bool {
-        self.added.contains_key(&line) && !planted(Bug::FetchOvertakesAnAdd)
-    }
-
     pub(super) fn begin_run(&mut self) {
-        self.run += 1;
-        self.savepoint = self.log.end();
+        assert_eq!(self.len_of_run(), 0, "the last run has joined a batch, or has been undone");
         self.accesses = 0;
         self.stop = None;
         self.missing.clear();
@@ -355,74 +291,51 @@ impl Workspace {
         self.stop
     }
 
-    /// The lines that the run has read or changed, and that its batch had not touched before.
-    pub(super) fn reads_of_run(&self) -> impl Iterator<Item = LineNo> {
-        self.log.reads[self.savepoint.reads..].iter().map(|&(line, ..)| line)
+    /// About how many lines the run would add to a batch, at most.
+    pub(super) fn len_of_run(&self) -> usize {
+        self.touched.len() + self.writes.len() + self.adds.len()
     }
 
-    pub(super) fn writes_of_run(&self) -> &[Undo] {
-        &self.log.writes[self.savepoint.writes..]
+    /// Takes back the run's writes. Its reads stay, since its failure is only true if they were current.
+    pub(super) fn fail_run(&mut self) {
+        if planted(Bug::FailedRunNotValidated) { self.undo_run() } else { self.undo_writes() }
     }
 
-    /// Takes back the run's writes. Its reads stay in the batch, since its failure is only true if they were current.
-    pub(super) fn undo_writes_of_run(&mut self) {
-        if planted(Bug::FailedRunNotValidated) {
-            return self.undo_run();
+    fn undo_writes(&mut self) {
+        for undo in self.writes.drain(..) {
+            undo.apply(&mut self.store);
+            if let Some(line) = self.store.get_mut(undo.line) {
+                line.in_run = Touch::Read;
+            }
         }
-        self.undo_to(Savepoint { reads: self.log.reads.len(), ..self.savepoint });
+        self.touched.retain(|&line| self.store.has(line));
+        self.adds.drain(..).for_each(|add| self.embargo.lift(line_at(add.offset)));
     }
 
     pub(super) fn undo_run(&mut self) {
-        self.undo_to(self.savepoint);
-    }
-
-    /// Ends the open batch, and returns what it has done.
-    pub(super) fn seal(&mut self) -> Log {
-        std::mem::replace(&mut self.log, Log { first_run: self.run + 1, ..Log::default() })
-    }
-
-    pub(super) fn undo_open_batch(&mut self) {
-        self.undo_to(Savepoint::default());
-        self.log.first_run = self.run + 1;
-    }
-
-    /// The open batch ran on its writes, and must have been undone first.
-    pub(super) fn undo_sealed_batch(&mut self, log: Log) {
-        assert_eq!(self.log.len(), 0, "batches are undone from the last one back");
-        self.log = log;
-        self.undo_open_batch();
-    }
-
-    pub(super) fn keep_sealed_batch(&mut self, log: &Log) {
-        log.adds.iter().for_each(|add| self.forget_add(add.offset));
-    }
-
-    fn forget_add(&mut self, offset: u64) {
-        let count = self.added.get_mut(&line_at(offset)).expect("every undecided add is counted");
-        *count -= 1;
-        if *count == 0 {
-            self.added.remove(&line_at(offset));
+        self.undo_writes();
+        for number in self.touched.drain(..) {
+            self.store.get_mut(number).expect("the run has just touched it").in_run = Touch::None;
         }
     }
 
-    /// A line may have been revoked since it was written. Then it is gone, and there is nothing to put back.
-    fn undo_to(&mut self, savepoint: Savepoint) {
-        for Undo { line, before, .. } in self.log.writes.drain(savepoint.writes..).rev() {
-            match (before, self.store.get_mut(line)) {
-                (Some((bytes, written_by)), Some(line)) => {
-                    line.bytes = bytes;
-                    line.written_by = written_by;
+    /// Makes the run a part of the batch that has this log.
+    pub(super) fn join(&mut self, batch: BatchNo, log: &mut Log) {
+        let is_first =
+            |undo: &&Undo| self.store.get(undo.line).is_some_and(|it| it.touch_by(batch) != Touch::Written);
+        log.writes.extend(self.writes.iter().filter(is_first));
+        self.writes.clear();
+        log.adds.append(&mut self.adds);
+        for number in self.touched.drain(..) {
+            let line = self.store.get_mut(number).expect("the run has just touched it");
+            let touch = std::mem::replace(&mut line.in_run, Touch::None);
+            if line.add_user(batch, touch) == Touch::None {
+                log.lines.push((number, line.home));
+                if line.so_far != Touch::None && line.usage == Usage::Unknown {
+                    line.usage = Usage::Read;
                 }
-                _ => drop(self.store.remove(line)),
             }
-        }
-        for (line, _, touched_by) in self.log.reads.drain(savepoint.reads..) {
-            if let Some(line) = self.store.get_mut(line) {
-                line.touched_by = touched_by;
-            }
-        }
-        for Add { offset, .. } in self.log.adds.split_off(savepoint.adds) {
-            self.forget_add(offset);
+            line.so_far = line.so_far.max(touch);
         }
     }
 }

@@ -48,6 +48,24 @@ pub struct Judge<'a> {
     commits: BTreeMap<(Time, TryKey), Vec<usize>>,
     /// When each of those runs committed.
     saved_at: FxHashMap<usize, Time>,
+    /// By run: the earlier ones that its executor showed it, and that were not saved by the executor's time. In order.
+    unsaved: Vec<Vec<usize>>,
+}
+
+fn unsaved_runs(books: &Books, saved_at: &FxHashMap<usize, Time>) -> Vec<Vec<usize>> {
+    let mut all: Vec<Vec<usize>> = Vec::new();
+    for run in &books.runs {
+        let mut shown = BTreeSet::new();
+        if let Place::Executor { time, previous } = run.place {
+            shown.extend(previous.into_iter().flat_map(|previous| &all[previous]));
+            for &(earlier, is_shown) in &run.showings {
+                _ = if is_shown { shown.insert(earlier) } else { shown.remove(&earlier) };
+            }
+            shown.retain(|earlier| saved_at.get(earlier).is_none_or(|&saved_at| saved_at > time));
+        }
+        all.push(shown.into_iter().collect());
+    }
+    all
 }
 
 impl<'a> Judge<'a> {
@@ -70,7 +88,8 @@ impl<'a> Judge<'a> {
             }
         }
         let saved_at = commits.iter().flat_map(|(&(time, _), runs)| runs.iter().map(move |&run| (run, time)));
-        Judge { books, history, saved_at: saved_at.collect(), commits }
+        let saved_at = saved_at.collect();
+        Judge { books, history, unsaved: unsaved_runs(books, &saved_at), saved_at, commits }
     }
 
     pub fn judge(&self, batches: &Batches, prepares: &Prepares, times: &Times) {
@@ -128,27 +147,38 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// A batch is sent only once the one that it ran on has committed, and is validated from after that commit.
+    /// A batch is sent only once those whose writes it saw have committed, and is validated from after those commits.
     fn judge_succession(&self, batch: &Batch) {
-        let Some(&first) = batch.runs().first() else { return };
-        let Some(previous) = self.previous(first) else { return };
-        let is_after = |&saved_at: &Time| saved_at <= batch.read_at;
-        // A batch that was cut off from some of its witnesses does not show its first run.
-        if self.saved_at.contains_key(&first) || self.saved_at.contains_key(&previous) {
-            assert!(
-                self.saved_at.get(&previous).is_some_and(is_after),
-                "hasty batch: that of {} did not wait for {}",
-                self.name(first),
-                self.name(previous)
-            );
+        let runs = batch.runs();
+        for &run in &runs {
+            for &earlier in self.unsaved[run].iter().filter(|earlier| runs.binary_search(earlier).is_err()) {
+                let has_waited = match self.saved_at.get(&earlier) {
+                    Some(&saved_at) => saved_at <= batch.read_at,
+                    // A batch that was cut off from some of its witnesses does not show all its runs.
+                    None => !self.saved_at.contains_key(&run),
+                };
+                assert!(
+                    has_waited || !self.reads_from(run, earlier),
+                    "hasty batch: that of {} did not wait for {}",
+                    self.name(run),
+                    self.name(earlier)
+                );
+            }
         }
     }
 
-    fn previous(&self, run: usize) -> Option<usize> {
-        match self.books.runs[run].place {
-            Place::Executor { previous, .. } => previous,
-            Place::Caller(_) => None,
-        }
+    fn reads_from(&self, run: usize, earlier: usize) -> bool {
+        let [run, earlier] = [run, earlier].map(|it| &self.books.runs[it]);
+        let overlap = |read: &Stroke, write: &Stroke| match (read, write) {
+            (Stroke::Saw(read, _), Stroke::Wrote(written, _) | Stroke::Added(written, _)) => {
+                read.page == written.page
+                    && read.bytes().start < written.bytes().end
+                    && written.bytes().start < read.bytes().end
+            }
+            _ => false,
+        };
+        earlier.succeeded == Some(true)
+            && run.strokes.iter().any(|read| earlier.strokes.iter().any(|write| overlap(read, write)))
     }
 
     fn judge_view(&self, run: usize) {
@@ -159,12 +189,8 @@ impl<'a> Judge<'a> {
                 self.name(run)
             );
         };
-        let previous = |&run: &usize| self.previous(run);
-        let is_unsaved = |run: &usize| self.saved_at.get(run).is_none_or(|&saved_at| saved_at > time);
-        let unsaved =
-            Vec::from_iter(std::iter::successors(Some(run), previous).skip(1).take_while(is_unsaved));
         let mut pages = Pages::default();
-        for &earlier in unsaved.iter().rev() {
+        for &earlier in &self.unsaved[run] {
             let fits = self.replay(earlier, &mut pages, time);
             assert!(
                 fits,
@@ -181,10 +207,9 @@ impl<'a> Judge<'a> {
         let call_of = |run: usize| self.books.runs[run].call;
         let saved_at = FxHashMap::from_iter(self.saved_at.iter().map(|(&run, &time)| (call_of(run), time)));
         for (run, &ProcedureRun { call, place, .. }) in self.books.runs.iter().enumerate() {
-            let Place::Executor { time, previous } = place else { continue };
+            let Place::Executor { time, .. } = place else { continue };
             let is_past = |&saved_at: &Time| saved_at <= time;
-            let earlier = std::iter::successors(previous, |&run| self.previous(run));
-            let mut unsaved = earlier.take_while(|run| !self.saved_at.get(run).is_some_and(is_past));
+            let mut unsaved = self.unsaved[run].iter().copied();
             let is_rerun = saved_at.get(&call).is_some_and(is_past) || unsaved.any(|it| call_of(it) == call);
             assert!(!is_rerun, "false view: {} ran on another run of its call", self.name(run));
         }

@@ -1,0 +1,244 @@
+//! The undecided batches, and which of them a run joins.
+//!
+//! Two batches *clash* if they share a line that either writes. **No two sealed batches clash, and no two open ones do.** So the sealed ones
+//! commit or lose each by itself, in any order. An open one may clash with sealed ones, on whose writes it has run. It is sealed only
+//! once they have committed: otherwise one of them could abort, and it would still be valid at a home that had never seen a change.
+//!
+//! A run begins a batch of its own, unless it clashes with open ones. Then it joins them into one, if they may [mix](super::mixing).
+
+use std::ops::{Index, IndexMut, Range};
+
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::Return;
+use smallvec::SmallVec;
+
+use super::batch::{Batch, Size};
+use super::mixing::{Homes, Needs};
+use super::store::{BatchNo, Line, Store, Ticket, Touch};
+use super::workspace::Workspace;
+
+/// Nothing runs while the open batches come to this, or all to three times as much.
+const MAX_OPEN: Size = Size { lines: 1 << 18, result_bytes: 8 << 20 };
+const MAX_BATCHES: usize = 1 << 13;
+/// An ended batch of more lines does not leave its memory to the next.
+const MAX_LINES_TO_REUSE: usize = 1 << 10;
+
+/// The batches that a run clashes with, each once.
+#[derive(Default)]
+pub struct Clashes {
+    open: SmallVec<[BatchNo; 8]>,
+    sealed: SmallVec<[BatchNo; 8]>,
+}
+
+impl Clashes {
+    /// Whether the run's batch has the line already.
+    pub fn brings(&self, line: &Line) -> bool {
+        line.users.iter().any(|(user, _)| self.open.contains(user))
+    }
+}
+
+#[derive(Default)]
+pub struct Batches {
+    /// By number. One that has no calls is vacant.
+    all: Vec<Batch>,
+    vacant: Vec<BatchNo>,
+    /// In the order in which they began.
+    open: Vec<BatchNo>,
+    /// By home: how many sealed batches have it as their [anchor](Needs::anchor), apart from those in doubt.
+    flights: Vec<usize>,
+    /// Those that have been joined into others, for the calls that wait for them.
+    pub absorbed: Vec<BatchNo>,
+    size: Size,
+    open_size: Size,
+    max_flights: usize,
+}
+
+impl Index<BatchNo> for Batches {
+    type Output = Batch;
+
+    fn index(&self, batch: BatchNo) -> &Batch {
+        &self.all[usize::from(batch)]
+    }
+}
+
+impl IndexMut<BatchNo> for Batches {
+    fn index_mut(&mut self, batch: BatchNo) -> &mut Batch {
+        &mut self.all[usize::from(batch)]
+    }
+}
+
+impl Batches {
+    pub fn new(homes: usize) -> Batches {
+        let max_flights = std::env::var("HF_K").map_or(1, |it| it.parse().unwrap());
+        Batches { flights: vec![0; homes], max_flights, ..Batches::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.vacant.len() == self.all.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        let exceeds = |size: Size, times| {
+            size.lines >= MAX_OPEN.lines * times || size.result_bytes >= MAX_OPEN.result_bytes * times
+        };
+        exceeds(self.open_size, 1)
+            || exceeds(self.size, 3)
+            || self.all.len() - self.vacant.len() >= MAX_BATCHES
+    }
+
+    pub fn is_open(&self, batch: BatchNo) -> bool {
+        !self[batch].calls.is_empty() && self[batch].sealed.is_none()
+    }
+
+    /// The vacant ones too.
+    pub fn numbers(&self) -> Range<BatchNo> {
+        0..self.all.len() as BatchNo
+    }
+
+    /// An open batch that clashes with this sealed one.
+    pub fn find_successor(&self, batch: BatchNo) -> Option<BatchNo> {
+        self.open.iter().copied().find(|&open| self[open].after.contains(&batch))
+    }
+
+    #[inline]
+    pub fn add_clashes(&self, line: &Line, touch: Touch, clashes: &mut Clashes) {
+        for &(user, _) in line.users.iter().filter(|user| user.1.clashes_with(touch)) {
+            if !clashes.open.contains(&user) && !clashes.sealed.contains(&user) {
+                let kind = if self[user].sealed.is_some() { &mut clashes.sealed } else { &mut clashes.open };
+                kind.push(user);
+            }
+        }
+    }
+
+    /// The batch for which a run has to wait: until that is sealed or, if it is in doubt, until it ends.
+    pub fn obstacle(&self, clashes: &Clashes, homes: &Homes) -> Option<BatchNo> {
+        let mut common = homes.clone();
+        let is_in_the_way = |&open: &BatchNo| {
+            let Batch { needs, after, is_due, .. } = &self[open];
+            let mut awaited =
+                clashes.open.iter().flat_map(|&other| &self[other].after).chain(&clashes.sealed);
+            !common.keep_those_of(&needs.common) || (*is_due && awaited.any(|it| !after.contains(it)))
+        };
+        let in_doubt = clashes.sealed.iter().copied().find(|&sealed| self[sealed].log.is_hidden);
+        in_doubt.or(clashes.open.iter().copied().find(is_in_the_way))
+    }
+
+    /// Takes the run that has just ended. There must be no [obstacle](Batches::obstacle).
+    pub fn join(&mut self, clashes: &Clashes, ticket: Ticket, returned: Return, workspace: &mut Workspace) {
+        let needs = Needs::of_call(&workspace.homes, returned.call.id.witness);
+        let number = match self.merge(&clashes.open, &mut workspace.store) {
+            Some(number) => {
+                self[number].needs.add(&needs);
+                number
+            }
+            None => self.begin(needs),
+        };
+        let size = Size { lines: workspace.len_of_run(), result_bytes: returned.result.peek().len() };
+        self.size.add(size);
+        self.open_size.add(size);
+        let batch = &mut self[number];
+        batch.size.add(size);
+        batch.calls.push((ticket, returned.call));
+        batch.returns.push(returned);
+        follow(batch, &clashes.sealed);
+        workspace.join(number, &mut batch.log);
+    }
+
+    fn begin(&mut self, needs: Needs) -> BatchNo {
+        let number = self.vacant.pop().unwrap_or_else(|| {
+            self.all.push(Batch::default());
+            (self.all.len() - 1) as BatchNo
+        });
+        self[number].needs = needs;
+        self.open.push(number);
+        number
+    }
+
+    /// Joins open batches into the largest of them.
+    fn merge(&mut self, batches: &[BatchNo], store: &mut Store) -> Option<BatchNo> {
+        let number = batches.iter().copied().max_by_key(|&batch| self[batch].log.lines.len())?;
+        for &from in batches.iter().filter(|&&other| other != number) {
+            let both = self.all.get_disjoint_mut([number, from].map(usize::from));
+            let [batch, other] = both.expect("each is named once");
+            batch.calls.append(&mut other.calls);
+            batch.returns.append(&mut other.returns);
+            batch.size.add(other.size);
+            batch.needs.add(&other.needs);
+            batch.log.absorb(number, &mut other.log, from, store);
+            batch.is_due |= other.is_due;
+            follow(batch, &other.after);
+            self.vacate(from);
+            self.absorbed.push(from);
+        }
+        if batches.len() > 1 {
+            self.open.retain(|&open| !self.all[usize::from(open)].calls.is_empty());
+        }
+        Some(number)
+    }
+
+    /// The batches that must be sealed now. Those that wait for no other go as one for each anchor, when that has room.
+    pub fn take_ready(&mut self, store: &mut Store) -> Vec<BatchNo> {
+        let mut ready: Vec<BatchNo> = Vec::new();
+        let anchor_of = |this: &Batches, batch: BatchNo| this[batch].needs.anchor;
+        for &open in &self.open {
+            if self[open].after.is_empty() && self.flights[anchor_of(self, open) as usize] < self.max_flights
+            {
+                ready.push(open);
+            }
+        }
+        if ready.is_empty() {
+            return ready;
+        }
+        ready.sort_by_key(|&batch| anchor_of(self, batch));
+        let groups = Vec::from_iter(ready.chunk_by(|&a, &b| anchor_of(self, a) == anchor_of(self, b)));
+        let merged = Vec::from_iter(groups.into_iter().filter_map(|group| self.merge(group, store)));
+        for &batch in &merged {
+            let anchor: HomeId = anchor_of(self, batch);
+            self.flights[anchor as usize] += 1;
+            self.open_size.subtract(self[batch].size);
+        }
+        self.open.retain(|open| !merged.contains(open));
+        merged
+    }
+
+    /// A sealed batch no longer holds up the others of its anchor: it has ended, or is in doubt.
+    pub fn make_way(&mut self, batch: BatchNo) {
+        let anchor = self[batch].needs.anchor;
+        self.flights[anchor as usize] -= 1;
+    }
+
+    /// The batch has ended, and so has its log.
+    pub fn remove(&mut self, batch: BatchNo) {
+        self.size.subtract(self[batch].size);
+        if self[batch].sealed.is_none() {
+            self.open_size.subtract(self[batch].size);
+            self.open.retain(|&open| open != batch);
+        }
+        for &open in &self.open {
+            let successor = &mut self.all[usize::from(open)];
+            if let Some(place) = successor.after.iter().position(|&it| it == batch) {
+                successor.after.swap_remove(place);
+                successor.is_due = true;
+            }
+        }
+        self.vacate(batch);
+    }
+
+    fn vacate(&mut self, number: BatchNo) {
+        let Batch { mut calls, mut returns, log, size, .. } = std::mem::take(&mut self[number]);
+        if size.lines <= MAX_LINES_TO_REUSE {
+            calls.clear();
+            returns.clear();
+            self[number] = Batch { calls, returns, log, ..Batch::default() };
+        }
+        self.vacant.push(number);
+    }
+}
+
+fn follow(batch: &mut Batch, sealed: &[BatchNo]) {
+    for &earlier in sealed {
+        if !batch.after.contains(&earlier) {
+            batch.after.push(earlier);
+        }
+    }
+}
