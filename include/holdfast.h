@@ -261,6 +261,11 @@ hf_status hf_define_shared(hf_space *space, const char *name, hf_procedure proce
  * hf_prefetch need not wait. */
 hf_status hf_call(hf_space *space, const char *name, hf_addr about, const void *input,
                   size_t input_len, void *output);
+/* Like hf_call, but busy calls gather in a thread of the key's own, such as a depot's. So calls with
+ * different keys run side by side. Keys that are equal modulo 61 share a thread. A key decides only the
+ * speed: those threads take turns at the data that they share. */
+hf_status hf_call_keyed(hf_space *space, const char *name, uint64_t key, hf_addr about,
+                        const void *input, size_t input_len, void *output);
 /* Nonzero if the library hears of an exit before any exit handler runs, which is so if the executable
  * itself links to it. An exit then waits, for 10 s at most, for the run of another's call that is
  * under way; that run does not count, and no other begins. Otherwise this process executes no calls,

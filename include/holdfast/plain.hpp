@@ -173,7 +173,8 @@ struct Call {
 
   static hf_status send(hf_space *space, void *self) {
     Call &call = *static_cast<Call *>(self);
-    return holdfast::detail::ProcedureOf<Call>::get().call(space, reinterpret_cast<hf_addr>(call.about), *call.body, &call.reply);
+    const auto about = reinterpret_cast<hf_addr>(call.about);
+    return holdfast::detail::ProcedureOf<Call>::get().call(space, call.key, about, *call.body, &call.reply);
   }
 
   static hf_status serve(hf_section *section, const void *input, std::size_t input_len, void *output, void *) noexcept {
@@ -188,6 +189,11 @@ struct Call {
     });
   }
 
+  Value make() {
+    holdfast_plain_call(run, this, send, &reply.is_from_executor);
+    if constexpr (!std::is_void_v<Value>) return reply.is_from_executor ? reply.result.value() : result.value();
+  }
+
   const Body *body;
   // In the caller's thread.
   const void *about;
@@ -195,6 +201,7 @@ struct Call {
   void *output;
   holdfast::detail::Room<holdfast::detail::Result<Value>> result{};
   holdfast::detail::Reply<Value> reply{};
+  std::optional<std::uint64_t> key{};
 };
 
 }  // namespace detail
@@ -206,12 +213,13 @@ struct Call {
 // older memory but its captures and constants, or if it captures or returns a pointer into the process.
 template <class Body>
 auto call(const void *about, const Body &body) {
-  using Call = detail::Call<Body>;
-  Call call{std::addressof(body), about, nullptr};
-  detail::holdfast_plain_call(Call::run, &call, Call::send, &call.reply.is_from_executor);
-  if constexpr (!std::is_void_v<typename Call::Value>) {
-    return call.reply.is_from_executor ? call.reply.result.value() : call.result.value();
-  }
+  return detail::Call<Body>{std::addressof(body), about, nullptr}.make();
+}
+
+// Like `call`, but busy calls gather in a thread of the key's own, as with hf_call_keyed.
+template <class Body>
+auto call_keyed(std::uint64_t key, const void *about, const Body &body) {
+  return detail::Call<Body>{std::addressof(body), about, nullptr, {}, {}, key}.make();
 }
 
 }  // namespace holdfast::plain

@@ -333,14 +333,19 @@ class Procedure {
   // A closure that cannot leave this process is not sent. The call still goes to the executor, which declines it for
   // its empty input. So it keeps a call's promise never to end in doubt.
   template <class Body>
-  hf_status call(hf_space *space, hf_addr about, const Body &body, void *output, const Declaration &declared = {}) const {
+  hf_status call(hf_space *space, std::optional<std::uint64_t> key, hf_addr about, const Body &body, void *output,
+                 const Declaration &declared = {}) const {
     const void *const input = &reinterpret_cast<const char &>(body);
     const std::size_t input_len = may_point_into_process(body) ? 0 : sizeof(Body);
-    const hf_status status = hf_call(space, name_, about, input, input_len, output);
+    const auto make = [&] {
+      return key ? hf_call_keyed(space, name_, *key, about, input, input_len, output)
+                 : hf_call(space, name_, about, input, input_len, output);
+    };
+    const hf_status status = make();
     if (status != HF_INVALID) return status;
     // It may be from a library that was loaded after the space was attached. A call that failed has had no effect.
     const hf_status defined = define(space, declared);
-    return defined == HF_OK ? hf_call(space, name_, about, input, input_len, output) : defined;
+    return defined == HF_OK ? make() : defined;
   }
 
  private:

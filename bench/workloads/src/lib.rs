@@ -3,11 +3,12 @@
 //! - [`runner`] paces blocking threads and measures them. It knows no workload.
 //! - [`team`] lets processes on many machines meet, share work and merge results, through the space.
 //! - [`rewrite`] is the main job, [`counter`] the worst case of contention, and [`slow`] a test of fairness.
-//! - [`queue`] measures the priority queues, and [`heap`] allocation.
+//! - [`queue`] measures the priority queues, [`heap`] allocation, and [`depots`] calls with keys.
 
 #![deny(missing_docs)]
 
 pub mod counter;
+pub mod depots;
 pub mod heap;
 pub mod queue;
 pub mod rewrite;

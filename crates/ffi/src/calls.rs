@@ -1,4 +1,4 @@
-//! `hf_define`, `hf_define_shared` and `hf_call`.
+//! `hf_define`, `hf_define_shared`, `hf_call` and `hf_call_keyed`.
 
 use std::ffi::{c_char, c_void};
 
@@ -89,6 +89,33 @@ pub unsafe extern "C" fn hf_call(
     input_len: usize,
     output: *mut u8,
 ) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { call(space, name, None, about, input, input_len, output) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_call_keyed(
+    space: *const SpaceHandle,
+    name: *const c_char,
+    key: u64,
+    about: Addr,
+    input: *const u8,
+    input_len: usize,
+    output: *mut u8,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { call(space, name, Some(key), about, input, input_len, output) }
+}
+
+unsafe fn call(
+    space: *const SpaceHandle,
+    name: *const c_char,
+    key: Option<u64>,
+    about: Addr,
+    input: *const u8,
+    input_len: usize,
+    output: *mut u8,
+) -> Status {
     report(|| {
         // SAFETY: see the crate's rule.
         let (space, name) = unsafe { (Handle::open(space, "space")?, string(name, "name")?) };
@@ -98,6 +125,6 @@ pub unsafe extern "C" fn hf_call(
         let input = smallvec::SmallVec::<[u8; 128]>::from_slice(unsafe { array(input, input_len, "input") }?);
         // SAFETY: see the crate's rule.
         let room = |len| unsafe { buffer(output, len, "output") };
-        meeting_executor(|| space.call_raw(name, about, &input, room))
+        meeting_executor(|| space.call_raw_keyed(name, key, about, &input, room))
     })
 }

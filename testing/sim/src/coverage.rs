@@ -169,6 +169,8 @@ pub enum Seen {
     CallerFenced,
     /// A batch committed after its executor had sent a later one.
     BatchesSideBySide,
+    /// The executor of a key sent a batch.
+    KeyedBatch,
     /// A home asked an executor for a line.
     LineRecalled,
     /// A home told an executor that somebody else may write a line.

@@ -185,8 +185,8 @@ pub(super) enum Task {
         wide: bool,
     },
     Commit(Caller, Commit),
-    /// Waits, until the deadline at most, for messages to the executor with this number.
-    Listen(u64),
+    /// Waits, until the deadline at most, for messages to the executor with this key and number.
+    Listen((holdfast_wire::message::ExecutorKey, u64)),
     /// Sends a call. At the deadline it is withdrawn, and the request goes on until the witness has answered.
     Call(Box<NewCall>),
     /// Goes on waiting for a call, after [`CallNews::Volunteer`]. The first deadline stays.

@@ -193,6 +193,14 @@ fn a_lambda_leaves_its_process_only_for_one_that_has_declared_the_same_state() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn each_key_has_an_executor_in_every_interface() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile(&cluster, "g++ -Wextra -O2", &program("cpp/calls/keys.cpp"), "holdfast-plain");
+    run(&cluster, &binary, &["each_key_has_an_executor"]);
+}
+
+#[test]
 fn an_exit_of_any_kind_waits_for_the_run_under_way_and_no_other_begins() {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "gcc -O1 -Wextra", &program("c/exits.c"), "holdfast");

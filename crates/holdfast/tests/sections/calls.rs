@@ -98,6 +98,37 @@ fn a_quiet_call_runs_where_it_is_made_and_a_busy_one_in_an_executor_until_it_coo
     numbers.assert_each_came_once(&spaces[0]);
 }
 
+/// All keys fight over one line, which may cost only time.
+#[test]
+fn each_key_has_an_executor_of_its_own_even_within_one_process() {
+    let cluster = Cluster::start(3, HOMES);
+    let space = attach(&cluster);
+    let keys_by_thread = Arc::new(std::sync::Mutex::new(std::collections::HashMap::new()));
+    let noted = keys_by_thread.clone();
+    let next = define_next(&space, move |_, key| {
+        if is_executor() {
+            let first = *noted.lock().unwrap().entry(rustix::thread::gettid()).or_insert(key);
+            assert_eq!(first, key, "two keys share an executor");
+        }
+        Ok(())
+    });
+    let numbers = Numbers::default();
+    let has_run = |key| keys_by_thread.lock().unwrap().values().any(|&its| its == key);
+    let keys = [-1, 0, 1, 2];
+    crowd(
+        &keys,
+        || numbers.executed() > 2000 && keys.into_iter().all(has_run),
+        |key| {
+            let taken = match u64::try_from(*key) {
+                Ok(named) => next.call_keyed(named, at(COUNTER), key),
+                Err(_) => next.call(at(COUNTER), key),
+            };
+            numbers.note(taken.unwrap());
+        },
+    );
+    numbers.assert_each_came_once(&space);
+}
+
 #[test]
 fn a_call_that_names_no_address_or_another_one_gets_to_the_executor_too() {
     let (_cluster, spaces) = start_three();

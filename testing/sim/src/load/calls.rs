@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use holdfast_checker::{self as checker, Client, ClientId};
 use holdfast_client::{BusyAddresses, Failure, Mode, Port, Sent, send_call};
-use holdfast_wire::message::ProcedureId;
+use holdfast_wire::message::{ExecutorKey, ProcedureId};
 use holdfast_wire::space::Lines;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -35,6 +35,8 @@ pub struct Calls {
     pub hangs: f64,
     /// How many builds of the program there are. Each has an executor of its own, and they fight over the same lines.
     pub builds: u16,
+    /// How many keys the calls name, by their addresses. Each has an executor too.
+    pub keys: u64,
     /// The bound on an executor's lines.
     pub executor_bytes: usize,
     /// A caller's timeout, if it is shorter than usual.
@@ -57,22 +59,25 @@ impl Calls {
             builds: [1, 1, 1, 2][rng.random_range(0..4)],
             executor_bytes: [2 << 10, 8 << 10, 1 << 20][rng.random_range(0..3)],
             timeout: (!is_timed && rng.random_ratio(1, 3)).then(|| spread(&mut rng, 5 * MILLI, 2 * SECOND)),
+            keys: [0, 0, 0, 2][rng.random_range(0..4)],
         }
     }
 }
 
 /// What the callers of one program share.
 pub struct Library {
-    procedure: ProcedureId,
     busy: BusyAddresses,
-    executors: Rc<Executors>,
+    /// One for each key, or for none.
+    executors: Vec<(ProcedureId, Rc<Executors>)>,
 }
 
 impl Library {
     pub fn new(calls: Calls, process: u16) -> Rc<Library> {
         let procedure = ProcedureId((process % calls.builds).into());
-        let executors = Executors::new(procedure, calls.executor_bytes);
-        Rc::new(Library { procedure, busy: BusyAddresses::new(), executors })
+        let keys = (0..calls.keys).map(ExecutorKey::of).chain((calls.keys == 0).then(ExecutorKey::default));
+        let executors =
+            keys.map(|key| procedure.with_key(key)).map(|id| (id, Executors::new(id, calls.executor_bytes)));
+        Rc::new(Library { busy: BusyAddresses::new(), executors: executors.collect() })
     }
 }
 
@@ -142,7 +147,9 @@ impl Caller {
 
     /// Returns the run whose output the caller is given.
     async fn call(&self, call: usize, about: u64, is_sent_at_once: bool) -> Result<usize, Failure> {
-        let Library { procedure, busy, executors } = &*self.library;
+        let Library { busy, executors } = &*self.library;
+        let (procedure, executors) =
+            &executors[SmallRng::seed_from_u64(about).random_range(0..executors.len())];
         let program = &self.program;
         let (line, reads) = match busy.find(about, program.now()).or(is_sent_at_once.then_some(about)) {
             Some(line) => (line, Vec::new()),

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_client::executor::{ExecutorConfig, Procedures, Ran, Vantage, Workspace, execute};
 use holdfast_client::{Completion, Note, Port, Request};
-use holdfast_wire::message::{Call, CallId, ProcedureId};
+use holdfast_wire::message::{Call, CallId, ExecutorKey, ProcedureId};
 use holdfast_wire::{Now, Time};
 
 use super::procedures::{self, Pointers};
@@ -25,7 +25,7 @@ const OVERRUN: Micros = 400 * MILLI;
 /// An executor that makes more runs without waiting for anything is spinning.
 const MAX_RUNS_AT_ONCE: u32 = 100_000;
 
-/// Starts a program's executors, one at a time.
+/// Starts a program's executors of one key, one at a time.
 pub struct Executors {
     procedure: ProcedureId,
     memory_bytes: usize,
@@ -161,6 +161,10 @@ impl Runner {
 impl Procedures for Runner {
     fn defined(&mut self) -> &[ProcedureId] {
         std::slice::from_ref(&self.executors.procedure)
+    }
+
+    fn key(&self) -> ExecutorKey {
+        self.executors.procedure.key()
     }
 
     fn note_vantage(&mut self, vantage: Vantage) {

@@ -6,8 +6,8 @@
 use holdfast_wire::identity::Incarnation;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
-    Assembler, CallOutcome, Decision, Event, FromExecutor, HomeReply, HomeRequest, Order, Refusal,
-    RepairMessage, ReplicaBody, RequestId, StatePart, Testimony, ToCaller, ToExecutor, Vote,
+    Assembler, CallOutcome, Decision, Event, ExecutorKey, FromExecutor, HomeReply, HomeRequest, Order,
+    Refusal, RepairMessage, ReplicaBody, RequestId, StatePart, Testimony, ToCaller, ToExecutor, Vote,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::{GroupId, HomeId, Message, Now, Peer, Term, Time, View};
@@ -33,8 +33,8 @@ pub struct Wiretap {
     arrived_pieces: FxHashMap<Peer, Assembler>,
     keys: FxHashMap<TryId, TryKey>,
     /// The executor of each batch, and the last batch of each executor.
-    executors: FxHashMap<TryKey, Peer>,
-    last_batches: FxHashMap<Peer, TryKey>,
+    executors: FxHashMap<TryKey, (Peer, ExecutorKey)>,
+    last_batches: FxHashMap<(Peer, ExecutorKey), TryKey>,
     questions: FxHashMap<(Peer, RequestId), TryId>,
     /// Whether the witness has said that the try committed.
     outcomes: FxHashMap<TryId, bool>,
@@ -143,10 +143,13 @@ impl Wiretap {
         coverage: &mut Coverage,
     ) -> Result<(), String> {
         if let HomeRequest::Prepare(prepare) = request
-            && prepare.batch.is_some()
-            && self.executors.insert(prepare.key, from).is_none()
+            && let Some(key) = prepare.batch.as_ref().map(|batch| batch.session.key)
+            && self.executors.insert(prepare.key, (from, key)).is_none()
         {
-            self.last_batches.insert(from, prepare.key);
+            self.last_batches.insert((from, key), prepare.key);
+            if key != ExecutorKey::default() {
+                coverage.note(Seen::KeyedBatch);
+            }
         }
         match *request {
             HomeRequest::Prepare(ref prepare) => match prepare.witness {

@@ -1,7 +1,9 @@
-//! Carrying the homes' messages to this process's [executor](crate::executor), which has a thread of its own.
+//! Carrying the homes' messages to this process's [executors](crate::executor), which have threads of their own.
+
+use std::collections::BTreeMap;
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::message::{CLAIM_LAPSE, ToExecutor};
+use holdfast_wire::message::{CLAIM_LAPSE, ExecutorKey, ToExecutor};
 use holdfast_wire::time::Now;
 
 use super::completions::Completions;
@@ -9,8 +11,10 @@ use crate::port::{Done, Failure};
 
 const SUPERSEDED: Failure = Failure::Invalid("another executor has been started");
 
-/// Serves the executor with the highest number.
-pub struct Listener<T> {
+pub struct Listener<T>(BTreeMap<ExecutorKey, Ear<T>>);
+
+/// Serves one key's executor with the highest number.
+struct Ear<T> {
     number: u64,
     /// Its request, with the deadline.
     waiting: Option<(T, Now)>,
@@ -21,45 +25,51 @@ pub struct Listener<T> {
 
 impl<T> Listener<T> {
     pub fn new() -> Listener<T> {
-        Listener { number: 0, waiting: None, seen_at: Now::ZERO, inbox: Vec::new() }
+        Listener(BTreeMap::new())
     }
 
     /// The request of an executor that has been superseded fails.
     pub fn listen(
         &mut self,
-        number: u64,
+        (key, number): (ExecutorKey, u64),
         ticket: T,
         deadline: Now,
         now: Now,
         completions: &mut Completions<T>,
     ) {
-        if number < self.number {
+        let ear = self.0.entry(key).or_insert(Ear { number, waiting: None, seen_at: now, inbox: Vec::new() });
+        if number < ear.number {
             return completions.push(ticket, Err(SUPERSEDED));
         }
-        self.number = number;
-        self.seen_at = now;
-        if let Some((former, _)) = self.waiting.replace((ticket, deadline)) {
+        ear.number = number;
+        ear.seen_at = now;
+        if let Some((former, _)) = ear.waiting.replace((ticket, deadline)) {
             completions.push(former, Err(SUPERSEDED));
         }
     }
 
     pub fn receive(&mut self, home: HomeId, message: ToExecutor, now: Now) {
-        if self.waiting.is_some() || now <= self.seen_at + CLAIM_LAPSE {
-            self.inbox.push((home, message));
+        if let Some(ear) = self.0.get_mut(&message.key())
+            && (ear.waiting.is_some() || now <= ear.seen_at + CLAIM_LAPSE)
+        {
+            ear.inbox.push((home, message));
         }
     }
 
-    /// Ends the request if there are messages, or its deadline has come.
+    /// Ends each request for which there are messages, or whose deadline has come.
     pub fn serve(&mut self, now: Now, completions: &mut Completions<T>) {
-        if let Some((ticket, _)) =
-            self.waiting.take_if(|(_, deadline)| !self.inbox.is_empty() || now >= *deadline)
-        {
-            self.seen_at = now;
-            completions.push(ticket, Ok(Done::Events(std::mem::take(&mut self.inbox))));
+        for ear in self.0.values_mut() {
+            if let Some((ticket, _)) =
+                ear.waiting.take_if(|(_, deadline)| !ear.inbox.is_empty() || now >= *deadline)
+            {
+                ear.seen_at = now;
+                completions.push(ticket, Ok(Done::Events(std::mem::take(&mut ear.inbox))));
+            }
         }
     }
 
     pub fn next_wake(&self) -> Now {
-        self.waiting.as_ref().map_or(Now::MAX, |&(_, deadline)| deadline)
+        let deadlines = self.0.values().filter_map(|ear| Some(ear.waiting.as_ref()?.1));
+        deadlines.min().unwrap_or(Now::MAX)
     }
 }

@@ -26,7 +26,7 @@ fn poll(pending: &mut Pending, context: &mut Context) -> Option<Result<Done, Fai
 }
 
 /// Executes calls for the whole cluster until there are none, its epoch ends, or the procedures say so. A coordinator
-/// serves one executor at a time, and starting another ends the one before. `new_port` makes ports to that coordinator.
+/// serves one executor of each key at a time, and starting another ends the one before. `new_port` makes ports to that coordinator.
 pub async fn execute<P: Port>(
     new_port: impl Fn() -> P,
     shared: Arc<Shared>,
@@ -37,8 +37,8 @@ pub async fn execute<P: Port>(
     let mut port = new_port();
     // A failover takes less. A batch that is undecided after this waits for a lost home, and must not hold up the next.
     let commit_timeout = shared.timers.outage * 2;
-    let listener = shared.new_try();
-    let mut executor = Executor::new(shared, epoch, config, port.now());
+    let listener = (procedures.key(), shared.new_try());
+    let mut executor = Executor::new(shared, epoch, procedures.key(), config, port.now());
     let mut listening: Pending = None;
     let mut tasks: Vec<(Purpose, Pending)> = Vec::new();
     let mut results = Vec::new();

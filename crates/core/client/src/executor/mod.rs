@@ -41,7 +41,9 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::kept::Kept;
-use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
+use holdfast_wire::message::{
+    Call, CallId, Event, ExecutorKey, FromExecutor, Order, ProcedureId, Return, ToExecutor,
+};
 use holdfast_wire::space::MAX_SPACE_BYTES;
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
@@ -74,6 +76,10 @@ const STEPS_PER_EXPLORATION: u32 = 5;
 pub trait Procedures {
     /// Those that are defined. It may only grow.
     fn defined(&mut self) -> &[ProcedureId];
+    /// The key whose calls the executor runs. It never changes.
+    fn key(&self) -> ExecutorKey {
+        ExecutorKey::default()
+    }
     /// Runs a call's procedure. It may swap the workspace away meanwhile, but must put it back.
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran;
     /// Gets on with whatever [postponed](Workspace::postpone) runs are waiting for.
@@ -146,11 +152,17 @@ struct Executor {
 }
 
 impl Executor {
-    fn new(shared: Arc<Shared>, epoch: Epoch, mut config: ExecutorConfig, now: Now) -> Executor {
+    fn new(
+        shared: Arc<Shared>,
+        epoch: Epoch,
+        key: ExecutorKey,
+        mut config: ExecutorConfig,
+        now: Now,
+    ) -> Executor {
         config.memory_bytes = config.memory_bytes.min(MAX_STORE_BYTES);
         let homes = shared.home_count();
         Executor {
-            sessions: Sessions::new(shared.clone(), epoch, homes, now),
+            sessions: Sessions::new(shared.clone(), epoch, key, homes, now),
             workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(homes, shared.timers.failover, shared.slow_log),
@@ -352,7 +364,8 @@ impl Executor {
             self.is_over = true;
         }
         if procedures.defined().len() > self.offered.len() {
-            self.offered = procedures.defined().to_vec();
+            let key = procedures.key();
+            self.offered = procedures.defined().iter().map(|id| id.with_key(key)).collect();
             for home in 0..self.shared.home_count() as HomeId {
                 self.sessions.order(home, Order::Offer(self.offered.clone()));
             }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::{Channel, HEARTBEAT};
 use holdfast_wire::ids::{Age, Epoch, HomeId};
-use holdfast_wire::message::{CLAIM_LAPSE, Event, FromExecutor, Order, Reach, SessionId, ToExecutor};
+use holdfast_wire::message::{
+    CLAIM_LAPSE, Event, ExecutorKey, FromExecutor, Order, Reach, SessionId, ToExecutor,
+};
 use holdfast_wire::space::Lines;
 use holdfast_wire::time::{Now, Time};
 
@@ -20,6 +22,7 @@ use crate::shared::Shared;
 pub struct Sessions {
     shared: Arc<Shared>,
     epoch: Epoch,
+    key: ExecutorKey,
     homes: Vec<Phase>,
     /// Every visible line holds at this time, but for the writes of the executor's own batches. It never falls.
     time: Time,
@@ -64,7 +67,7 @@ fn is_relied_on(home: HomeId, store: &Store, queue: &Queue) -> bool {
 }
 
 impl Sessions {
-    pub fn new(shared: Arc<Shared>, epoch: Epoch, homes: usize, now: Now) -> Sessions {
+    pub fn new(shared: Arc<Shared>, epoch: Epoch, key: ExecutorKey, homes: usize, now: Now) -> Sessions {
         let opening = |_| Phase::Opening { attempt: shared.new_try(), ask_at: Now::ZERO, away_since: now };
         let homes = (0..homes).map(opening);
         Sessions {
@@ -75,6 +78,7 @@ impl Sessions {
             reach: Reach::Unknown,
             outbox: Vec::new(),
             epoch,
+            key,
             shared,
         }
     }
@@ -269,7 +273,10 @@ impl Sessions {
             match &mut self.homes[home as usize] {
                 Phase::Opening { attempt, ask_at, .. } if now >= *ask_at => {
                     *ask_at = now + HEARTBEAT;
-                    self.outbox.push((home, FromExecutor::Open { epoch: self.epoch, attempt: *attempt }));
+                    self.outbox.push((
+                        home,
+                        FromExecutor::Open { epoch: self.epoch, key: self.key, attempt: *attempt },
+                    ));
                 }
                 Phase::Opening { .. } => {}
                 Phase::Open(session) => {

@@ -22,9 +22,45 @@ pub const MAX_CALL_HINTS: usize = 64;
 /// How often a process sends a [`Poll`] to each witness of its calls. The witness counts on it, to tell who is alive.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A hash of a procedure's name, the length of its output and the build of its program.
+/// A hash of a procedure's name, the length of its output and the build of its program. The highest byte is a call's [`ExecutorKey`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProcedureId(pub u128);
+
+impl ProcedureId {
+    const KEY_SHIFT: u32 = u128::BITS - u8::BITS;
+
+    /// The same procedure, as that key's executor runs it.
+    pub fn with_key(self, key: ExecutorKey) -> ProcedureId {
+        ProcedureId(self.0 & (u128::MAX >> u8::BITS) | u128::from(key.0) << Self::KEY_SHIFT)
+    }
+
+    /// Whose executor runs it.
+    pub fn key(self) -> ExecutorKey {
+        ExecutorKey((self.0 >> Self::KEY_SHIFT) as u8)
+    }
+}
+
+/// Tells apart the executors that work side by side. The default is for the calls that name no key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExecutorKey(u8);
+
+impl ExecutorKey {
+    /// Each executor has threads, and a session with every home, so keys share so many. A prime also parts keys that are addresses.
+    pub const COUNT: u64 = 61;
+
+    /// For a key that a program has named.
+    pub fn of(key: u64) -> ExecutorKey {
+        ExecutorKey(1 + (key % Self::COUNT) as u8)
+    }
+
+    /// Every home prefers the process of the lowest rank. Without a key that is the oldest, and keys spread over all.
+    pub fn rank(self, epoch: Epoch) -> u64 {
+        if self == ExecutorKey::default() {
+            return epoch;
+        }
+        xxhash_rust::xxh3::xxh3_64_with_seed(&epoch.to_le_bytes(), self.0.into())
+    }
+}
 
 /// Names one sending of a call. It is numbered like a try of its caller's, but calls have serials of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -195,6 +231,8 @@ pub struct SessionId {
     pub term: Term,
     /// Counts that leader's sessions.
     pub number: u64,
+    /// The executor's.
+    pub key: ExecutorKey,
 }
 
 /// From an executor to a home's leader.
@@ -202,8 +240,10 @@ pub struct SessionId {
 pub enum FromExecutor {
     /// Asks for a session. Answered by [`ToExecutor::Opened`].
     Open {
-        /// The executor's epoch. Calls go to the oldest that offers their procedure.
+        /// The executor's epoch. Calls go to the first by [rank](ExecutorKey::rank) that offers their procedure.
         epoch: Epoch,
+        /// A process has one executor for each.
+        key: ExecutorKey,
         /// Counts the process's requests for a session, so that a repeat opens no second one.
         attempt: u64,
     },
@@ -238,6 +278,14 @@ pub enum ToExecutor {
 }
 
 impl ToExecutor {
+    /// Which of the process's executors it is for.
+    pub fn key(&self) -> ExecutorKey {
+        let (ToExecutor::Opened { session, .. }
+        | ToExecutor::Events(session, _)
+        | ToExecutor::Closed(session)) = self;
+        session.key
+    }
+
     pub(super) fn latest_time(&self) -> Time {
         let ToExecutor::Events(_, events) = self else { return Time::ZERO };
         let time_of = |event: &Event| match event {

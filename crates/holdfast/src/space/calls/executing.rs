@@ -1,9 +1,10 @@
 //! The threads of a process that executes calls for the cluster.
 //!
-//! One thread runs the [executor](holdfast_client::executor) and the procedures. A procedure may hang, and no thread can be
+//! For each key, one thread runs the [executor](holdfast_client::executor) and the procedures. A procedure may hang, and no thread can be
 //! stopped from outside, so a second one watches. If a run lasts too long it leaves that thread behind and starts another,
 //! which sends the call back to its caller.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::os::unix::thread::JoinHandleExt;
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 use holdfast_client::executor::{ExecutorConfig, Geometry, Procedures, Ran, Workspace, execute};
 use holdfast_client::recall_calls;
 use holdfast_transport::spawn_with_stack;
-use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ProcedureId};
+use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ExecutorKey, ProcedureId};
 use holdfast_wire::space::LINE_BYTES;
 
 use super::procedures::{Defined, encode_failure};
@@ -44,10 +45,10 @@ const NICENESS: libc::c_int = -10;
 /// As much as the thread of a C program would have.
 const STACK_BYTES: usize = 8 << 20;
 
-/// A process's one executor, if it has one now.
+/// A process's executors: at most one for each key.
 #[derive(Default)]
 pub(super) struct Executing {
-    watcher: Mutex<Option<JoinHandle<()>>>,
+    watchers: Mutex<BTreeMap<ExecutorKey, JoinHandle<()>>>,
     is_closed: AtomicBool,
     /// How many threads may be in a procedure, those that were left behind included. Each releases as it leaves, since
     /// the program may free what its procedures use once detach has seen none.
@@ -127,36 +128,37 @@ impl Executing {
         Some(OwnCall(self)).filter(|_| !exits::has_begun())
     }
 
-    /// Starts an executor on the lane, unless the process has one. If it cannot have its two threads, the lane's calls of the
+    /// Starts an executor on the lane, unless the process has one for the procedure's key. If it cannot have its two threads, the lane's calls of the
     /// procedure come back to their callers.
     pub fn volunteer(&self, space: &Space, lane: &Arc<Lane>, procedure: ProcedureId) {
-        let mut watcher = lock(&self.watcher);
-        if self.is_closed.load(Relaxed) || watcher.as_ref().is_some_and(|thread| !thread.is_finished()) {
+        let key = procedure.key();
+        let mut watchers = lock(&self.watchers);
+        if self.is_closed.load(Relaxed) || watchers.get(&key).is_some_and(|thread| !thread.is_finished()) {
             return;
         }
         exits::watch_any_thread();
         let (space, its_lane) = (space.for_library(), lane.clone());
         let work = move || {
-            if watch(&space, &its_lane).is_err() {
+            if watch(&space, &its_lane, key).is_err() {
                 recall_calls(&mut LanePort::new(&its_lane), procedure);
             }
         };
-        *watcher = spawn_with_stack("holdfast-watch", 256 << 10, work).ok();
-        if watcher.is_none() {
-            recall_calls(&mut LanePort::new(lane), procedure);
+        match spawn_with_stack("holdfast-watch", 256 << 10, work) {
+            Ok(watcher) => drop(watchers.insert(key, watcher)),
+            Err(_) => recall_calls(&mut LanePort::new(lane), procedure),
         }
     }
 
-    /// Ends the executor, and waits for a procedure that is running, since it may use what its program is about to free.
+    /// Ends the executors, and waits for a procedure that is running, since it may use what its program is about to free.
     pub fn close(&self, timeout: Duration) {
-        let watcher = {
-            let mut watcher = lock(&self.watcher);
+        let watchers = {
+            let mut watchers = lock(&self.watchers);
             self.is_closed.store(true, Relaxed);
-            watcher.take()
+            std::mem::take(&mut *watchers)
         };
         // SAFETY: `pthread_self` has no conditions.
         let this_thread = unsafe { libc::pthread_self() };
-        if let Some(thread) = watcher.filter(|thread| thread.as_pthread_t() != this_thread) {
+        for thread in watchers.into_values().filter(|thread| thread.as_pthread_t() != this_thread) {
             thread.join().expect("the watcher does not panic");
         }
         let began = Instant::now();
@@ -167,10 +169,10 @@ impl Executing {
 }
 
 /// Fails if a runner cannot be started.
-fn watch(space: &Space, lane: &Arc<Lane>) -> io::Result<()> {
+fn watch(space: &Space, lane: &Arc<Lane>, key: ExecutorKey) -> io::Result<()> {
     let executing = &space.0.calls.executing;
     let mut overran = Vec::new();
-    while let Some((call, procedure)) = watch_one_runner(space, lane, overran.clone())? {
+    while let Some((call, procedure)) = watch_one_runner(space, lane, key, overran.clone())? {
         overran.push(call);
         // A call that has outlived two executors is not handed out again.
         overran.drain(..overran.len().saturating_sub(16));
@@ -183,6 +185,7 @@ fn watch(space: &Space, lane: &Arc<Lane>) -> io::Result<()> {
 fn watch_one_runner(
     space: &Space,
     lane: &Arc<Lane>,
+    key: ExecutorKey,
     overran: Vec<CallId>,
 ) -> io::Result<Option<(CallId, usize)>> {
     let executing = &space.0.calls.executing;
@@ -191,7 +194,7 @@ fn watch_one_runner(
     executing.runners.fetch_add(1, Relaxed);
     let thread = spawn_with_stack("holdfast-calls", STACK_BYTES, move || {
         let _abort = AbortOnPanic;
-        run(&its_space, &its_lane, its_watch, overran);
+        run(&its_space, &its_lane, key, its_watch, overran);
         its_space.0.calls.executing.runners.fetch_sub(1, Release);
     });
     let thread = thread.inspect_err(|_| _ = executing.runners.fetch_sub(1, Relaxed))?;
@@ -209,7 +212,7 @@ fn watch_one_runner(
     Ok(None)
 }
 
-fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>) {
+fn run(space: &Space, lane: &Arc<Lane>, key: ExecutorKey, watch: Arc<Watch>, overran: Vec<CallId>) {
     // SAFETY: `gettid` has no conditions.
     watch.thread.store(unsafe { libc::gettid() }.cast_unsigned(), Relaxed);
     // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
@@ -221,6 +224,7 @@ fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>)
         heap,
         procedures: Vec::new(),
         ids: Vec::new(),
+        key,
         runs: 0,
         watch,
         overran,
@@ -264,6 +268,7 @@ struct Runner {
     errands: Vec<Pin<Box<dyn Future<Output = ()>>>>,
     procedures: Vec<Arc<Defined>>,
     ids: Vec<ProcedureId>,
+    key: ExecutorKey,
     runs: u64,
     watch: Arc<Watch>,
     overran: Vec<CallId>,
@@ -283,9 +288,13 @@ impl Procedures for Runner {
         let definitions = self.section.space().0.calls.registry.definitions();
         for defined in &definitions.all[self.procedures.len()..] {
             self.procedures.push(defined.clone());
-            self.ids.push(defined.id);
+            self.ids.push(defined.id.with_key(self.key));
         }
         &self.ids
+    }
+
+    fn key(&self) -> ExecutorKey {
+        self.key
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {

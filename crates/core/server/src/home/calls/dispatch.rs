@@ -92,7 +92,7 @@ impl Calls {
         backlogs.retain(|&procedure, backlog| {
             match choose(procedure) {
                 Some(session) => self.drain(procedure, backlog, session),
-                None => self.seek_volunteer(backlog, now),
+                None => self.seek_volunteer(procedure, backlog, now),
             }
             !backlog.keys.is_empty()
         });
@@ -147,14 +147,14 @@ impl Calls {
         still_taken.into_iter().rev().for_each(|key| backlog.keys.push_front(key));
     }
 
-    /// Asks the callers in turn, oldest first, so that the homes tend to ask the same one. A caller has the procedure.
-    fn seek_volunteer(&mut self, backlog: &mut Backlog, now: Now) {
+    /// Asks the callers in turn, by rank, so that the homes tend to ask the same one. A caller has the procedure.
+    fn seek_volunteer(&mut self, procedure: ProcedureId, backlog: &mut Backlog, now: Now) {
         let (last_asked, since) = backlog.asked.unwrap_or((0, self.dispatch.leader_since));
         if now < since + TIME_TO_OPEN {
             return;
         }
         backlog.keys.retain(|&key| self.callers.get(key).is_some());
-        backlog.asked = Some((self.ask_next(backlog.keys.iter().copied(), last_asked, now), now));
+        backlog.asked = Some((self.ask_next(procedure, backlog.keys.iter().copied(), last_asked, now), now));
     }
 
     /// An executor that is cut off keeps its calls until a better one has appeared. If nobody reaches more than it does,
@@ -173,18 +173,26 @@ impl Calls {
             let calls = self.callers.handed_to(session).filter(|it| it.call.procedure == procedure);
             let keys = calls.map(|waiting| key_of(waiting.call.id)).filter(|&(epoch, _)| epoch != executor);
             let keys = Vec::from_iter(keys).into_iter();
-            let next = self.ask_next(keys, asked.map_or(0, |(epoch, _)| epoch), now);
+            let next = self.ask_next(procedure, keys, asked.map_or(0, |(epoch, _)| epoch), now);
             self.dispatch.asked_for_relief.insert(procedure, (next, now));
         }
     }
 
     /// Asks the next of the calls' callers to volunteer, if any is alive. Returns the last that has been asked.
-    fn ask_next(&mut self, keys: impl Iterator<Item = Key>, last_asked: Epoch, now: Now) -> Epoch {
+    fn ask_next(
+        &mut self,
+        procedure: ProcedureId,
+        keys: impl Iterator<Item = Key>,
+        last_asked: Epoch,
+        now: Now,
+    ) -> Epoch {
         let Callers(callers) = &self.callers;
         // A caller that has missed a poll is probably dead. It may be the executor that is to be replaced.
         let is_heard = |epoch| callers[&epoch].heard.is_some_and(|(_, at)| now < at + POLL_INTERVAL * 2);
         let candidates = keys.filter(|&(epoch, _)| is_heard(epoch));
-        let next = candidates.min_by_key(|&(epoch, _)| (epoch <= last_asked, epoch));
+        let rank = |epoch| procedure.key().rank(epoch);
+        let has_had_turn = |epoch| last_asked != 0 && rank(epoch) <= rank(last_asked);
+        let next = candidates.min_by_key(|&(epoch, _)| (has_had_turn(epoch), rank(epoch)));
         if let Some(waiting) = next.and_then(|key| self.callers.get(key)) {
             self.effects.replies.push((waiting.peer, ToCaller::Volunteer(waiting.call.id)));
         }

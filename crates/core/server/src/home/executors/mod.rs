@@ -20,7 +20,7 @@ use holdfast_wire::ceiling::Promised;
 use holdfast_wire::channel::Channel;
 use holdfast_wire::ids::{Age, Epoch, Peer, Term};
 use holdfast_wire::message::{
-    CLAIM_LAPSE, CallId, Event, FromExecutor, Order, ProcedureId, Reach, SessionId, ToExecutor,
+    CLAIM_LAPSE, CallId, Event, ExecutorKey, FromExecutor, Order, ProcedureId, Reach, SessionId, ToExecutor,
 };
 use holdfast_wire::space::{LineMask, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, each_line};
 use holdfast_wire::time::{Now, Time};
@@ -30,8 +30,8 @@ use self::holdings::Holdings;
 use super::pointers::Scope;
 use super::ranges::PageRanges;
 
-/// One executor for each build of a program is usual. More appear for a moment when one is chosen.
-const MAX_SESSIONS: usize = 256;
+/// One executor for each key and each build of a program is usual. More appear for a moment when one is chosen.
+const MAX_SESSIONS: usize = 1024;
 /// A session that outgrows these is ended.
 const MAX_PAGES_PER_SESSION: usize = 1 << 20;
 const MAX_FETCHES_PER_SESSION: usize = 1 << 17;
@@ -121,11 +121,13 @@ impl Executors {
         self.sessions.get(&session).is_some_and(|session| session.peer == peer)
     }
 
-    /// Where calls of the procedure go. Every home chooses the oldest epoch among the executors that reach the whole
+    /// Where calls of the procedure go. Every home chooses the first by rank among the executors that reach the whole
     /// cluster, or among the others if none does, so that they all come to choose the same.
     pub fn choose(&self, procedure: ProcedureId) -> Option<SessionId> {
         let able = self.sessions.values().filter(|session| session.procedures.contains(&procedure));
-        let rank = |it: &&Session| (it.reach != Reach::Whole, it.epoch, std::cmp::Reverse(it.id));
+        let rank = |it: &&Session| {
+            (it.reach != Reach::Whole, procedure.key().rank(it.epoch), std::cmp::Reverse(it.id))
+        };
         able.min_by_key(rank).map(|session| session.id)
     }
 
@@ -147,8 +149,8 @@ impl Executors {
     /// Returns the answer, if it does not travel in a session.
     pub fn receive(&mut self, from: Peer, message: FromExecutor, now: Now) -> Option<ToExecutor> {
         match message {
-            FromExecutor::Open { epoch, attempt } => {
-                let session = self.open(from, epoch, attempt, now)?;
+            FromExecutor::Open { epoch, key, attempt } => {
+                let session = self.open(from, epoch, key, attempt, now)?;
                 Some(ToExecutor::Opened { attempt, session })
             }
             FromExecutor::Orders(id, segment) => {
@@ -170,19 +172,27 @@ impl Executors {
         }
     }
 
-    fn open(&mut self, peer: Peer, epoch: Epoch, attempt: u64, now: Now) -> Option<SessionId> {
+    fn open(
+        &mut self,
+        peer: Peer,
+        epoch: Epoch,
+        key: ExecutorKey,
+        attempt: u64,
+        now: Now,
+    ) -> Option<SessionId> {
         if let Some(session) = self.sessions.values().find(|it| (it.peer, it.attempt) == (peer, attempt)) {
             return Some(session.id);
         }
-        // A coordinator serves one executor at a time, which has one session here. So it has given up the earlier ones.
+        // A coordinator serves one executor of each key at a time, which has one session here. So it has given up the earlier ones.
         // Through another gateway it is another peer, and only its epoch shows that it is the same.
-        let is_same = |session: &Session| session.peer == peer || session.epoch == epoch;
+        let is_same =
+            |session: &Session| session.id.key == key && (session.peer == peer || session.epoch == epoch);
         self.end_where(false, |session| is_same(session) && session.attempt < attempt);
         if self.sessions.len() >= MAX_SESSIONS {
             return None;
         }
         self.opened += 1;
-        let id = SessionId { term: self.term, number: self.opened };
+        let id = SessionId { term: self.term, number: self.opened, key };
         let session = Session {
             id,
             peer,
@@ -532,8 +542,9 @@ mod tests {
     #[test]
     fn a_fetch_does_not_overtake_an_older_one_that_waits_for_its_line_and_another() {
         let mut executors = Executors::new(1);
-        let [younger, older] =
-            [1, 2].map(|nth| executors.open(Peer::Compute(nth), nth, 0, Now::ZERO).unwrap());
+        let [younger, older] = [1, 2].map(|nth| {
+            executors.open(Peer::Compute(nth), nth, ExecutorKey::default(), 0, Now::ZERO).unwrap()
+        });
         let lines = |mask| Lines { page: 0, mask };
         let fetch = |mask, born| Order::Fetch {
             lines: lines(mask),
@@ -557,7 +568,9 @@ mod tests {
     #[test]
     fn a_line_that_a_call_waits_for_is_not_sent_ahead_to_another_executor() {
         let mut executors = Executors::new(1);
-        let [eager, needy] = [1, 2].map(|nth| executors.open(Peer::Compute(nth), nth, 0, Now::ZERO).unwrap());
+        let [eager, needy] = [1, 2].map(|nth| {
+            executors.open(Peer::Compute(nth), nth, ExecutorKey::default(), 0, Now::ZERO).unwrap()
+        });
         let lines = |mask| Lines { page: 0, mask };
         let ahead = |mask| (eager, Order::Fetch { lines: lines(mask), needed: None });
         let needed = Some(Age { born: Time(1), tie_break: 0 });
