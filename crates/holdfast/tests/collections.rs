@@ -186,9 +186,58 @@ fn the_work_of_idle_workers_grows_no_faster_than_their_number() {
         };
         (0..workers).map(|_| run(&space, idle)).sum::<usize>()
     });
-    holdfast_known::known_issue("idle-poppers-swamp-homes", "times the workers read", || {
-        assert!(many <= 2 * 8 * few, "eight times the workers read {many} pages, against {few}");
+    assert!(many <= 2 * 8 * few, "eight times the workers read {many} pages, against {few}");
+}
+
+#[test]
+fn a_sleeper_on_a_quiet_queue_misses_no_push() {
+    let (_cluster, space) = start();
+    let queue = run(&space, |section| ShardedQueue::<u64>::create(section, 600));
+    let push = |way: u64, section: &mut Section| match way {
+        0 => queue.push(section, 0, &0).map(|()| 1),
+        1 => queue.shard(0)?.push(section, 0, &0).map(|()| 1),
+        2 => queue.shard(599)?.push(section, 0, &0).map(|()| 1),
+        _ => (0..20).try_for_each(|job| queue.push(section, job, &job)).map(|()| 20),
+    };
+    for way in (0..4).cycle().take(8) {
+        let pages = run(&space, |section| {
+            assert_eq!(queue.pop_wait(section, Duration::from_millis(1))?, None);
+            Ok(section.footprint().pages)
+        });
+        assert!(pages <= 3, "an idle pop has read {pages} pages");
+        thread::scope(|scope| {
+            let sleeper =
+                scope.spawn(|| run(&space, |section| queue.pop_wait(section, Duration::from_secs(60))));
+            thread::sleep(Duration::from_millis(50));
+            let pushed: u64 = run(&space, |section| push(way, section));
+            let first = sleeper.join().unwrap().expect("the push has not woken the sleeper");
+            let rest = std::iter::from_fn(|| run(&space, |section| queue.pop(section)));
+            let mut jobs = Vec::from_iter(rest.chain([first]).map(|(_, job)| job));
+            jobs.sort_unstable();
+            assert!(jobs.into_iter().eq(0..pushed), "a pop has found nothing in a queue that has entries");
+        });
+    }
+}
+
+/// The worker's try has read the handle, and is out of date by the time that it pops.
+#[test]
+fn an_idle_worker_writes_nothing_where_a_queue_has_been() {
+    let (_cluster, space) = start();
+    let (queue, is_alive) = run(&space, |section| {
+        let is_alive = holdfast::Ptr::<u64>::at(section.alloc(8, holdfast::Addr::NULL)?);
+        section.store(is_alive, &1)?;
+        Ok((ShardedQueue::<u64>::create(section, 600)?, is_alive))
     });
+    let (addr, len) = queue.range().unwrap();
+    let mut worker = space.begin().unwrap();
+    assert_eq!(worker.load(is_alive), Ok(1));
+    assert_eq!(queue.pop(&mut worker), Ok(None));
+    run(&space, |section| queue.destroy(section).and_then(|()| section.store(is_alive, &0)));
+    assert_eq!(run(&space, |section| section.alloc(len, holdfast::Addr::NULL)), addr);
+    _ = queue.pop_wait(&mut worker, Duration::from_millis(1));
+    let mut bytes = vec![1; len];
+    run(&space, |section| section.read(addr, &mut bytes));
+    assert!(bytes.iter().all(|&byte| byte == 0));
 }
 
 #[test]

@@ -12,7 +12,7 @@ crate::plain! {
         pub count: u32,
         /// In a queue's index: how many index blocks lie between this one and the leaves. In a map: the salt of `table`.
         pub height: u32,
-        /// In a map: the table that took this bucket's entries, or 0.
+        /// In a map: the table that took this bucket's entries, or 0. In a queue's front: its [note](super::quiet).
         pub table: u64,
     }
 }

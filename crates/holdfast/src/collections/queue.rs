@@ -12,13 +12,20 @@ use rand::seq::index::sample;
 
 use super::block::HEADER_BYTES;
 use super::handle::{Contents, Handle, Kind, invalid};
+use super::quiet::{Finding, Lookouts, is_quiet, seems_and_is_quiet};
 use super::shard::{PRIORITY_BYTES, Shard};
 use crate::{Addr, AsyncSection, Error, Result, chance};
 
-/// An idle pop watches one line of each shard.
+/// Finding a queue empty may take one line of each shard.
 pub const MAX_SHARDS: u64 = 1 << 16;
 /// After two empty shards, each round trip looks at this many times as many.
 const SCAN_GROWTH: u64 = 16;
+/// A pop that may sleep looks at so many shards by itself.
+const OWN_SCAN: u64 = SCAN_GROWTH + SCAN_GROWTH * SCAN_GROWTH;
+/// A [quiet](super::quiet) queue keeps so many entries in its first shard.
+const QUIET_ENTRIES: u32 = 4;
+/// How long a try waits to hear of a change that has already been committed.
+const TIME_TO_HEAR: Duration = Duration::from_millis(100);
 
 /// An empty queue of 1 to [`MAX_SHARDS`] shards. Only with one do entries leave in exact order.
 pub async fn create(section: &mut AsyncSection, value_bytes: usize, shards: u64) -> Result<Handle> {
@@ -31,7 +38,16 @@ pub async fn create(section: &mut AsyncSection, value_bytes: usize, shards: u64)
 pub async fn push(section: &mut AsyncSection, queue: &Handle, priority: u64, value: &[u8]) -> Result<()> {
     check_value(queue, value)?;
     let index = chance::rng().random_range(0..queue.count);
-    Shard::of(queue, index).push(section, priority, value).await
+    let (mut shard, first) = (Shard::of(queue, index), Shard::of(queue, 0));
+    // A try that has lost may have lost at the first shard, which is then too few.
+    if index > 0 && section.tries() == 1 {
+        section.prefetch(&[(shard.front, 2 * shard.block_bytes)]).await?;
+        if seems_and_is_quiet(section, queue, shard).await? && first.front_len(section).await? < QUIET_ENTRIES
+        {
+            shard = first;
+        }
+    }
+    shard.push(section, priority, value).await
 }
 
 /// Takes an entry out: returns its priority, and copies its value into `value`.
@@ -49,11 +65,15 @@ pub async fn pop_wait(
     value: &mut [u8],
     timeout: Duration,
 ) -> Result<Option<u64>> {
-    let popped = pop(section, queue, value).await?;
-    if popped.is_none() && !timeout.is_zero() && section.wait_for_change(timeout).await? {
+    check_value(queue, value)?;
+    let may_quieten = !timeout.is_zero() && queue.count > SCAN_GROWTH && section.is_plain_and_unchanged();
+    if let Some(index) = search(section, queue, may_quieten).await? {
+        return Shard::of(queue, index).pop(section, value).await;
+    }
+    if !timeout.is_zero() && section.wait_for_change(timeout).await? {
         return Err(Error::Conflict(None));
     }
-    Ok(popped)
+    Ok(None)
 }
 
 /// An entry that [`pop`] might take, and with one shard the one that it would.
@@ -106,9 +126,13 @@ async fn take_out(
 }
 
 /// The number of the shard that a pop should take from. `None` if all are empty, and then the section has
-/// read the line of each that a push would change.
+/// read a line that any push would change.
 pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option<u64>> {
     check(queue)?;
+    search(section, queue, false).await
+}
+
+async fn search(section: &mut AsyncSection, queue: &Handle, may_quieten: bool) -> Result<Option<u64>> {
     let pair = sample(&mut chance::rng(), queue.count as usize, queue.count.min(2) as usize);
     let pair: Vec<u64> = pair.into_iter().map(|index| index as u64).collect();
     if let Some(index) = most_urgent(section, queue, &pair).await?
@@ -116,11 +140,38 @@ pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option
     {
         return Ok(Some(index));
     }
+    if queue.count > 1 && seems_and_is_quiet(section, queue, Shard::of(queue, pair[0])).await? {
+        return Ok((!Shard::of(queue, 0).is_empty(section).await?).then_some(0));
+    }
+    if may_quieten {
+        if let Some(index) = scan(section, queue, OWN_SCAN.min(queue.count)).await? {
+            return Ok(Some(index));
+        }
+        // This read is what a new quiet will put out of date.
+        is_quiet(section, queue).await?;
+        match Box::pin(Lookouts::look(section, queue)).await? {
+            Finding::Entry(index) if !Shard::of(queue, index).is_empty(section).await? => {
+                return Ok(Some(index));
+            }
+            Finding::Quiet => {
+                // A try that is woken has not lost, so the next neither backs off nor claims its lines.
+                section.wait_for_change(TIME_TO_HEAR).await?;
+                return Err(section.fail(Error::Conflict(None)));
+            }
+            Finding::Entry(_) | Finding::Change | Finding::Failure => {}
+        }
+    }
+    scan(section, queue, queue.count).await
+}
+
+/// Looks for an entry in so many shards in a row, from a random one on.
+pub(super) async fn scan(section: &mut AsyncSection, queue: &Handle, shards: u64) -> Result<Option<u64>> {
+    let start = chance::rng().random_range(0..queue.count);
     let mut scanned = 0;
     let mut batch = SCAN_GROWTH;
-    while scanned < queue.count {
-        let end = (scanned + batch).min(queue.count);
-        let indexes = (scanned..end).map(|step| (pair[0] + step) % queue.count);
+    while scanned < shards {
+        let end = (scanned + batch).min(shards);
+        let indexes = (scanned..end).map(|step| (start + step) % queue.count);
         let headers = indexes.clone().map(|index| (Shard::of(queue, index).front, HEADER_BYTES));
         section.prefetch(&headers.collect::<Vec<_>>()).await?;
         let mut found = Vec::new();

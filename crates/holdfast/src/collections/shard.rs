@@ -49,7 +49,11 @@ impl Shard {
     }
 
     pub async fn is_empty(self, section: &mut AsyncSection) -> Result<bool> {
-        Ok(section.load(Ptr::<Header>::at(self.front)).await?.count == 0)
+        Ok(self.front_len(section).await? == 0)
+    }
+
+    pub async fn front_len(self, section: &mut AsyncSection) -> Result<u32> {
+        Ok(section.load(Ptr::<Header>::at(self.front)).await?.count)
     }
 
     pub async fn peek(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {
@@ -203,6 +207,7 @@ impl Shard {
 
     async fn push_front(self, section: &mut AsyncSection, priority: u64, value: &[u8]) -> Result<()> {
         let mut front = self.leaf(section, self.front).await?;
+        super::quiet::disturb(section, &mut front).await?;
         let later = front.entries().take_while(|entry| priority_of(entry) > priority).count();
         front.insert(later, &priority.to_le_bytes(), value);
         if front.overflows() {

@@ -94,6 +94,12 @@ impl AsyncSection {
         if let Err(Failure::Busy(line)) = self.attempt.check() { Some(line) } else { None }
     }
 
+    /// Whether it is an ordinary writing section, whose try has changed nothing so far.
+    pub(crate) fn is_plain_and_unchanged(&self) -> bool {
+        let is_special = self.is_read_only() || self.load.is_some() || self.in_executor.is_some();
+        !is_special && !self.attempt.has_changes()
+    }
+
     fn refuse_if_lent(&mut self, what: &str) -> Result<()> {
         if self.is_lent {
             return Err(self.fail(Error::Invalid(format!(

@@ -89,6 +89,7 @@ pub(crate) struct Attachment {
     pub(crate) layout: Layout,
     heap: heap::SpaceState,
     calls: Calls,
+    pub(crate) lookouts: crate::collections::quiet::Lookouts,
     pub(crate) cluster: ClusterFile,
     options: Options,
     cache: Arc<Cache>,
@@ -132,6 +133,7 @@ impl Space {
             layout: cluster.layout.clone(),
             heap: Default::default(),
             calls: Calls::default(),
+            lookouts: Default::default(),
             sweeper: Sweeper::default(),
             recent: RecentMoment::default(),
             first_lane: Lane::start(

@@ -74,6 +74,11 @@ impl<P: Port> Try<P> {
         Ok(())
     }
 
+    /// Whether the try has written, added or zeroed anything.
+    pub fn has_changes(&self) -> bool {
+        !self.this.writes.is_empty()
+    }
+
     /// The try can commit only while this lasts.
     pub fn epoch(&self) -> Epoch {
         self.this.caller.epoch

@@ -1,0 +1,131 @@
+//! Letting idle workers watch one line of a sharded queue, and not one of every shard.
+//!
+//! A queue is *quiet* while its first shard says so. All other shards are then empty, and each has a note of where the first one is.
+//! Whoever pushes to a shard with a note ends the quiet, in the same section. So the first shard speaks for all, and a queue
+//! that nobody waits on pays nothing. A worker that is about to sleep makes the queue quiet, in a section of its own.
+
+use std::mem::offset_of;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
+
+use rustc_hash::FxHashMap;
+
+use super::block::{Block, Header};
+use super::handle::Handle;
+use super::queue::{range, scan};
+use super::shard::Shard;
+use crate::lock::lock;
+use crate::{Addr, AsyncSection, Error, Ptr, Result};
+
+/// In the first shard's front, where the others have their notes.
+const QUIET: u64 = 1;
+
+fn note_of(front: Addr) -> Ptr<u64> {
+    Ptr::at(Addr(front.0.wrapping_add(offset_of!(Header, table) as u64)))
+}
+
+pub(super) async fn is_quiet(section: &mut AsyncSection, queue: &Handle) -> Result<bool> {
+    Ok(section.load(note_of(queue.addr())).await? == QUIET)
+}
+
+/// Like [`is_quiet`], but reads nothing if a glance at this shard, which has been prefetched, speaks against it.
+pub(super) async fn seems_and_is_quiet(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    shard: Shard,
+) -> Result<bool> {
+    let mut note = [0; 8];
+    section.glance(note_of(shard.front).addr(), &mut note).await?;
+    Ok(note != [0; 8] && is_quiet(section, queue).await?)
+}
+
+/// An entry is about to be put in this front.
+pub(super) async fn disturb(section: &mut AsyncSection, front: &mut Block) -> Result<()> {
+    if front.table > QUIET {
+        let first = note_of(Addr(std::mem::take(&mut front.table)));
+        if section.load(first).await? == QUIET {
+            section.store(first, &0)?;
+        }
+    }
+    Ok(())
+}
+
+/// What has come of [`Lookouts::look`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Finding {
+    Quiet,
+    /// This shard had an entry.
+    Entry(u64),
+    /// The queue has changed meanwhile.
+    Change,
+    /// The worker must find out for itself, and will probably meet the same error.
+    #[default]
+    Failure,
+}
+
+/// By the address of the queue. A process's workers take turns at looking through all its shards.
+#[derive(Default)]
+pub(crate) struct Lookouts(Mutex<FxHashMap<Addr, Weak<Lookout>>>);
+
+#[derive(Default)]
+struct Lookout {
+    /// The last finding that holds for all who waited, and how many such there have been.
+    verdict: futures_util::lock::Mutex<Finding>,
+    verdicts: AtomicU64,
+}
+
+impl Lookouts {
+    fn of(&self, queue: &Handle) -> Arc<Lookout> {
+        let mut lookouts = lock(&self.0);
+        lookouts.get(&queue.addr()).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let lookout = Arc::default();
+            lookouts.retain(|_, other| other.strong_count() > 0);
+            lookouts.insert(queue.addr(), Arc::downgrade(&lookout));
+            lookout
+        })
+    }
+
+    /// Makes the queue quiet if it is empty. The worker's try must have changed nothing.
+    pub(super) async fn look(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding> {
+        let lookout = worker.space().0.lookouts.of(queue);
+        let verdicts = lookout.verdicts.load(Relaxed);
+        let mut verdict = lookout.verdict.lock().await;
+        if lookout.verdicts.load(Relaxed) != verdicts {
+            return Ok(*verdict);
+        }
+        let finding = match make_quiet(worker, queue).await {
+            Ok(finding) => finding,
+            Err(Error::Conflict(_)) => Finding::Change,
+            Err(_) => Finding::Failure,
+        };
+        if matches!(finding, Finding::Quiet | Finding::Failure) {
+            *verdict = finding;
+            lookout.verdicts.fetch_add(1, Relaxed);
+        }
+        worker.check().map(|()| finding)
+    }
+}
+
+async fn make_quiet(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding> {
+    let section = &mut worker.space().begin_async();
+    if is_quiet(section, queue).await? {
+        return Ok(Finding::Quiet);
+    }
+    if let Some(index) = scan(section, queue, queue.count).await? {
+        return Ok(Finding::Entry(index));
+    }
+    // Only the worker's reads show that the handle still names a queue. From then on, freeing that would fail this commit.
+    let (addr, len) = range(queue)?;
+    if section.allocation_at(addr).await?.is_none_or(|block| block.len < len as u64) {
+        return Ok(Finding::Failure);
+    }
+    worker.attempt.catch_up().await.map_err(|failure| worker.explain(failure))?;
+    for index in 1..queue.count {
+        let note = note_of(Shard::of(queue, index).front);
+        if section.load(note).await? != addr.0 {
+            section.store(note, &addr.0)?;
+        }
+    }
+    section.store(note_of(addr), &QUIET)?;
+    section.commit().await.map(|()| Finding::Quiet)
+}
