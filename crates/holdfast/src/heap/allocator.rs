@@ -204,7 +204,11 @@ impl Allocator {
     /// Ends the use of a try that did not commit.
     pub fn abandon(mut self) {
         self.patches.iter_mut().for_each(Patch::rewind);
-        self.freed = std::mem::take(&mut self.reused);
+        self.freed.clear();
+        let Some(workshop) = &self.heap.workshop else { return };
+        for block in self.reused.iter().rev() {
+            lock(workshop).put_back(self.books().leaf(block.start).stripe, block.start, len_of(block));
+        }
     }
 
     /// Returns the offset of a zeroed block, or None if no gap is large enough.

@@ -19,6 +19,8 @@ use super::workspace::Workspace;
 
 /// Nothing runs while the open batches come to this, or all to three times as much.
 const MAX_OPEN: Size = Size { lines: 1 << 18, result_bytes: 8 << 20 };
+/// More would save a wait, but make smaller batches, which cost the homes more. See journal/batches-side-by-side.md.
+const FLIGHTS_PER_ANCHOR: usize = 1;
 const MAX_BATCHES: usize = 1 << 13;
 /// An ended batch of more lines does not leave its memory to the next.
 const MAX_LINES_TO_REUSE: usize = 1 << 10;
@@ -46,11 +48,10 @@ pub struct Batches {
     open: Vec<BatchNo>,
     /// By home: how many sealed batches have it as their [anchor](Needs::anchor), apart from those in doubt.
     flights: Vec<usize>,
-    /// Those that have been joined into others, for the calls that wait for them.
-    pub absorbed: Vec<BatchNo>,
+    /// Those that have been joined into others, each with that other, for the calls that wait for them.
+    pub absorbed: Vec<(BatchNo, BatchNo)>,
     size: Size,
     open_size: Size,
-    max_flights: usize,
 }
 
 impl Index<BatchNo> for Batches {
@@ -69,8 +70,7 @@ impl IndexMut<BatchNo> for Batches {
 
 impl Batches {
     pub fn new(homes: usize) -> Batches {
-        let max_flights = std::env::var("HF_K").map_or(1, |it| it.parse().unwrap());
-        Batches { flights: vec![0; homes], max_flights, ..Batches::default() }
+        Batches { flights: vec![0; homes], ..Batches::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -168,7 +168,7 @@ impl Batches {
             batch.is_due |= other.is_due;
             follow(batch, &other.after);
             self.vacate(from);
-            self.absorbed.push(from);
+            self.absorbed.push((from, number));
         }
         if batches.len() > 1 {
             self.open.retain(|&open| !self.all[usize::from(open)].calls.is_empty());
@@ -181,7 +181,8 @@ impl Batches {
         let mut ready: Vec<BatchNo> = Vec::new();
         let anchor_of = |this: &Batches, batch: BatchNo| this[batch].needs.anchor;
         for &open in &self.open {
-            if self[open].after.is_empty() && self.flights[anchor_of(self, open) as usize] < self.max_flights
+            if self[open].after.is_empty()
+                && self.flights[anchor_of(self, open) as usize] < FLIGHTS_PER_ANCHOR
             {
                 ready.push(open);
             }

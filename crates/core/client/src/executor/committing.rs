@@ -28,7 +28,9 @@ pub enum Purpose {
 
 impl Executor {
     pub(super) fn seal(&mut self) {
-        for batch in self.batches.take_ready(&mut self.workspace.store) {
+        let ready = self.batches.take_ready(&mut self.workspace.store);
+        self.follow_merges();
+        for batch in ready {
             let oldest = self.batches[batch].calls.iter().map(|&(ticket, _)| ticket).min();
             let oldest = oldest.and_then(|ticket| self.queue.get_mut(ticket));
             let age = oldest.expect("a batch ends with a call that is removed").age;

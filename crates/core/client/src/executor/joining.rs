@@ -1,6 +1,6 @@
 //! Putting a run that has ended into a batch, or having its call wait for the batches in its way.
 //!
-//! A call that needs the lines of several open batches might find one or another in its way for ever. So once it has been passed over twice, no
+//! A call that needs the lines of several open batches might find one or another in its way for ever. So once it has been passed over a few times, no
 //! younger call brings those lines into a further batch.
 
 use holdfast_wire::message::Return;
@@ -11,14 +11,14 @@ use super::mixing::Homes;
 use super::queue::Awaited;
 use super::store::{BatchNo, Line, LineNo, Ticket, Touch};
 
-const PASSES_TO_INSIST: u32 = 2;
+const PASSES_TO_INSIST: u32 = 4;
 
 /// What is known of a call whose run was undone for want of a batch. Its next run will probably need the same.
 pub struct PassedOver {
     /// The lines that others wanted too.
     lines: Vec<(LineNo, Touch)>,
     homes: Homes,
-    awaited: BatchNo,
+    pub awaited: BatchNo,
     passes: u32,
 }
 
@@ -28,15 +28,21 @@ impl Executor {
         if !returned.succeeded {
             self.workspace.fail_run();
         }
+        self.workspace.drop_idle_writes();
         match self.find_place(ticket, self.lines_of_run(), &self.workspace.homes) {
             Ok(clashes) => {
                 self.queue.note_in_batch(ticket);
                 self.supply.note_writes_of_run(&self.workspace);
                 self.showings.push((returned.call, true));
                 self.batches.join(&clashes, ticket, returned, &mut self.workspace);
+                self.follow_merges();
             }
             Err(awaited) => self.pass_over(ticket, awaited),
         }
+    }
+
+    pub(super) fn follow_merges(&mut self) {
+        self.batches.absorbed.drain(..).for_each(|(from, to)| self.queue.redirect(from, to));
     }
 
     /// Parks a call that would only be passed over again. Returns whether it has.

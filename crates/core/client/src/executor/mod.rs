@@ -339,7 +339,7 @@ impl Executor {
         }
         let (supply, mut parts) = self.supply();
         supply.admit(&mut parts);
-        self.wake_for_changes();
+        self.wake_for_changed_lines();
         for _ in 0..MAX_RUNS_PER_ROUND {
             let is_over = !self.may_run() || clock() > self.now + MAX_ROUND;
             let Some(ticket) = (!is_over).then(|| self.next_call()).flatten() else { break };
@@ -350,7 +350,7 @@ impl Executor {
         self.supply.answer_recalls(&self.queue, &mut parts);
         let is_crawling = self.supply.replenish(&mut parts);
         self.supply.evict(&self.queue, &mut parts);
-        self.wake_for_changes();
+        self.wake_for_changed_lines();
         is_crawling || (self.queue.has_ready() && self.may_run())
     }
 
@@ -397,9 +397,8 @@ impl Executor {
         }
     }
 
-    fn wake_for_changes(&mut self) {
+    fn wake_for_changed_lines(&mut self) {
         self.supply.changed.drain(..).for_each(|line| self.queue.wake(Awaited::Line(line)));
-        self.batches.absorbed.drain(..).for_each(|batch| self.queue.wake(Awaited::Batch(batch)));
     }
 
     fn may_run(&self) -> bool {

@@ -412,6 +412,14 @@ impl Queue {
         }
     }
 
+    /// One batch has become part of another.
+    pub fn redirect(&mut self, from: BatchNo, to: BatchNo) {
+        for ticket in self.take_parked(Awaited::Batch(from)) {
+            self.parked.entry(Awaited::Batch(to)).or_default().push(ticket);
+            self.passed_over.entry(ticket).and_modify(|passed| passed.awaited = to);
+        }
+    }
+
     pub fn take_parked(&mut self, awaited: Awaited) -> Vec<Ticket> {
         self.parked.remove(&awaited).unwrap_or_default()
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PageNo, pointee};
+use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES, OFFSET_LIMIT, PageNo, pointee};
 use holdfast_wire::time::Time;
 
 use super::log::{Add, Embargo, Log, Undo};
@@ -299,6 +299,18 @@ impl Workspace {
     /// Takes back the run's writes. Its reads stay, since its failure is only true if they were current.
     pub(super) fn fail_run(&mut self) {
         if planted(Bug::FailedRunNotValidated) { self.undo_run() } else { self.undo_writes() }
+    }
+
+    /// A run that frees a block and takes it again has only read the heap's books, which it shares with that block's neighbours.
+    pub(super) fn drop_idle_writes(&mut self) {
+        self.writes.retain(|undo| {
+            let books =
+                (undo.line >= line_at(MAX_SPACE_BYTES)).then(|| self.store.get_mut(undo.line)).flatten();
+            let Some(line) = books.filter(|line| undo.before == Some(line.bytes)) else { return true };
+            line.in_run = Touch::Read;
+            line.so_far = Touch::Written;
+            false
+        });
     }
 
     fn undo_writes(&mut self) {

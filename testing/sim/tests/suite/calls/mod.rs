@@ -14,6 +14,7 @@ mod places;
 mod reruns;
 mod saturated;
 pub mod sharing;
+mod side_by_side;
 mod steps;
 pub mod traps;
 mod warming;
