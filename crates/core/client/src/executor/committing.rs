@@ -35,7 +35,7 @@ impl Executor {
             let oldest = oldest.and_then(|ticket| self.queue.get_mut(ticket));
             let age = oldest.expect("a batch ends with a call that is removed").age;
             let caller = Caller { age, ..self.new_caller() };
-            let id = self.batches[batch].seal(caller, &self.workspace, &mut self.sessions, self.now);
+            let id = self.batches[batch].seal(batch, caller, &self.workspace, &mut self.sessions, self.now);
             // This asks for its stamp, after the last of its calls has arrived.
             self.notes.push(Note(News::Named(caller, id)));
             self.unsent.push(batch);

@@ -56,7 +56,7 @@ impl Executor {
     }
 
     fn lines_of_run(&self) -> impl Iterator<Item = (&Line, Touch)> + Clone {
-        let lines = self.workspace.touched.iter().filter_map(|&line| self.workspace.store.get(line));
+        let lines = self.workspace.touched.iter().map(|&place| &self.workspace.store[place]);
         lines.map(|line| (line, line.in_run))
     }
 

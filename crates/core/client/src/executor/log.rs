@@ -8,12 +8,12 @@ use holdfast_wire::space::LINE_BYTES;
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
-use super::store::{BatchNo, LineNo, State, Store, Touch, line_at};
+use super::store::{BatchNo, LineNo, Place, State, Store, Touch, line_at};
 
 #[derive(Default)]
 pub struct Log {
-    /// Each line that it has read or written, once.
-    pub lines: Vec<(LineNo, HomeId)>,
+    /// Each line that it has read or written, once. If one is lost, its place may hold another, of which the batch is no user.
+    pub lines: Vec<Place>,
     /// An entry for its first write to each line.
     pub writes: Vec<Undo>,
     /// Adds to lines that the executor does not have.
@@ -32,6 +32,7 @@ pub struct Add {
 #[derive(Clone, Copy)]
 pub struct Undo {
     pub line: LineNo,
+    pub place: Place,
     pub home: HomeId,
     /// None if the executor did not have the line, and the run wrote all of it.
     pub before: Option<[u8; LINE_BYTES]>,
@@ -41,9 +42,9 @@ pub struct Undo {
 
 impl Undo {
     pub fn apply(&self, store: &mut Store) {
-        match (self.before, store.get_mut(self.line)) {
-            (Some(bytes), Some(line)) => line.bytes = bytes,
-            _ => drop(store.remove(self.line)),
+        match self.before {
+            Some(bytes) => store[self.place].bytes = bytes,
+            None => drop(store.remove(self.line)),
         }
     }
 }
@@ -78,8 +79,8 @@ impl Embargo {
 impl Log {
     /// Takes over the log of the batch `from`. The two share no line that either writes.
     pub fn absorb(&mut self, batch: BatchNo, other: &mut Log, from: BatchNo, store: &mut Store) {
-        self.lines.extend(other.lines.drain(..).filter(|&(number, _)| {
-            let line = store.get_mut(number).expect("an open batch ends with a line that it loses");
+        self.lines.extend(other.lines.drain(..).filter(|&place| {
+            let line = &mut store[place];
             let touch = line.remove_user(from);
             line.add_user(batch, touch) == Touch::None
         }));
@@ -101,7 +102,7 @@ impl Log {
     /// A line may have been revoked since it was written. Then it is gone, and there is nothing to put back.
     pub fn undo(&self, batch: BatchNo, store: &mut Store) {
         for undo in &self.writes {
-            if store.get(undo.line).is_some_and(|line| line.touch_by(batch) == Touch::Written) {
+            if store[undo.place].touch_by(batch) == Touch::Written {
                 undo.apply(store);
             }
         }
@@ -116,14 +117,11 @@ impl Log {
         embargo: &mut Embargo,
         changed: &mut Vec<LineNo>,
     ) {
-        for some in self.lines.chunks(32) {
-            store.warm(some.iter().map(|&(number, _)| number));
-            for &(number, _) in some {
-                if let Some(line) = store.get_mut(number)
-                    && line.remove_user(batch) == Touch::Written
-                {
-                    line.saved_at = line.saved_at.max(saved_at.unwrap_or_default());
-                }
+        for (step, &place) in self.lines.iter().enumerate() {
+            store.warm_ahead(&self.lines, step);
+            let line = &mut store[place];
+            if line.remove_user(batch) == Touch::Written {
+                line.saved_at = line.saved_at.max(saved_at.unwrap_or_default());
             }
         }
         if std::mem::take(&mut self.is_hidden) {

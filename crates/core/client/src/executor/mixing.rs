@@ -27,6 +27,7 @@ impl Homes {
         self.0.clear();
     }
 
+    #[inline]
     pub fn contains(&self, home: HomeId) -> bool {
         self.0.contains(&home)
     }

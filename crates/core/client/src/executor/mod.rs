@@ -26,6 +26,7 @@ mod index;
 mod joining;
 mod log;
 mod mixing;
+mod packing;
 mod queue;
 mod sessions;
 mod starts;
@@ -430,13 +431,14 @@ impl Executor {
         let id = queued.call.id;
         self.workspace.homes.insert(witness);
         self.join(ticket, Return { call: id, succeeded, result: Kept::new(result) });
+        self.follow_hints();
     }
 
     /// The call will need the run's lines again.
     fn undo_run(&mut self, ticket: Ticket) {
-        let gathered = std::mem::take(&mut self.workspace.touched);
-        self.keep_for(ticket, &gathered);
-        self.workspace.touched = gathered;
+        for &place in &self.workspace.touched {
+            self.queue.note_need(ticket, &mut self.workspace.store[place]);
+        }
         self.workspace.undo_run();
     }
 
@@ -493,10 +495,8 @@ impl Executor {
     /// The call will need these lines when it runs again.
     fn keep_for(&mut self, ticket: Ticket, lines: &[LineNo]) {
         for &number in lines {
-            if let Some(line) = self.workspace.store.get_mut(number)
-                && (ticket < line.needed_by || !self.queue.contains(line.needed_by))
-            {
-                line.needed_by = ticket;
+            if let Some(line) = self.workspace.store.get_mut(number) {
+                self.queue.note_need(ticket, line);
             }
         }
     }

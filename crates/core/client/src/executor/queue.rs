@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::joining::PassedOver;
-use super::store::{BatchNo, LineNo, Ticket};
+use super::store::{BatchNo, Line, LineNo, Ticket};
 use super::workspace::Stop;
 use crate::SlowLog;
 use crate::slow_log::{Step, Timeline};
@@ -240,6 +240,13 @@ impl Queue {
 
     pub fn contains(&self, ticket: Ticket) -> bool {
         self.calls.contains_key(&ticket)
+    }
+
+    /// The call will need the line when it runs again.
+    pub fn note_need(&self, ticket: Ticket, line: &mut Line) {
+        if ticket <= line.needed_by || !self.contains(line.needed_by) {
+            line.needed_by = ticket;
+        }
     }
 
     /// Looks at every call.

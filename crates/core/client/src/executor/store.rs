@@ -1,7 +1,7 @@
 //! The lines that an executor has, or has asked for.
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::prefetch::prefetch_to_write;
+use holdfast_wire::prefetch::{prefetch, prefetch_to_write};
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES, each_line};
 use holdfast_wire::time::Time;
 use smallvec::SmallVec;
@@ -15,6 +15,15 @@ pub type LineNo = u64;
 pub type Ticket = u64;
 /// Names an undecided batch. It is used again once that has ended.
 pub type BatchNo = u16;
+
+/// Where a line lies in the store. That does not change until it is removed.
+#[derive(Clone, Copy, Debug)]
+pub struct Place(u32);
+
+/// The number of a place that holds no line.
+const VACANT: LineNo = LineNo::MAX;
+/// How many lines ahead of a walk over a list the processor fetches.
+const PREFETCH_DISTANCE: usize = 12;
 
 pub const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 /// The [`Line::distance`] of a line that no busy line is known to lead to.
@@ -82,26 +91,27 @@ impl Touch {
     }
 }
 
+/// All but the bytes fit one of the processor's own lines.
 #[derive(Clone, Debug)]
-#[repr(align(64))]
+#[repr(C, align(128))]
 pub struct Line {
-    pub number: LineNo,
     pub bytes: [u8; LINE_BYTES],
+    pub number: LineNo,
+    /// The undecided batches that have touched this copy, each once.
+    pub users: SmallVec<[(BatchNo, Touch); 4]>,
+    /// No batch of this executor's that has changed it has committed later.
+    pub saved_at: Time,
+    /// The oldest call that needs it for its next run and may still wait, or 0.
+    pub needed_by: Ticket,
     /// The home whose session reports others' writes to it.
     pub home: HomeId,
     pub state: State,
-    /// The undecided batches that have touched this copy, each once.
-    pub users: SmallVec<[(BatchNo, Touch); 4]>,
     /// By the run that is under way.
     pub in_run: Touch,
     /// By any batch, since it came.
     pub so_far: Touch,
-    /// No batch of this executor's that has changed it has committed later.
-    pub saved_at: Time,
     pub usage: Usage,
     pub credit: u8,
-    /// The oldest call that needs it for its next run and may still wait, or 0.
-    pub needed_by: Ticket,
     /// How many pointers away from a busy line it is.
     pub distance: u8,
     /// Calls queue up at that line, so all that it leads to is crawled, and not only what is near.
@@ -158,11 +168,28 @@ pub fn words(bytes: [u8; LINE_BYTES]) -> impl Iterator<Item = u64> {
 #[derive(Default)]
 pub struct Store {
     lines: Vec<Line>,
+    vacant: Vec<usize>,
     index: Index,
     /// By home: how many of the lines are its.
     counts: Vec<usize>,
     /// Where eviction looks next.
     hand: usize,
+}
+
+impl std::ops::Index<Place> for Store {
+    type Output = Line;
+
+    #[inline]
+    fn index(&self, place: Place) -> &Line {
+        &self.lines[place.0 as usize]
+    }
+}
+
+impl std::ops::IndexMut<Place> for Store {
+    #[inline]
+    fn index_mut(&mut self, place: Place) -> &mut Line {
+        &mut self.lines[place.0 as usize]
+    }
 }
 
 impl Store {
@@ -172,11 +199,17 @@ impl Store {
         if lines.try_reserve_exact(config.memory_bytes / size_of::<Line>()).is_ok() {
             (config.expect_random_access)(memory_of(&lines));
         }
-        Store { lines, index: Index::new(config.expect_random_access), counts: vec![0; homes], hand: 0 }
+        Store {
+            lines,
+            vacant: Vec::new(),
+            index: Index::new(config.expect_random_access),
+            counts: vec![0; homes],
+            hand: 0,
+        }
     }
 
     pub fn len_bytes(&self) -> usize {
-        self.lines.len() * BYTES_PER_LINE
+        (self.lines.len() - self.vacant.len()) * BYTES_PER_LINE
     }
 
     pub fn has_lines_of(&self, home: HomeId) -> bool {
@@ -197,6 +230,19 @@ impl Store {
         self.index.prefetch(number);
     }
 
+    /// For each step of a walk over these places, which looks at all but the bytes.
+    #[inline]
+    pub fn warm_ahead(&self, places: &[Place], step: usize) {
+        if let Some(&place) = places.get(step + PREFETCH_DISTANCE) {
+            prefetch(&self[place].number);
+        }
+    }
+
+    #[inline]
+    pub fn place_of(&self, number: LineNo) -> Option<Place> {
+        self.index.get(number).map(|place| Place(place as u32))
+    }
+
     /// Looks only at the index.
     #[inline]
     pub fn has(&self, number: LineNo) -> bool {
@@ -214,15 +260,15 @@ impl Store {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Line> {
-        self.lines.iter()
+        self.lines.iter().filter(|line| line.number != VACANT)
     }
 
     /// Adds a line of zeroes.
-    pub fn insert(&mut self, number: LineNo, home: HomeId, state: State) -> &mut Line {
-        let place = self.lines.len();
+    pub fn insert(&mut self, number: LineNo, home: HomeId, state: State) -> Place {
+        let place = self.vacant.pop().unwrap_or(self.lines.len());
         assert_eq!(self.index.insert(number, place), None, "an executor has one copy of a line");
         self.counts[home as usize] += 1;
-        self.lines.push(Line {
+        let line = Line {
             number,
             bytes: [0; LINE_BYTES],
             home,
@@ -239,16 +285,22 @@ impl Store {
             is_in_large_object: false,
             is_unused_neighbour: false,
             refusals: 0,
-        });
-        &mut self.lines[place]
+        };
+        match self.lines.get_mut(place) {
+            Some(vacant) => *vacant = line,
+            None => self.lines.push(line),
+        }
+        Place(place as u32)
     }
 
+    /// The place is left with no users.
     pub fn remove(&mut self, number: LineNo) -> Option<Line> {
         let place = self.index.remove(number)?;
-        let line = self.lines.swap_remove(place);
-        if let Some(moved) = self.lines.get(place) {
-            self.index.insert(moved.number, place);
-        }
+        let left = &mut self.lines[place];
+        let line = Line { users: std::mem::take(&mut left.users), ..*left };
+        left.number = VACANT;
+        left.in_run = Touch::None;
+        self.vacant.push(place);
         self.counts[line.home as usize] -= 1;
         Some(line)
     }
@@ -259,6 +311,6 @@ impl Store {
         let line = &mut self.lines[self.hand];
         let had_credit = line.credit > 0;
         line.credit = line.credit.saturating_sub(1);
-        (!had_credit).then_some(line)
+        (!had_credit && line.number != VACANT).then_some(line)
     }
 }

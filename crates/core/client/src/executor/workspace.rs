@@ -8,13 +8,15 @@ use std::sync::Arc;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
+use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES, OFFSET_LIMIT, PageNo, pointee};
 use holdfast_wire::time::Time;
 
 use super::log::{Add, Embargo, Log, Undo};
 use super::mixing::Homes;
 use super::store::{
-    BatchNo, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, State, Store, Touch, UNREACHED, Usage, line_at,
+    BatchNo, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, Place, State, Store, Touch, UNREACHED, Usage,
+    line_at,
 };
 use crate::port::Failure;
 use crate::shared::SlotMap;
@@ -53,7 +55,7 @@ pub struct Workspace {
     /// By home: whether it has a session. A batch must not come to need a home that is away.
     pub(super) is_connected: Vec<bool>,
     /// The lines that the run has read or written, each once.
-    pub(super) touched: Vec<LineNo>,
+    pub(super) touched: Vec<Place>,
     /// An entry for its first write to each.
     pub(super) writes: Vec<Undo>,
     adds: Vec<Add>,
@@ -116,17 +118,20 @@ impl Workspace {
             self.store.warm(line_at(offset)..line_at(offset + into.len() as u64 - 1) + 1);
         }
         for (number, in_line, in_range) in pieces(offset, into.len()) {
-            match self.store.get_mut(number) {
-                Some(line) if matches!(line.state, State::Ready | State::Shared) => {
-                    self.neighbours_used += u64::from(std::mem::take(&mut line.is_unused_neighbour));
-                    let is_cold = line.in_run == Touch::None && line.users.is_empty();
-                    touch(line, &mut self.touched, &mut self.homes);
-                    into[in_range].copy_from_slice(&line.bytes[in_line]);
-                    if is_cold {
-                        line.words().filter_map(pointee).for_each(|it| self.store.warm_index(line_at(it)));
-                    }
-                }
-                _ => self.missing.push(number),
+            let is_usable = |&place: &Place| matches!(self.store[place].state, State::Ready | State::Shared);
+            let Some(place) =
+                self.store.place_of(number).inspect(|&it| prefetch(&self.store[it].bytes)).filter(is_usable)
+            else {
+                self.missing.push(number);
+                continue;
+            };
+            let is_cold = self.store[place].in_run == Touch::None && self.store[place].users.is_empty();
+            self.neighbours_used += u64::from(std::mem::take(&mut self.store[place].is_unused_neighbour));
+            self.touch(place);
+            let line = &self.store[place];
+            copy(&mut into[in_range], &line.bytes[in_line]);
+            if is_cold {
+                line.words().filter_map(pointee).for_each(|it| self.store.warm_index(line_at(it)));
             }
         }
         self.check_missing()
@@ -154,7 +159,7 @@ impl Workspace {
                 self.prepare_write(number, is_whole.then(|| &from[in_range.clone()]))
             };
             if let Some(line) = line {
-                line.bytes[in_line].copy_from_slice(&from[in_range]);
+                copy(&mut line.bytes[in_line], &from[in_range]);
             }
         }
         self.check_missing()
@@ -219,9 +224,10 @@ impl Workspace {
     /// The home begins to hold the line when it accepts the batch.
     fn create(&mut self, number: LineNo) -> Result<&mut Line, Failure> {
         let home = self.connected_home(number)?;
-        self.writes.push(Undo { line: number, home, before: None, was_reached: false });
-        let line = self.store.insert(number, home, State::Ready);
-        self.touched.push(number);
+        let place = self.store.insert(number, home, State::Ready);
+        self.writes.push(Undo { line: number, place, home, before: None, was_reached: false });
+        self.touched.push(place);
+        let line = &mut self.store[place];
         line.in_run = Touch::Written;
         line.saved_at = self.saved_at;
         line.usage = Usage::Written;
@@ -231,32 +237,51 @@ impl Workspace {
 
     /// `whole`: the new bytes, if they replace all of the line.
     fn prepare_write(&mut self, number: LineNo, whole: Option<&[u8]>) -> Option<&mut Line> {
-        let Some(line) = self.store.get_mut(number).filter(|line| line.state == State::Ready) else {
+        let Some(place) = self.store.place_of(number).filter(|&it| self.store[it].state == State::Ready)
+        else {
             self.missing.push(number);
             return None;
         };
+        let is_unread = self.store[place].in_run == Touch::None;
+        self.touch(place);
+        let line = &mut self.store[place];
         let was_reached = line.distance != UNREACHED;
         // Memory that is zeroed, or overwritten unread, has been allocated anew, and what led to its former content says nothing.
-        if whole.is_some_and(|bytes| line.in_run == Touch::None || bytes == [0; LINE_BYTES]) {
+        if whole.is_some_and(|bytes| is_unread || bytes == [0; LINE_BYTES]) {
             line.distance = UNREACHED;
         }
-        touch(line, &mut self.touched, &mut self.homes);
         if line.in_run != Touch::Written {
-            self.writes.push(Undo { line: number, home: line.home, before: Some(line.bytes), was_reached });
+            self.writes.push(Undo {
+                line: number,
+                place,
+                home: line.home,
+                before: Some(line.bytes),
+                was_reached,
+            });
             line.in_run = Touch::Written;
             line.usage = Usage::Written;
         }
         Some(line)
     }
+
+    #[inline]
+    fn touch(&mut self, place: Place) {
+        let line = &mut self.store[place];
+        if line.in_run == Touch::None {
+            line.in_run = Touch::Read;
+            line.credit = CREDIT_FOR_USE;
+            self.touched.push(place);
+            self.homes.insert(line.home);
+        }
+    }
 }
 
+/// A whole line is the usual case, and takes no call.
 #[inline]
-fn touch(line: &mut Line, touched: &mut Vec<LineNo>, homes: &mut Homes) {
-    if line.in_run == Touch::None {
-        line.in_run = Touch::Read;
-        line.credit = CREDIT_FOR_USE;
-        touched.push(line.number);
-        homes.insert(line.home);
+fn copy(into: &mut [u8], from: &[u8]) {
+    match (into.first_chunk_mut::<LINE_BYTES>(), from.first_chunk()) {
+        (Some(into), Some(from)) => *into = *from,
+        _ => into.copy_from_slice(from),
     }
 }
 
@@ -304,9 +329,10 @@ impl Workspace {
     /// A run that frees a block and takes it again has only read the heap's books, which it shares with that block's neighbours.
     pub(super) fn drop_idle_writes(&mut self) {
         self.writes.retain(|undo| {
-            let books =
-                (undo.line >= line_at(MAX_SPACE_BYTES)).then(|| self.store.get_mut(undo.line)).flatten();
-            let Some(line) = books.filter(|line| undo.before == Some(line.bytes)) else { return true };
+            let line = &mut self.store[undo.place];
+            if undo.line < line_at(MAX_SPACE_BYTES) || undo.before != Some(line.bytes) {
+                return true;
+            }
             line.in_run = Touch::Read;
             line.so_far = Touch::Written;
             false
@@ -315,34 +341,31 @@ impl Workspace {
 
     fn undo_writes(&mut self) {
         for undo in self.writes.drain(..) {
+            self.store[undo.place].in_run = Touch::Read;
             undo.apply(&mut self.store);
-            if let Some(line) = self.store.get_mut(undo.line) {
-                line.in_run = Touch::Read;
-            }
         }
-        self.touched.retain(|&line| self.store.has(line));
+        self.touched.retain(|&place| self.store[place].in_run != Touch::None);
         self.adds.drain(..).for_each(|add| self.embargo.lift(line_at(add.offset)));
     }
 
     pub(super) fn undo_run(&mut self) {
         self.undo_writes();
-        for number in self.touched.drain(..) {
-            self.store.get_mut(number).expect("the run has just touched it").in_run = Touch::None;
+        for place in self.touched.drain(..) {
+            self.store[place].in_run = Touch::None;
         }
     }
 
     /// Makes the run a part of the batch that has this log.
     pub(super) fn join(&mut self, batch: BatchNo, log: &mut Log) {
-        let is_first =
-            |undo: &&Undo| self.store.get(undo.line).is_some_and(|it| it.touch_by(batch) != Touch::Written);
+        let is_first = |undo: &&Undo| self.store[undo.place].touch_by(batch) != Touch::Written;
         log.writes.extend(self.writes.iter().filter(is_first));
         self.writes.clear();
         log.adds.append(&mut self.adds);
-        for number in self.touched.drain(..) {
-            let line = self.store.get_mut(number).expect("the run has just touched it");
+        for place in self.touched.drain(..) {
+            let line = &mut self.store[place];
             let touch = std::mem::replace(&mut line.in_run, Touch::None);
             if line.add_user(batch, touch) == Touch::None {
-                log.lines.push((number, line.home));
+                log.lines.push(place);
                 if line.so_far != Touch::None && line.usage == Usage::Unknown {
                     line.usage = Usage::Read;
                 }
