@@ -10,6 +10,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [commit-by-term](commit-by-term.md): a prepare names a term, so a "no" needs no log
 - [outcomes-in-doubt](outcomes-in-doubt.md): keeping an answer for as long as its program may want it
 - [calls-exactly-once](calls-exactly-once.md): a call has one witness, whose log decides that it ran once
+- [batches-side-by-side](batches-side-by-side.md): independent batches of calls in flight together, a cheaper call, and keys
 - [executor](executor.md): running everybody's calls on one copy of the busy lines, and who yields a line
 - [sharing-lines](sharing-lines.md): why plain sections and an executor starved each other of read-mostly lines
 - [successors](successors.md): warming a new executor, and why one thread is still not enough on 64 machines
@@ -137,12 +138,12 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
 [16-MiB-refused](bug-16-MiB-refused.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
-[calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [captures-split-executors](bug-captures-split-executors.md),
+[calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
 [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),
 [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
 [every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
 [few-busy-lines](bug-few-busy-lines.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
-[id-before-snapshot](bug-id-before-snapshot.md), [idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
+[id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
 [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
 [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
 [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
@@ -163,7 +164,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 **The others:**
 [slow-crash-loop](bug-slow-crash-loop.md), [thread-start-aborts](bug-thread-start-aborts.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md),
 [wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md),
-[procedure-reads-globals](bug-procedure-reads-globals.md),
+[procedure-reads-globals](bug-procedure-reads-globals.md), [captures-split-executors](bug-captures-split-executors.md), [idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md),
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
 [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),
 [array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md),

@@ -1,6 +1,6 @@
 # captures-split-executors: a Rust procedure that captures a `Vec` gets an executor in each process
 
-**Open.** Nothing is lost or wrong.
+**Fixed** by a new way to define a procedure. Nothing was lost or wrong.
 
 **How it shows.** Three nodes, no fault, and 100 copies of one program with the same arguments. Each of their threads makes a call on one counter, and sleeps for 100 ms. The load was 60 to 110 on 32 cores.
 
@@ -19,9 +19,15 @@ With 20 programs, or 50 with 20 threads, the slowest took 1.0 s. Whether padding
 **Cause.** A procedure's id covers the raw bytes of its closure. Heap addresses and padding differ between processes, so each has a procedure of its own, and an executor for it. A hundred executors then pass the line round.
 Captured values that really differ do the same.
 
-**Why it is open.** It is the price of the fix for [procedure-reads-globals](bug-procedure-reads-globals.md), which stays: before it, a call could run with another process's captures, and give a wrong answer.
-The library cannot tell which of a closure's bytes are pointers or padding. A way to define a procedure with its state as an explicit `Pod` value would avoid both, but is a new interface. No fix was tried.
+**Options.** The library cannot tell which of a closure's bytes are pointers or padding.
 
-**How to avoid it.** Capture only plain values that leave no padding, such as `u64` and `Ptr`, and that are the same in all processes. Pass the rest as input, or keep it in the space.
+| option | |
+|---|---|
+| Count only the declared state. | A capture that the program forgot to declare would bring back [procedure-reads-globals](bug-procedure-reads-globals.md), a wrong answer. |
+| Leave out the words that look like addresses. | The same, for what those lead to. |
+| The procedure owns the state, and the body captures nothing. | Chosen. |
 
-**Test.** `closures_that_capture_equal_vectors_share_an_executor`, which is expected to fail. It compares the ids that two attachments give to one closure. Padding has no test, since no test can make it differ reliably.
+**Fix.** `define_with(name, state, body)` hashes the state by value, keeps it, and lends it to each run. A body that captures anything does not compile, so there is no capture to run another's call with.
+`define_shared` still counts the bytes of captures, so a closure that captures a `Vec` there still has an executor in each process.
+
+**Test.** `closures_that_capture_equal_vectors_share_an_executor` compares the ids that attachments give to equal and to different vectors.

@@ -1,0 +1,36 @@
+# Batches side by side, a cheaper call, and keys
+
+## The problem
+Since [batched-doubt](bug-batched-doubt.md), a batch's calls need a home in common, and an executor had one batch in flight. So 64 independent queues made 35,900 calls a second on one home,
+and 4,300 on 64. [docs/internals/calls.md](../docs/internals/calls.md#batches-side-by-side) describes what was built.
+
+## Which runs go together
+The first four were weighed on paper.
+
+| option | |
+|---|---|
+| One batch for all, on which the root votes last. | Every call needs the root, so the guarantee would hold, with the fewest messages. But the root would log every batch, and have to forget them. |
+| Keep all runs in order, and send whichever have no undecided predecessor. | Nothing runs twice. But each call that crosses between two busy queues costs a commit, so two queues would be slower than before. |
+| Seal all batches at once, when all earlier ones are decided. | Simple, but everybody waits for the slowest home. |
+| One open batch for each home. | A call that crosses ties two whole homes together. |
+| A batch for each set of runs that clash, and those of one home go as one when they are ready. | Built. |
+
+The simulator chose the constants: 240 threads, 12 homes, flushes of 1 ms, and no time for runs. Each call takes one of 600 heads, of skewed popularity, and two lines at random homes.
+
+| calls a second | one head | a fifth take a second head | all take two of 12 heads |
+|---|---|---|---|
+| a call holds back younger ones after 2 waits | 23,400 | 19,400 | 8,100 |
+| after 8 | 23,400 | 19,900 | 9,200 |
+| after 2, and the hottest line's home must be the common one | 23,400 | 19,700 | 6,200 |
+| that, after 4 | 23,400 | 19,900 | 6,500 |
+| that, and a batch may always take on another wait | 23,400 | 17,900 | 6,100 |
+| that, but 2 batches in flight for each home; 4; any number | 25,100; 27,000; 27,900 | 22,000; 23,900; 24,900 | 6,500 |
+
+Sixty lines made 45,100 calls a second on one home, and 45,900 on twelve. We kept one batch for each home, since real nodes are short of processor time, which this does not count.
+
+## Our wrong guesses
+- **On real processes the first version gained nothing,** and undid one run for each call. We guessed that a hot queue was being drawn into a cold one's batch, and built the rule about the hottest line. It gained 2% in the simulator, lost a quarter elsewhere, and was deleted.
+  The simulator undid only one run in eight, and has no heap. A pop frees its entry and the push takes it again, which wrote a line of the books that eight entries share. And a block that one call had freed went to the very next.
+  Treating both took `queues --calls` from 2.0 runs a section to 1.7; most of the rest are misses.
+- **A call waited for ever** for a batch that had become part of another. The seeds did not find that, and the first real run did.
+- **A last vote held up all later prepares for its home,** so the nth batch in flight would have waited for n rounds. We first designed a message that reserves its place. A second counter at the home does the same.
