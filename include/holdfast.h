@@ -217,7 +217,8 @@ typedef void (*hf_observer)(hf_event event, hf_addr addr, size_t len, void *arg)
 hf_status hf_observe(hf_section *section, hf_observer observer, void *arg, uint64_t *space_bytes);
 /* For a binding that reads without calls: the page that holds addr, if a read-only try has read
  * from it and holds all of it. Otherwise NULL, as also after 65,536 pages in one try. The bytes are
- * good until the next try begins or the section ends. Other threads share them: never write there. */
+ * good until the next try begins or the section ends. Other threads share them: never write there.
+ * A load lends the pages of its new blocks too, until its commit. Those follow its writes. */
 const void *hf_borrow_page(hf_section *section, hf_addr addr);
 /* For the same: a byte that is nonzero once a call has failed or ended the try, until the next try
  * begins. It lasts as long as the section. */

@@ -1,4 +1,4 @@
-//! What lets a binding read without a call into the library: a read-only try's pages, and a flag that says whether a try is open.
+//! What lets a binding read without a call into the library: a read-only try's pages, a load's new ones, and a flag that says whether a try is open.
 
 use std::ptr::null;
 
@@ -17,7 +17,9 @@ pub unsafe extern "C" fn hf_borrow_page(section: *const SectionHandle, addr: Add
     unsafe {
         with_open_section(section, |open, section: &mut Section| {
             let mut lent = open.lent_pages.borrow_mut();
-            if lent.len() < MAX_LENT_PAGES
+            if let Some(page) = section.as_async().private_page(addr) {
+                bytes = page;
+            } else if lent.len() < MAX_LENT_PAGES
                 && !races::are_sought()
                 && let Some(page) = section.as_async().pinned_page(addr)
             {

@@ -72,6 +72,10 @@ impl Arena {
         }
     }
 
+    pub fn page_at(&self, offset: u64) -> *const u8 {
+        self.bytes[(offset / PAGE * PAGE - self.data.start) as usize..].as_ptr()
+    }
+
     #[inline]
     fn run_at(&mut self, offset: u64) -> &mut Run {
         &mut self.runs[((offset - self.data.start) / RUN_BYTES) as usize]

@@ -134,6 +134,14 @@ impl AsyncSection {
         self.load.as_ref().is_some_and(|load| load.heap.find(offset).is_some())
     }
 
+    /// For bindings: the process's copy of the page that holds `addr`, if a load has reserved that. It follows the try's writes,
+    /// and may be read until the commit begins or the try ends.
+    #[doc(hidden)]
+    pub fn private_page(&mut self, addr: crate::Addr) -> Option<*const u8> {
+        let offset = addr.0.checked_sub(crate::SPACE_BASE)?;
+        Some(self.load.as_mut()?.heap.arena_at(offset)?.page_at(offset))
+    }
+
     /// Has `access` work on the arena in which the range starts. None if there is no such arena.
     #[inline]
     fn access_private(
