@@ -313,6 +313,26 @@ fn replicas_that_keep_old_versions_stay_within_the_sizing_rule() {
     }
 }
 
+#[test]
+fn so_do_those_whose_pages_lie_a_gibibyte_apart() {
+    const PAGES: u64 = 2_000;
+    const BUDGET_BYTES: usize = 128 << 10;
+    let mut world = World::new(Setup { memory_budget_bytes: BUDGET_BYTES, ..Setup::new(3, 1, 3) }, 1);
+    assert!(world.run_until(20 * SECOND, World::is_whole));
+    let peer = joined(&mut world);
+    for first in (0..PAGES).step_by(50) {
+        let body = async move |program: Program| {
+            let mut attempt: Try<Program> = program.begin(Mode::Writing);
+            (first..first + 50).try_for_each(|page| attempt.write(page << 30, &[1; 8]))?;
+            attempt.commit().await
+        };
+        assert_eq!(world.perform(peer, body), Ok(()));
+    }
+    world.run_for(SECOND);
+    let (bytes, data_bytes) = (weigh(&mut world, Peer::Node(0)) as u64, PAGES * PAGE_BYTES as u64);
+    assert!((data_bytes..data_bytes * 13 / 10 + BUDGET_BYTES as u64).contains(&bytes), "{bytes} bytes");
+}
+
 const SMALL_BUDGET_BYTES: isize = 1 << 20;
 
 /// What a leader gains from 20 MiB of calls that no executor has taken yet.

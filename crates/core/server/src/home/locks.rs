@@ -6,7 +6,7 @@ use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::page_map::PageMap;
 use super::ranges::{ByPage, PageRanges};
@@ -14,6 +14,7 @@ use super::wide_locks::WideLocks;
 
 /// Each costs every look-up a search.
 const MAX_WIDE_TRIES: usize = 8;
+const HELD: &str = "a try unlocks only what it locked";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -70,9 +71,69 @@ struct SharedLock {
     proposals: SmallVec<[Time; 2]>,
 }
 
+impl SharedLock {
+    fn new((mask, mode, proposal): Lock) -> SharedLock {
+        SharedLock { mode, mask, proposals: smallvec![proposal] }
+    }
+}
+
+/// With its earliest proposal.
+type Lock = (LineMask, Mode, Time);
+
+/// A page's line locks. Nearly every page that has any has just one.
+#[derive(Debug)]
+enum Holds {
+    Sole(Lock),
+    /// Not empty.
+    Several(Vec<SharedLock>),
+}
+
+impl Holds {
+    #[inline]
+    fn iter(&self) -> impl Iterator<Item = Lock> {
+        let (sole, several) = match self {
+            Holds::Sole(lock) => (Some(*lock), &[][..]),
+            Holds::Several(several) => (None, &several[..]),
+        };
+        sole.into_iter().chain(several.iter().map(|hold| (hold.mask, hold.mode, hold.proposals[0])))
+    }
+
+    fn several(&mut self) -> &mut Vec<SharedLock> {
+        match self {
+            Holds::Several(several) => several,
+            Holds::Sole(lock) => {
+                *self = Holds::Several(vec![SharedLock::new(*lock)]);
+                self.several()
+            }
+        }
+    }
+
+    fn add(&mut self, lock @ (mask, mode, proposal): Lock) {
+        let holds = self.several();
+        match holds.iter_mut().find(|hold| (hold.mode, hold.mask) == (mode, mask)) {
+            Some(hold) => {
+                hold.proposals.insert(hold.proposals.partition_point(|&held| held <= proposal), proposal)
+            }
+            None => holds.push(SharedLock::new(lock)),
+        }
+    }
+
+    /// Returns whether it was the last.
+    fn remove(&mut self, (mask, mode, proposal): Lock) -> bool {
+        let holds = self.several();
+        let at = holds.iter().position(|hold| (hold.mode, hold.mask) == (mode, mask)).expect(HELD);
+        let nth = holds[at].proposals.binary_search(&proposal).expect(HELD);
+        holds[at].proposals.remove(nth);
+        if holds[at].proposals.is_empty() {
+            holds.swap_remove(at);
+        }
+        holds.is_empty()
+    }
+}
+
 #[derive(Debug)]
 pub struct Locks {
-    holds: PageMap<SmallVec<[SharedLock; 1]>>,
+    holds: PageMap<Holds>,
     /// One for each try that has any.
     zeroes: Vec<(PageRanges, Time)>,
     /// At most [`MAX_WIDE_TRIES`]. Their lines are not in `holds`.
@@ -121,10 +182,11 @@ impl Locks {
         page_matters: impl Fn(PageNo) -> bool,
         range_matters: impl Fn(Range<PageNo>) -> bool,
     ) -> Option<Time> {
-        let holds = self.holds.iter().filter(|(page, _)| page_matters(*page)).flat_map(|(_, holds)| holds);
+        let holds =
+            self.holds.iter().filter(|(page, _)| page_matters(*page)).flat_map(|(_, holds)| holds.iter());
         let zeroes = self.zeroes.iter().filter(|(ranges, _)| ranges.iter().any(&range_matters));
         let wide = self.wide.iter().filter(|wide| wide.pages().any(&page_matters)).map(|wide| wide.proposal);
-        holds.map(|hold| hold.proposals[0]).chain(zeroes.map(|(_, proposal)| *proposal)).chain(wide).min()
+        holds.map(|(.., proposal)| proposal).chain(zeroes.map(|(_, proposal)| *proposal)).chain(wide).min()
     }
 
     pub fn zeroes(&self) -> impl Iterator<Item = Range<PageNo>> + '_ {
@@ -156,13 +218,13 @@ impl Locks {
         self.on_page(page).filter(|&(_, mode, _)| mode != Mode::Read).fold(0, |all, (mask, ..)| all | mask)
     }
 
-    /// The page's line locks, each with its earliest proposal.
+    /// The page's line locks.
     #[inline]
-    fn on_page(&self, page: PageNo) -> impl Iterator<Item = (LineMask, Mode, Time)> {
-        let holds = self.holds.get(page).into_iter().flatten();
+    fn on_page(&self, page: PageNo) -> impl Iterator<Item = Lock> {
+        let holds = self.holds.get(page).into_iter().flat_map(Holds::iter);
         let wide = self.wide.iter();
         let wide = wide.flat_map(move |it| it.on_page(page).map(|(mask, mode)| (mask, mode, it.proposal)));
-        holds.map(|hold| (hold.mask, hold.mode, hold.proposals[0])).chain(wide)
+        holds.chain(wide)
     }
 
     fn overlapping(&self, lines: Lines) -> impl Iterator<Item = (Mode, Time)> {
@@ -194,38 +256,34 @@ impl Locks {
         self.wide.retain(|wide| wide.key != key);
     }
 
+    #[inline]
     pub fn lock(&mut self, access: Access, proposal: Time) {
-        let (Lines { page, mask }, mode) = match access {
-            Access::Zero(ranges) => return self.zeroes.push((ranges, proposal)),
-            Access::Lines { lines, mode, .. } => (lines, mode),
-        };
-        let sole = || SharedLock { mode, mask, proposals: SmallVec::from_buf_and_len([proposal; 2], 1) };
-        let holds = self.holds.entry_or(page, SmallVec::new);
-        match holds.iter_mut().find(|hold| (hold.mode, hold.mask) == (mode, mask)) {
-            Some(hold) => {
-                hold.proposals.insert(hold.proposals.partition_point(|&held| held <= proposal), proposal)
+        match access {
+            Access::Zero(ranges) => self.zeroes.push((ranges, proposal)),
+            Access::Lines { lines, mode, .. } => {
+                let (lock, count) = ((lines.mask, mode, proposal), self.holds.len());
+                self.holds.entry_or(lines.page, || Holds::Sole(lock));
+                if self.holds.len() == count {
+                    self.holds.get_mut(lines.page).expect("the page has other locks").add(lock);
+                }
             }
-            None => holds.push(sole()),
         }
     }
 
+    #[inline]
     pub fn unlock(&mut self, access: &Access, proposal: Time) {
-        const HELD: &str = "a try unlocks only what it locked";
         match access {
             Access::Zero(ranges) => {
                 let at =
                     self.zeroes.iter().position(|held| (held.1, &held.0) == (proposal, ranges)).expect(HELD);
                 self.zeroes.swap_remove(at);
             }
-            Access::Lines { lines, mode, .. } => {
-                let holds = self.holds.get_mut(lines.page).expect(HELD);
-                let at =
-                    holds.iter().position(|hold| (hold.mode, hold.mask) == (*mode, lines.mask)).expect(HELD);
-                let nth = holds[at].proposals.binary_search(&proposal).expect(HELD);
-                match (holds.len(), holds[at].proposals.len()) {
-                    (1, 1) => drop(self.holds.remove(lines.page)),
-                    (_, 1) => drop(holds.swap_remove(at)),
-                    _ => _ = holds[at].proposals.remove(nth),
+            &Access::Lines { lines: Lines { page, mask }, mode, .. } => {
+                let lock = (mask, mode, proposal);
+                let sole =
+                    self.holds.remove_if(page, |holds| matches!(holds, Holds::Sole(it) if *it == lock));
+                if sole.is_none() && self.holds.get_mut(page).expect(HELD).remove(lock) {
+                    self.holds.remove(page);
                 }
             }
         }

@@ -81,8 +81,13 @@ impl<V> PageMap<V> {
 
     #[inline]
     pub fn remove(&mut self, page: PageNo) -> Option<V> {
+        self.remove_if(page, |_| true)
+    }
+
+    #[inline]
+    pub fn remove_if(&mut self, page: PageNo, goes: impl FnOnce(&V) -> bool) -> Option<V> {
         let mut gap = self.find(key_of(page)).ok()?;
-        let (_, value) = self.places[gap].take()?;
+        let (_, value) = self.places[gap].take_if(|(_, value)| goes(value))?;
         self.len -= 1;
         // A search stops at a gap, so each later entry whose search would pass here moves up.
         let mut at = self.after(gap);

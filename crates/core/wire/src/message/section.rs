@@ -444,7 +444,7 @@ pub struct Participant {
 }
 
 /// A try's participants. Every replica of every one stores the list and few ever look at it, so it stays encoded.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Participants(pub(super) SmallVec<[u8; 32]>);
 
 impl Participants {

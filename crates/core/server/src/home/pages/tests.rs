@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use holdfast_wire::message::decode;
 use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::view::SLOTS_PER_HOME;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -230,6 +231,21 @@ fn a_lines_time_is_exact_unless_it_is_ages_before_its_pages_and_is_never_too_ear
             let [earlier, later] = [1, 2].map(|nth| pages.get(7).changed_at(1 << nth, Time::ZERO).0);
             assert!((first..=later).contains(&earlier));
             assert_eq!((earlier == first, later), (is_exact, first + gap));
+        }
+    }
+}
+
+/// A home may come to hold any slot, and a peer may ask about any number.
+#[test]
+fn no_two_pages_share_a_record_however_many_homes_there_are() {
+    const END: PageNo = 1 << 32;
+    for homes in [1, 3, 12, 1000] {
+        let mut pages = Pages::new(homes * SLOTS_PER_HOME as usize);
+        let numbers = || (0..600).chain((1..600).map(|nth| nth * 7_000_003)).chain(END - 600..END);
+        numbers().for_each(|page| pages.write(page, 0, &page.to_le_bytes(), Time(1)));
+        for page in numbers() {
+            assert_eq!(pages.read(Extent { page, start: 0, len: 8 }), page.to_le_bytes());
+            assert!([END + page, PageNo::MAX - page].iter().all(|&beyond| !pages.get(beyond).is_held()));
         }
     }
 }
