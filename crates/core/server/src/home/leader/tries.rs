@@ -50,15 +50,15 @@ pub(super) struct Open {
 }
 
 impl Open {
-    fn new(yes: &Yes, new_pages: u64, coordinator: Option<Peer>, settle_at: Now) -> Open {
+    fn new(yes: Yes, new_pages: u64, coordinator: Option<Peer>, settle_at: Now) -> Open {
         Open {
             proposal: yes.proposal,
-            ops: yes.ops.clone(),
+            bytes: yes.bytes(),
+            ops: yes.ops,
             checksum: yes.checksum,
             listed_as: None,
             zeroed: None,
             new_pages,
-            bytes: yes.bytes(),
             is_witnessed: yes.witness.is_some(),
             coordinator,
             decided: false,
@@ -205,7 +205,7 @@ impl Tries {
     pub fn inherit(&mut self, yes: &Yes, new_pages: u64, now: Now) {
         self.new_pages += new_pages;
         self.bytes += yes.bytes();
-        let mut open = Open::new(yes, new_pages, None, now);
+        let mut open = Open::new(yes.clone(), new_pages, None, now);
         if planted(Bug::ReadLocksLostOnFailover) {
             open.ops = crate::planted::without_reads(&open.ops);
         }
@@ -216,7 +216,7 @@ impl Tries {
     /// Locks what a validated try touches, and shows each access to `on_lock`.
     pub fn open(
         &mut self,
-        yes: &Yes,
+        yes: Yes,
         new_pages: u64,
         coordinator: Peer,
         settle_at: Now,
@@ -224,9 +224,10 @@ impl Tries {
     ) {
         self.new_pages += new_pages;
         self.bytes += yes.bytes();
+        let key = yes.key;
         let mut open = Open::new(yes, new_pages, Some(coordinator), settle_at);
-        open.lock(yes.key, self.ops_per_step, &mut self.locks, on_lock);
-        self.open.insert(yes.key, open);
+        open.lock(key, self.ops_per_step, &mut self.locks, on_lock);
+        self.open.insert(key, open);
     }
 
     /// Returns false if the try is not open, or was decided before.
