@@ -50,6 +50,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [winning-back-box](winning-back-box.md): where the main job lost 13%, what won some of it back, and why 1.4 times is far
 - [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
 - [flat-state](flat-state.md): a home's pages, locks and prepared tries rewritten to a budget, and why the helper threads stay
+- [leaders-path](leaders-path.md): flat messages, decisions that ride, and a budget that waiting for memory broke
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [rounds](rounds.md): what shapes a node's rounds, and a second thread for its links that gained nothing
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss

@@ -1,6 +1,6 @@
 //! How a message lies in a packet.
 //!
-//! Nearly all messages are of five kinds. Those have a fixed layout, and their payloads are handed on where they lie. Any other is
+//! Nearly all messages are of five kinds. Those have a fixed layout, and the reader chooses where their payloads go. Any other is
 //! in postcard's encoding, which begins with a byte below 128. Numbers are little-endian, and have eight bytes unless stated. But
 //! the home, the voucher, an epoch and a map's version are nearly always small, and are varints.
 //!

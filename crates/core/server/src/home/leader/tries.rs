@@ -71,7 +71,7 @@ impl Open {
         &self.ops
     }
 
-    /// Takes the same ops in another place, and so lets go of the packet or entry that they have lain in.
+    /// Takes the same ops in another place, and so lets go of the buffer that they have lain in.
     #[inline]
     pub fn move_ops(&mut self, same: &Ops) {
         if self.ops.len_bytes() == same.len_bytes() {
