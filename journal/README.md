@@ -41,6 +41,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [locked-directory](locked-directory.md): a volume that was mounted late lost its log's end, so files are reached by the handle
 - [kinds-of-full](kinds-of-full.md): disks that copy on write, and disks without inodes
 - [log](log.md): one log for a node, and its checkpoint files
+- [disk-path](disk-path.md): io_uring, huge pages, and bytes for each section
 - [cost-of-six-rules](cost-of-six-rules.md): what closing the list of lost data cost the main job
 - [build](build.md): thin LTO, and the test tools out of the server
 - [solver-input](solver-input.md): values that are understood whole, or refused
