@@ -53,7 +53,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [flat-state](flat-state.md): a home's pages, locks and prepared tries rewritten to a budget, and why the helper threads stay
 - [leaders-path](leaders-path.md): flat messages, decisions that ride, and a budget that waiting for memory broke
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
-- [rounds](rounds.md): what shapes a node's rounds, and a second thread for its links that gained nothing
+- [rounds](rounds.md): what shapes a node's rounds, and a second thread for its links that gained little
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [interrupt-core](interrupt-core.md): the core that busy threads must leave to the disk
 - [nonce](nonce.md): the cipher's library

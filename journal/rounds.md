@@ -5,7 +5,7 @@ The pacer began at 13 peers, so an eighth lane cost BOX a seventh of its rate. W
 
 ## Method
 Variants took turns within one verified run, in shuffled slices of 100 ms, on virtual machines of 32 EPYC cores. A figure is a variant's median rate over that of the run's plain variant, in which nothing waits.
-Standard errors were about 1 point in the first sitting, and 2 to 3 in the second, whose host was short of cores. Both made about 50,000 sections a second. The switches are on the branch `wip/rounds-trial`.
+Standard errors were about 1 point in the first sitting, and 2 to 3 in the second, whose host was short of cores. Both made about 50,000 sections a second. The second sitting's [switches](trials/round-switches.patch) go on top of the courier's patch.
 
 | at 625 threads | first | second |
 |---|---|---|
@@ -36,12 +36,16 @@ That wait took a lone section from 10.5 frames to 6.8. In the first sitting deci
 - **An idle log's short wait,** in the core. It lasts a sixth of a flush, and stops when no other records follow, so one home never pays for it. The figures above are from a fixed sleep that stood in for it.
 - The spacing of flushes is deleted.
 
+With these, and the other changes up to `c0e42668`, a lone thread's median was 1.89 ms in one run.
+
 ## A courier: built, and not taken
-Packets cost the loops about a third of their time. On the branch `wip/rounds-courier` a busy node lends its whole endpoint to a second thread. The loops' work fell from 100 to 74 us a section.
-But the rate did not rise (from +3% to −9%, by the way of cutting entries), and the CPU rose by 120 us. Four lanes at 80 us a section were as saturated as the loops, so it deserves another run once they have slack.
+Packets cost the loops about a third of their time. With [this patch](trials/courier.patch) to `c0e42668`, a busy node lends its whole endpoint to a second thread. The loops' work fell from 100 to 74 us a section.
+But the rate did not rise (from +3% to −9%, by the way of cutting entries), and the CPU rose by 120 us. We blamed the lanes, which were saturated too.
+With a cheaper program, in single runs on a quieter host, it made 67,500 sections a second with four lanes and 66,500 with seven, against 58,000 to 63,000. Some 6% was not worth 75 us and a second way to run.
 
 ## Less work in a round
-None of these was timed by itself. Together they did not move BOX, whose nodes have only seven replicas.
+None of these was timed by itself. Together they did not move BOX, whose nodes have only seven replicas. With 300 homes and 16 threads on four shared cores,
+one run made 725 sections a second against 485 before, but it had the leaders', pages' and programs' gains too.
 
 - A replica has a turn only when it has work. To find what had relied on stray turns, we gave the others one too and logged what they sent: recovery probes, copies and executors. Those are now *watched*.
 - Followers apply, and checkpoints are streamed, after the round's sending.
