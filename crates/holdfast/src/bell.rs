@@ -1,7 +1,7 @@
 //! Waking the sections that a lane's round has answered.
 //!
-//! Waking a thread on an idle virtual core costs the waker as much as all the rest of a lane's work for the section. So the
-//! lane wakes only a few, and each section that has woken wakes two more, as in a tree.
+//! Waking a thread on an idle virtual core costs the waker as much as all the rest of a lane's work for the section. So after
+//! a large round the lane wakes only a few, and each section that has woken wakes two more, as in a tree.
 //!
 //! Nothing depends on their help. Where no core is idle it comes late, and a wake-up is cheap. The lane then finds
 //! sleepers left over, and wakes them all itself for some rounds.
@@ -13,6 +13,8 @@ use crossbeam_queue::SegQueue;
 
 /// So few are soon all awake, and help would only make the lane's packets thinner.
 const FEW_CORES: usize = 4;
+/// A lane that has no more to wake in a round is keeping up. See journal/two-sleeps.md.
+const FEW_SLEEPERS: usize = 24;
 /// How many others each woken section wakes. The lane wakes at least as many.
 const BRANCHES: usize = 2;
 /// The lane goes on waking for this long, so it needs no help while wake-ups are cheap.
@@ -60,7 +62,7 @@ impl Ringer {
 
     /// Call in every round, even with no `more`.
     pub fn ring(&mut self, bell: &Bell, more: &mut Vec<Waker>) {
-        let is_few = more.len() <= BRANCHES && bell.0.is_empty();
+        let is_few = more.len() <= FEW_SLEEPERS && bell.0.is_empty();
         if is_few || !self.takes_help || self.rounds_alone > 0 {
             self.rounds_alone = self.rounds_alone.saturating_sub(u32::from(!is_few));
             return more.drain(..).for_each(Waker::wake);
@@ -100,7 +102,7 @@ mod tests {
         }
     }
 
-    const ROUND: usize = 25;
+    const ROUND: usize = FEW_SLEEPERS + 1;
 
     /// Returns a count of how many of the round's first sleepers are awake.
     fn ring(ringer: &mut Ringer, bell: &Bell) -> impl Fn() -> usize + use<> {
