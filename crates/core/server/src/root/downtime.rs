@@ -67,7 +67,11 @@ impl Downtime {
         let repair = cx.shared.config.layout.timing.repair();
         let downtime = self.nodes.entry(node).or_default();
         // A node that keeps crashing stays well above the time to repair, and so gets no replicas back between two crashes.
-        *downtime = (*downtime + (repair / 2).saturating_sub(counted)).min(repair * 2);
+        if let Some(rest) = (repair / 2).checked_sub(counted) {
+            // Up there, the absence itself has added nothing.
+            let charge = if *downtime > repair { repair / 2 } else { rest };
+            *downtime = (*downtime + charge).min(repair * 2);
+        }
     }
 
     pub fn of(&self, node: NodeId) -> Duration {
