@@ -42,7 +42,9 @@ impl Reach {
         let former = std::mem::replace(&mut router.outbox.bypasses.ways, ways.clone());
         let mut changed = Vec::from_iter(former.keys().copied().filter(|node| !ways.contains_key(node)));
         for (&node, &way) in ways.iter().filter(|&(node, way)| former.get(node) != Some(way)) {
-            tracing::warn!(node, way, "this program cannot reach a node, and goes through another");
+            if !former.contains_key(&node) {
+                tracing::warn!(node, way, "this program cannot reach a node, and tries going through others");
+            }
             changed.push(node);
         }
         changed
