@@ -19,7 +19,10 @@ can be compared. Every run verified its data. "Four cores" are part of a busy ma
 | 2 | an index without gaps, roomy locks and more prefetching, together (`21fc381f`) | 58.5, 63.4, 58.9 | 297, 277, 293 |
 | 2 | that, with the allocator giving back small pages as it used to | 56.2, 61.6, 60.5 | 308, 283, 287 |
 
-So only the first change and the helpers show in the rate. The rest is within the noise.
+So only the first change and the helpers show in the rate. The rest is within the noise. A later change, which keeps a page's only lock in its entry, was not timed.
+
+`--whole-pages` ran only on four cores, with the directories in memory, and with the rest of the new path. It made 2.21, 2.07 and 1.94, in turn with 1.57, 1.89 and 1.74 for `94057aa9`.
+A node peaked at 660 to 664 MiB instead of 590.
 
 ## Labels
 Every 256 bytes have a *label* of 32: their checksum and their four lines' times. A write of whole parts hashes only its new bytes, and the old version inherits the stored checksum.
