@@ -58,7 +58,7 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             lanes: (cores() / CORES_PER_LANE).clamp(1, MOST_LANES_BY_DEFAULT),
-            sections_per_lane: 160,
+            sections_per_lane: 224,
             tries_in_flight: None,
             cache_mib: 256,
             direct: Direct::WhenLight,
