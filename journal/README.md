@@ -68,6 +68,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## The program's side
 - [compute-node](compute-node.md): one try, written once, and a few lanes
 - [program-cpu](program-cpu.md): what a section costs the program, and the price of waking a thread
+- [two-sleeps](two-sleeps.md): a read that waits for its stamp in the lane, how many lanes, and a cache that nobody read
 - [copies](copies.md): two processes with one memory, and what cannot be copied
 - [cache](cache.md): a cache of spans
 - [line-cache](line-cache.md): a cache of lines for writing tries
