@@ -12,7 +12,8 @@ Only the chosen design was built. The others were weighed on paper.
 | What a write to no block means | Always an error. That was the first plan, until a search showed how many of our own programs write at `HF_SPACE_BASE` with no allocation. | An error only in a run of 64 KiB that has a live block, or in which the process has met one. |
 | How to know another process's freed block | Poison. A free would then need memory at a home that is full. | Not known, once its whole run is empty. |
 
-**A worry that did not come true.** A peek might have missed a free that had just committed on several homes. A test writes at once after such a free, 100 times, and each is refused.
+**A wrong guess.** We took a peek to see every free whose commit had returned, and a test that writes at once after a free passed 100 times. A later run of it failed: a home can hear of the decision after the
+program does. So a process now remembers what it has freed, and reads those entries in earnest. Another process's free can still be missed for that moment.
 
 **The tests.** The workspace sets `HOLDFAST_CHECK=0`, so that tests which count round trips measure what production runs. The C and C++ programs are run without that setting. So all that are built
 with no optimisation run checked, and show that correct programs pass.

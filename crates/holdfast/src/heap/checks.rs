@@ -38,17 +38,22 @@ impl From<Fault> for Error {
     }
 }
 
-/// The runs in which this process has met a block, or the end of one.
+/// What a process's tries have learnt about the heap.
 #[derive(Default)]
-pub(crate) struct HeapRuns(Mutex<RangeSet<u64>>);
+pub(crate) struct HeapRuns {
+    /// The runs in which it has met a block, or the end of one.
+    used: Mutex<RangeSet<u64>>,
+    /// What it may have freed. A home can hear of a commit after the program does, so a peek may still show these as live.
+    freed: Mutex<RangeSet<u64>>,
+}
 
 impl HeapRuns {
     pub fn add(&self, block: &Bytes) {
-        lock(&self.0).insert(widen(&(block.start..block.end + 1), RUN_BYTES));
+        lock(&self.used).insert(widen(&(block.start..block.end + 1), RUN_BYTES));
     }
 
     fn has(&self, offset: u64) -> bool {
-        lock(&self.0).contains(&offset)
+        lock(&self.used).contains(&offset)
     }
 }
 
@@ -123,14 +128,27 @@ impl Checks {
                 let ranges = evidence(books, data);
                 let (bytes, later) = rest.split_at(ranges.iter().map(len_of).sum::<u64>() as usize);
                 rest = later;
-                if self.judge(books, runs, data, bytes).is_some()
-                    && let Some(fault) = self.judge(books, runs, data, &memory.read(&ranges).await?)
-                {
+                if self.judge(books, runs, data, bytes).is_none() && !self.may_write_freed(runs, data) {
+                    continue;
+                }
+                if let Some(fault) = self.judge(books, runs, data, &memory.read(&ranges).await?) {
                     return Ok(Some(fault));
                 }
+                self.written.overlapping(data).for_each(|live| lock(&runs.freed).remove(live.clone()));
+            }
+        }
+        for (block, fate) in self.own_blocks.iter() {
+            match fate {
+                Fate::Freed => lock(&runs.freed).insert(block.clone()),
+                Fate::Allocated(_) => lock(&runs.freed).remove(block.clone()),
             }
         }
         Ok(None)
+    }
+
+    fn may_write_freed(&self, runs: &HeapRuns, data: &Bytes) -> bool {
+        let freed = lock(&runs.freed);
+        self.written.overlapping(data).any(|written| freed.overlaps(written))
     }
 
     /// For each run, from its first written granule to its last.
