@@ -108,7 +108,10 @@ impl Trial<'_, '_> {
 
     /// Waits until the replicas of a node that cannot work are rebuilt.
     pub(super) fn outlast(&mut self, node: Host) -> Result<()> {
-        self.hold(self.lab.args.repair_after())?;
+        // Earlier downtime counts too. And a disk that has lost its replicas has room, so it soon gets some back.
+        let status = self.lab.await_status("answering", |_| true)?;
+        let downtime_ms = node.node().and_then(|id| status.node(id)).map_or(0, |it| it.downtime_ms);
+        self.hold(self.lab.args.repair_after().saturating_sub(Duration::from_millis(downtime_ms)))?;
         self.lab.await_status("rebuilt", |status| does_without(status, node))?;
         self.restart_a_neighbour(node)
     }
