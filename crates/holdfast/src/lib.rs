@@ -19,6 +19,7 @@ mod heap;
 mod id;
 mod lane;
 mod lock;
+mod lookouts;
 mod options;
 mod space;
 mod typed;

@@ -23,7 +23,7 @@ mod handle;
 mod key;
 mod map;
 mod queue;
-pub(crate) mod quiet;
+mod quiet;
 mod shard;
 mod typed;
 

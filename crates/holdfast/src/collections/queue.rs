@@ -12,8 +12,9 @@ use rand::seq::index::sample;
 
 use super::block::HEADER_BYTES;
 use super::handle::{Contents, Handle, Kind, invalid};
-use super::quiet::{Finding, Lookouts, is_quiet, seems_and_is_quiet};
+use super::quiet::{is_quiet, look, seems_and_is_quiet};
 use super::shard::{PRIORITY_BYTES, Shard};
+use crate::lookouts::Finding;
 use crate::{Addr, AsyncSection, Error, Result, chance};
 
 /// Finding a queue empty may take one line of each shard.
@@ -149,7 +150,7 @@ async fn search(section: &mut AsyncSection, queue: &Handle, may_quieten: bool) -
         }
         // This read is what a new quiet will put out of date.
         is_quiet(section, queue).await?;
-        match Box::pin(Lookouts::look(section, queue)).await? {
+        match Box::pin(look(section, queue)).await? {
             Finding::Entry(index) if !Shard::of(queue, index).is_empty(section).await? => {
                 return Ok(Some(index));
             }

@@ -5,16 +5,12 @@
 //! that nobody waits on pays nothing. A worker that is about to sleep makes the queue quiet, in a section of its own.
 
 use std::mem::offset_of;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Weak};
-
-use rustc_hash::FxHashMap;
 
 use super::block::{Block, Header};
 use super::handle::Handle;
 use super::queue::{range, scan};
 use super::shard::Shard;
-use crate::lock::lock;
+use crate::lookouts::Finding;
 use crate::{Addr, AsyncSection, Error, Ptr, Result};
 
 /// In the first shard's front, where the others have their notes.
@@ -50,60 +46,18 @@ pub(super) async fn disturb(section: &mut AsyncSection, front: &mut Block) -> Re
     Ok(())
 }
 
-/// What has come of [`Lookouts::look`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Finding {
-    Quiet,
-    /// This shard had an entry.
-    Entry(u64),
-    /// The queue has changed meanwhile.
-    Change,
-    /// The worker must find out for itself, and will probably meet the same error.
-    #[default]
-    Failure,
-}
-
-/// By the address of the queue. A process's workers take turns at looking through all its shards.
-#[derive(Default)]
-pub(crate) struct Lookouts(Mutex<FxHashMap<Addr, Weak<Lookout>>>);
-
-#[derive(Default)]
-struct Lookout {
-    /// The last finding that holds for all who waited, and how many such there have been.
-    verdict: futures_util::lock::Mutex<Finding>,
-    verdicts: AtomicU64,
-}
-
-impl Lookouts {
-    fn of(&self, queue: &Handle) -> Arc<Lookout> {
-        let mut lookouts = lock(&self.0);
-        lookouts.get(&queue.addr()).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let lookout = Arc::default();
-            lookouts.retain(|_, other| other.strong_count() > 0);
-            lookouts.insert(queue.addr(), Arc::downgrade(&lookout));
-            lookout
-        })
-    }
-
-    /// Makes the queue quiet if it is empty. The worker's try must have changed nothing.
-    pub(super) async fn look(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding> {
-        let lookout = worker.space().0.lookouts.of(queue);
-        let verdicts = lookout.verdicts.load(Relaxed);
-        let mut verdict = lookout.verdict.lock().await;
-        if lookout.verdicts.load(Relaxed) != verdicts {
-            return Ok(*verdict);
-        }
-        let finding = match make_quiet(worker, queue).await {
+/// Makes the queue quiet if it is empty. The worker's try must have changed nothing.
+pub(super) async fn look(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding> {
+    let space = worker.space().clone();
+    let look = async {
+        match make_quiet(worker, queue).await {
             Ok(finding) => finding,
             Err(Error::Conflict(_)) => Finding::Change,
             Err(_) => Finding::Failure,
-        };
-        if matches!(finding, Finding::Quiet | Finding::Failure) {
-            *verdict = finding;
-            lookout.verdicts.fetch_add(1, Relaxed);
         }
-        worker.check().map(|()| finding)
-    }
+    };
+    let finding = space.0.lookouts.take_turn(queue.addr(), look).await;
+    worker.check().map(|()| finding)
 }
 
 async fn make_quiet(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding> {

@@ -89,7 +89,7 @@ pub(crate) struct Attachment {
     pub(crate) layout: Layout,
     heap: heap::SpaceState,
     calls: Calls,
-    pub(crate) lookouts: crate::collections::quiet::Lookouts,
+    pub(crate) lookouts: crate::lookouts::Lookouts,
     pub(crate) cluster: ClusterFile,
     options: Options,
     cache: Arc<Cache>,
