@@ -511,7 +511,7 @@ impl Executor {
     /// For the calls that have come since the last.
     fn ask_for_stamp(&mut self) {
         let newest = self.queue.last_ticket();
-        if self.starts.wants_stamp(newest) {
+        if self.starts.wants_stamp(newest, self.shared.home_count()) {
             let caller = self.new_caller();
             self.starts.begin_ask(caller.number, newest);
             self.tasks.push((Purpose::Start, Task::Stamp { caller, fresh: false }));

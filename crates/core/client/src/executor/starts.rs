@@ -13,6 +13,9 @@ use holdfast_wire::time::Time;
 use super::store::Ticket;
 use crate::port::TryNo;
 
+/// Each stamp costs a message to every home. No further one is asked for while so many of those are unanswered.
+const MAX_SYNCS: usize = 48;
+
 #[derive(Default)]
 pub struct Starts {
     /// The ask that is out, and the last call that came before it.
@@ -25,8 +28,8 @@ pub struct Starts {
 
 impl Starts {
     /// Whether to ask for a stamp now, if the newest call has this ticket.
-    pub fn wants_stamp(&self, newest: Ticket) -> bool {
-        self.asking.is_none() && newest > self.last_stamped
+    pub fn wants_stamp(&self, newest: Ticket, homes: usize) -> bool {
+        self.asking.is_none() && newest > self.last_stamped && self.stamps.len() * homes < MAX_SYNCS
     }
 
     pub fn begin_ask(&mut self, number: TryNo, newest: Ticket) {
