@@ -34,3 +34,31 @@ Sixty lines made 45,100 calls a second on one home, and 45,900 on twelve. We kep
   Treating both took `queues --calls` from 2.0 runs a section to 1.7; most of the rest are misses.
 - **A call waited for ever** for a batch that had become part of another. The seeds did not find that, and the first real run did.
 - **A last vote held up all later prepares for its home,** so the nth batch in flight would have waited for n rounds. We first designed a message that reserves its place. A second counter at the home does the same.
+
+## Each change by itself
+These ran on four crowded cores, where processor time is the only limit and equal runs differ by a quarter. They cannot show what saves a wait.
+
+| change | `queues --calls`, sections a second |
+|---|---|
+| batches side by side | 4,500 and 5,000 before, 4,100 after: no gain |
+| the books, and a cheaper call | 4,100 before, 5,500 after, with other work on the commit in between |
+| a cheaper call, with `--one`: lines keep their places, one word to sort by, and only changed words are sent | 13,200 before, 14,500 after, likewise. Packing and ending a batch fell from about 24% of the executor's profile to about 15%. One run made 9,700, with calls of 4.9 s, and we do not know why. |
+| with 128 homes, no new stamp while they have yet to vouch for the last | 3,000 and 2,700 before, 3,300 and 3,700 after, in turn |
+
+## All together, on BOX
+Single verified runs of 4 s after 3 s of warming, with `--parts 4`, built without LTO. The new build also has that day's work on the common commit.
+
+| sections a second | `94057aa9` | now | target |
+|---|---|---|---|
+| `queues --calls` | 18,500 | 25,600 | twice: **missed** |
+| with 1 home; with 128 | | 19,900; 19,000 | 70% of the former: met, though a single home is itself slower than twelve |
+| `queues --one --calls` | 23,500 | 31,900 | 43,000: **missed** |
+| `depots` in one process for 3 s, with 1 key; with 8 | | 1,965; 15,770 | six times: met |
+
+## What to try next
+We have no profile from BOX, so these come from the four cores.
+
+- A section of `queues --calls` costs 620 µs over all processes on BOX, and the executor's thread had under a tenth of the whole here. Four calls in ten run in their callers, with about seven round trips each. So look there first.
+- The executor fetches 11 lines for each call, has 0.5 recalled, and misses 0.6 times. A lower bar for a busy line would trade those against its own thread.
+- With `--one`, a quarter of its time is reads that miss the processor's cache twice: in the index, and at the line. And a batch's first round of votes could overlap its predecessor's last.
+- Two batches in flight for each home gained 7 to 11% in the simulator, and were not timed on BOX.
