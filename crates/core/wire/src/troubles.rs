@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::message::BEAT_INTERVAL;
 use crate::space::LINE_BYTES;
 
-/// A section that takes this long to commit is slow.
-pub const SLOW: Duration = Duration::from_millis(100);
+/// A section that takes a whole beat to commit is slow.
+pub const SLOW: Duration = BEAT_INTERVAL;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_NAMES: usize = 32;
 const MAX_LINES: usize = 16;
