@@ -7,9 +7,10 @@ use std::fmt::Write;
 use holdfast::{Addr, SPACE_BASE, Section, Space};
 use holdfast_admin::{Holdup, Surveyor};
 use holdfast_wire::GroupId;
+use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES};
 use holdfast_wire::status::ReplicaStatus;
-use holdfast_wire::troubles::{SLOW, Trouble};
+use holdfast_wire::troubles::Trouble;
 
 use crate::options::ClusterOption;
 
@@ -81,7 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         writeln!(
             text,
             "\nNamed sections that were held up. A slow one took {} ms or more.",
-            SLOW.as_millis()
+            BEAT_INTERVAL.as_millis()
         )?;
         writeln!(text, "{:>9}  {:>7}  {:>10}  name", "retries", "slow", "slowest")?;
         for Trouble { name, retries, slow, slowest_ms, .. } in troubles.iter().take(args.top) {

@@ -4,7 +4,7 @@ use std::thread;
 
 use holdfast::{Addr, Error, Section, Space};
 use holdfast_testbed::Cluster;
-use holdfast_wire::troubles::SLOW;
+use holdfast_wire::message::BEAT_INTERVAL;
 use serde_json::Value;
 
 use crate::watch::{WATCH, get};
@@ -42,7 +42,7 @@ fn conflicts_and_watch_name_the_sections_that_were_held_up() {
     eventually("both names show", || {
         run_named(&space, HOSTILE, |section| lose_once(section, counter));
         run_named(&space, "search", |section| {
-            thread::sleep(SLOW);
+            thread::sleep(BEAT_INTERVAL);
             section.read(counter, &mut [0; 8])
         });
         text = succeeds(cluster.folder(), "conflicts --cluster cluster.toml");
@@ -57,6 +57,6 @@ fn conflicts_and_watch_name_the_sections_that_were_held_up() {
             let troubles = state["troubles"].as_array().unwrap();
             troubles.iter().any(|it| it["name"] == name && it[field].as_u64() >= Some(least))
         };
-        has(HOSTILE, "retries", 1) && has("search", "slowest_ms", SLOW.as_millis() as u64)
+        has(HOSTILE, "retries", 1) && has("search", "slowest_ms", BEAT_INTERVAL.as_millis() as u64)
     });
 }

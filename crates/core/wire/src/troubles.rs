@@ -9,11 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::BEAT_INTERVAL;
 use crate::space::LINE_BYTES;
 
-/// A section that takes a whole beat to commit is slow.
-pub const SLOW: Duration = BEAT_INTERVAL;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_NAMES: usize = 32;
 const MAX_LINES: usize = 16;
@@ -50,7 +47,7 @@ pub struct Trouble {
     pub name: SectionName,
     /// Tries that failed and were followed by another.
     pub retries: u64,
-    /// Sections that were [`SLOW`].
+    /// Sections that took a whole beat or more to commit.
     pub slow: u64,
     /// The longest of those.
     pub slowest_ms: u64,
@@ -59,7 +56,7 @@ pub struct Trouble {
 }
 
 impl Trouble {
-    /// Counts a section that was [`SLOW`].
+    /// Counts a section that was slow.
     pub fn count_slow(&mut self, took: Duration) {
         self.slow += 1;
         self.slowest_ms = self.slowest_ms.max(took.as_millis() as u64);

@@ -75,7 +75,7 @@ impl<P: Port> Try<P> {
     fn note_committed(&mut self) {
         let took = self.port.now().saturating_sub(self.began);
         self.shared.tally.count_commit(took);
-        if took >= holdfast_wire::troubles::SLOW {
+        if took >= holdfast_wire::message::BEAT_INTERVAL {
             self.count_trouble(|trouble| trouble.count_slow(took));
         }
         self.this.state = State::Committed;
