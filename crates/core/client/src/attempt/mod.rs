@@ -11,6 +11,7 @@ mod confirming;
 mod history;
 mod moments;
 mod reading;
+mod reclaiming;
 mod scanning;
 mod scouting;
 
