@@ -493,3 +493,23 @@ fn a_closed_port_gets_its_verdict_however_many_of_the_next_machines_are_dead() {
     assert_eq!(verdict_on(&world, 1).map(|it| it.is_for_programs_only), Some(false));
     assert!(!leads_anything(&world, 1));
 }
+
+#[test]
+fn sixteen_mebibytes_go_through_another_node_and_come_back() {
+    let mut setup = Setup::new(3, 3, 3);
+    setup.storage.log_limit_bytes = Some(256 << 20);
+    let (mut world, program, _) = stage_with(setup);
+    world.build_wall(Wall::ClosedPort, move |from, to| (from, to) == (program, Peer::Node(1)));
+    assert!(goes_on(&mut world, program));
+    let before = terms(&world);
+    let is_same = world.perform(program, async |program| {
+        let written = Vec::from_iter((0..16 << 20).map(|at| (at % 251) as u8));
+        let mut read = vec![0; written.len()];
+        run(&program, Mode::Writing, async |attempt| attempt.write(0, &written)).await?;
+        run(&program, Mode::ReadOnly, async |attempt| attempt.read(0, &mut read).await)
+            .await
+            .map(|()| read == written)
+    });
+    assert_eq!((is_same, terms(&world)), (Ok(true), before));
+    assert!(leads_anything(&world, 1));
+}

@@ -207,3 +207,22 @@ fn a_commit_that_the_witness_told_of_is_acknowledged() {
     world.run_for(SECOND);
     assert!(next_acks(&mut world, a, 30 * SECOND).is_some_and(|acks| acks.ended.contains(serial)));
 }
+
+/// The leaders have enacted the decision, and their logs may not have it until the next tick.
+#[test]
+fn a_commit_counts_once_if_all_who_know_its_decision_die_before_it_is_logged() {
+    let victims: [&[_]; 3] = [&[0], &[0, 2], &[0, 1, 2, 3, 4]];
+    for (victims, wait) in victims.into_iter().flat_map(|it| [1, 5, 12, 24].map(|ms| (it, ms * MILLI))) {
+        let (mut world, a, b) = stage();
+        let added = world.perform(a, async |program| {
+            run(&program, Mode::Writing, async |it| [X, Y].into_iter().try_for_each(|at| it.add(at, 1))).await
+        });
+        assert_eq!(added, Ok(()));
+        world.run_for(wait);
+        world.kill(a, Death::PowerLoss);
+        victims.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
+        start_all(&mut world, victims.iter().copied());
+        await_whole(&mut world);
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]), "{victims:?} died after {wait} us");
+    }
+}
