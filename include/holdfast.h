@@ -204,7 +204,7 @@ hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
 /* For a binding that keeps copies of a section's bytes, as holdfast.hpp does. From now until the
  * section ends, the observer hears of these, and may read and write meanwhile (and hears of that
  * too). A section has one observer for all its tries: a second call is HF_INVALID, and fails the
- * try. A holdfast::Section makes this call at its first `->`.
+ * try. A holdfast::Section makes this call at its first `->`, and a read-only one also at `*`.
  * *space_bytes is hf_space_bytes, which a procedure has no other way to ask. */
 typedef enum hf_event {
   HF_BEFORE_ACCESS, /* hf_read, hf_write or hf_add of this range */

@@ -139,6 +139,11 @@ class Copies {
 
   // ---- What the library tells ----
 
+  // Call before keeping a copy or a page, which must not outlast the try.
+  void begin_observing() {
+    if (space_bytes_ == 0) check(hf_observe(section_, observe, this, &space_bytes_));
+  }
+
   // A read or a write that fails here also fails the try, and so is not lost by being ignored.
   static void observe(hf_event event, hf_addr addr, std::size_t len, void *self) noexcept {
     Copies &copies = *static_cast<Copies *>(self);
@@ -206,11 +211,13 @@ class Copies {
 
   __attribute__((noinline)) void read_slowly(hf_addr addr, void *into, std::size_t len) {
     check(hf_read(section_, addr, into, len));
-    if (is_read_only_) borrowed_.borrow(section_, addr);
+    if (!is_read_only_) return;
+    begin_observing();
+    borrowed_.borrow(section_, addr);
   }
 
   __attribute__((noinline)) View make(hf_addr addr, std::size_t len, std::size_t alignment) {
-    if (space_bytes_ == 0) check(hf_observe(section_, observe, this, &space_bytes_));
+    begin_observing();
     if (len > space_bytes_) throw Invalid("a holdfast::Ptr was followed to more bytes than the space has");
     if (*is_over_) check(read_own(addr, nullptr, 0));
     View found{};
@@ -385,7 +392,7 @@ class Copies {
   bool is_own_access_ = false;
   // How many expressions are using a copy.
   std::size_t loans_ = 0;
-  // Known from the first `->` on, when the observing begins.
+  // Known once the observing has begun.
   std::uint64_t space_bytes_ = 0;
 
   // A read-only try's.

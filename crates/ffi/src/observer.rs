@@ -24,7 +24,7 @@ pub unsafe extern "C" fn hf_observe(
         let observer = &unsafe { Handle::open(section, "section") }?.observer;
         // One that was replaced would never write back the copies that it keeps.
         if observer.get().is_some() {
-            let why = "this section has an observer already; in C++, `->` on a holdfast::Ptr needs to be its only one";
+            let why = "this section has an observer already; in C++, following a holdfast::Ptr needs to be its only one";
             return Err(Error::Invalid(why.into()));
         }
         observer.set(Some(Observer { function, arg }));

@@ -59,6 +59,16 @@ void no_copy_outlasts_its_try() {
   }
 }
 
+void a_reader_that_uses_no_arrow_reads_anew_too() {
+  const Ptr<long> value(fresh(8));
+  Section section(ours(), Mode::read_only);
+  const Using scope(section);
+  CHECK(*value == 0);
+  poke(value.addr(), 7);
+  section.retry();
+  CHECK(*value == 7);
+}
+
 HOLDFAST_PURE void set_meanwhile(hf_addr addr) { poke(addr, 7); }
 
 void a_plain_reader_that_starts_again_reads_anew() {
@@ -112,4 +122,5 @@ void random_local_writes_are_all_undone() {
 }  // namespace
 
 MAIN(CASE(a_reader_sees_every_object_by_every_way), CASE(a_readers_write_is_refused_and_spoils_no_cached_page), CASE(no_copy_outlasts_its_try),
-     CASE(a_plain_reader_that_starts_again_reads_anew), CASE(a_new_block_is_zero_where_a_freed_one_was_read), CASE(random_local_writes_are_all_undone))
+     CASE(a_reader_that_uses_no_arrow_reads_anew_too), CASE(a_plain_reader_that_starts_again_reads_anew),
+     CASE(a_new_block_is_zero_where_a_freed_one_was_read), CASE(random_local_writes_are_all_undone))
