@@ -16,7 +16,8 @@ std::mutex mutex;
 std::atomic<long> counter;
 long word;
 volatile long flag;
-const holdfast::Space *space;
+// Or the optimiser finds that it stays null, and deletes its use.
+const holdfast::Space *volatile space;
 
 void in_another_file() __attribute__((weak));
 HOLDFAST_PURE static void pure() { puts("pure"); }
