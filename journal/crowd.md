@@ -1,7 +1,7 @@
 # The crowd: what twenty busy lines can serve
 
 With 200 programs on 12 homes, 3% of sections took over 2 s on real processes, and up to 7.7 s, nearly all of it waiting for two dozen lines.
-**That is not cured.** One small change was kept. It saves a quarter of the tries, and raises the rate by 4%. [few-busy-lines](bug-few-busy-lines.md) stays open.
+**That is not cured.** One small change saved a quarter of the tries and raised the rate by 4%, and was taken out again. [few-busy-lines](bug-few-busy-lines.md) stays open.
 
 Every figure below is simulated, so processors take no time. The load is that of `testing/sim/tests/suite/crowd.rs`, with 1.25 to 2.5 ms each way and flushes of 4 to 8 ms.
 [trials/crowd.patch](trials/crowd.patch) applies to `a9594b47`. It has the switches, the program that measures, and the ideal scheduler.
@@ -49,8 +49,8 @@ Seed 1, 5 s after 2 s of warming up, one run each. Seeds differ by 7% in rate. T
 
 The four together gained 11% on seeds 2 to 4. But `EARLY` and `SCOUT` raise the tries on linked queues from 1.05 to 1.22, and `SCOUT` jumps lines. `UNION` adds 3% to `AGAIN`, and would claim lines that a retry has left behind.
 
-## What was kept
-`AGAIN`, in `attempt/reclaiming.rs`, for rounds of up to 64 KiB. A try used to run on with answers whose claims it had given up. It found them stale one by one, or lost at its commit, while its last line stood idle.
+## What was built, and taken out
+`AGAIN`, in `cc36c835`, for rounds of up to 64 KiB. A try used to run on with answers whose claims it had given up. It found them stale one by one, or lost at its commit, while its last line stood idle.
 
 | 8 s each, seeds 1 to 4 | before | after |
 |---|---|---|
@@ -67,6 +67,8 @@ The four together gained 11% on seeds 2 to 4. But `EARLY` and `SCOUT` raise the 
 | `contention queues`, 1,000 threads | 2,079; 1.05; 2,895 | 2,052; 1.05; 2,892 |
 
 A repeated round costs the homes reads, as the retry that it replaces did. Messages were not counted.
+
+With it, a bystander in the case of [limping-seeds](bug-limping-seeds.md) at 120 ms took 6.3 s, where it had kept the bound just before. That may be only a shift in timing, but nobody traced it, and 4% is not worth the doubt.
 
 ## Wrong guesses
 - **That wasted tries were the cost.** Halving them gained a tenth.

@@ -71,18 +71,17 @@ impl Plan {
     }
 }
 
-/// Runs 200 programs on 12 homes for so long, or until a section has taken over 2 s. Returns the retries for each section.
-fn demand_bound(latency: Micros, disk_latency: Micros, lasts: Micros) -> f64 {
+/// Runs 200 programs on 12 homes for so long, or until a section has taken over 2 s.
+fn demand_bound(latency: Micros, disk_latency: Micros, lasts: Micros) {
     let mut setup = Setup { latency, disk_latency, ceiling_step: 1 << 20, ..Setup::new(12, 12, 3) };
     setup.storage.log_limit_bytes = Some(1 << 30);
     let mut world = World::new(setup, 1);
     world.oracle = None;
     await_whole(&mut world);
-    let [sections, retries] = [0_u32; 2].map(Cell::new).map(Rc::new);
     let open_since = Vec::from_iter((0..200).map(|_| {
         let (peer, mut rng) = (world.attach(), SmallRng::from_rng(&mut world.rng));
         let since = Rc::new(Cell::new(world.now()));
-        let (began, sections, retries) = (since.clone(), sections.clone(), retries.clone());
+        let began = since.clone();
         world.spawn(peer, async move |program| {
             load::join(&program).await;
             loop {
@@ -91,27 +90,23 @@ fn demand_bound(latency: Micros, disk_latency: Micros, lasts: Micros) -> f64 {
                 let mut attempt = program.begin(plan.mode);
                 while plan.run(&mut attempt).await.is_err() {
                     attempt.retry().await.expect("nothing fails");
-                    retries.set(retries.get() + 1);
                 }
-                sections.set(sections.get() + 1);
             }
         });
         since
     }));
     let is_overdue = |world: &World| open_since.iter().any(|since| world.now() > since.get() + 2 * SECOND);
     assert!(!world.run_until(lasts, is_overdue), "a section took over 2 s");
-    f64::from(retries.get()) / f64::from(sections.get())
 }
 
 /// A commit takes about 16 ms.
 #[test]
 fn two_hundred_programs_on_twenty_busy_lines_keep_the_bound() {
-    let retries = demand_bound(5 * MILLI / 4, 4 * MILLI, 8 * SECOND);
-    assert!(retries < 2.2, "{retries} retries a section: tries run on without the claims that they gave up");
+    demand_bound(5 * MILLI / 4, 4 * MILLI, 8 * SECOND);
 }
 
 /// A commit takes about 60 ms.
 #[test]
 fn and_so_they_do_on_slow_machines() {
-    known_issue("few-busy-lines", "over 2 s", || _ = demand_bound(4 * MILLI, 16 * MILLI, 8 * SECOND));
+    known_issue("few-busy-lines", "over 2 s", || demand_bound(4 * MILLI, 16 * MILLI, 8 * SECOND));
 }

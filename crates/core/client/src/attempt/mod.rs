@@ -11,7 +11,6 @@ mod confirming;
 mod history;
 mod moments;
 mod reading;
-mod reclaiming;
 mod scanning;
 mod scouting;
 

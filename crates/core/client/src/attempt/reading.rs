@@ -14,7 +14,7 @@ use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::Span;
 use smallvec::SmallVec;
 
-use super::{Mode, OUT_OF_MEMORY, PAGE_RECORD_BYTES, Progress, Try, UNCHECKED_BYTES, reclaiming};
+use super::{Mode, OUT_OF_MEMORY, PAGE_RECORD_BYTES, Progress, Try, UNCHECKED_BYTES};
 use crate::buffers::read_set::{ALWAYS, Held};
 use crate::buffers::recycle;
 use crate::port::{Failure, Port, Query, Question, Questions, Task};
@@ -355,10 +355,7 @@ impl<P: Port> Try<P> {
                 needs_stamp,
                 ..Questions::new(questions)
             };
-            let mut asked = self.ask_once(asked).await?;
-            while asked.was_queued && self.should_claim_again(&asked) {
-                asked = self.ask_once(reclaiming::repeat(asked)).await?;
-            }
+            let asked = self.ask_once(asked).await?;
             let gathered = asked.gathered.unwrap_or_default();
             let gathered_bytes = gathered.len();
             let held = self.this.reads.hold_gathered(gathered, extents.len());
