@@ -16,6 +16,7 @@ use holdfast_wire::space::PageNo;
 use holdfast_wire::{HomeId, Time};
 use rustc_hash::FxHashMap;
 
+use super::footprint::footprint;
 use super::history::{History, Prepares, Times};
 use super::scribbles::{Pages, replay_over};
 use crate::Micros;
@@ -168,17 +169,13 @@ impl<'a> Judge<'a> {
     }
 
     fn reads_from(&self, run: usize, earlier: usize) -> bool {
-        let [run, earlier] = [run, earlier].map(|it| &self.books.runs[it]);
-        let overlap = |read: &Stroke, write: &Stroke| match (read, write) {
-            (Stroke::Saw(read, _), Stroke::Wrote(written, _) | Stroke::Added(written, _)) => {
-                read.page == written.page
-                    && read.bytes().start < written.bytes().end
-                    && written.bytes().start < read.bytes().end
-            }
-            _ => false,
-        };
-        earlier.succeeded == Some(true)
-            && run.strokes.iter().any(|read| earlier.strokes.iter().any(|write| overlap(read, write)))
+        let runs = [run, earlier].map(|it| &self.books.runs[it]);
+        let [run, earlier] = runs.map(|it| footprint(&it.strokes, it.succeeded == Some(true)));
+        let is_read = |stroke: &Stroke| matches!(stroke, Stroke::Saw(..));
+        run.iter().filter(|it| is_read(it.1)).any(|(read, _)| {
+            let mut writes = earlier.iter().filter(|it| !is_read(it.1));
+            writes.any(|(written, _)| read.page == written.page && read.mask & written.mask != 0)
+        })
     }
 
     fn judge_view(&self, run: usize) {

@@ -10,6 +10,7 @@
 mod calls;
 mod claims;
 mod fences;
+mod footprint;
 mod history;
 mod notices;
 mod real_time;
