@@ -15,7 +15,7 @@ One long absence costs what it did. With the default of 120 s, a node that fails
 **What went wrong.** A node that had crashed four times then took no replica for two minutes, even as the only heir of a node that was being removed. Seed 4400064 showed it, as one of 750 fresh ones.
 Such a node is now the planner's last choice while it works.
 The charge at first left out the length of the absence even where the cap had kept that from counting, so a node could hover at `--repair-ms` and get replicas back.
-And `holdfast chaos` strikes so often that it makes crash loops of its own. After `mayhem`, a dead node's replicas were rebuilt before `dead-and-restart` could make a home wait for them. Each fault now waits for what the earlier ones have left of the downtime.
+And `holdfast chaos` strikes so often that it makes crash loops of its own. After `mayhem`, a dead node's replicas were rebuilt before `dead-and-restart` could make a home wait for them. The five faults that need replicas to stay now wait for what the earlier ones have left of the downtime.
 `disk-stays-full` slept through a rebuild that came early, since it restarts its node first. It now begins to look that much sooner.
 
 **Test.** `replicas_on_a_node_that_crashes_every_few_seconds_are_rebuilt_elsewhere`, in the simulator's `downtime.rs`.

@@ -610,3 +610,41 @@ The same checker read the code, and made these runs before disks could be truste
 Two costs showed, both within what the documents say:
 - With one or two replicas, an heir that dies before it has a copy keeps even a live leaver from leaving, until `give-up`. `so_does_an_heir_that_has_died` stages it.
 - If a leader halts and is not heard, the others serve on, wrong bytes included, until they hear from it or differ among themselves.
+
+## Changed tests after `8116e1f3`
+A model that had written none of the changes read each against its old form, up to `d2e8de92`.
+**None accepts lost or wrong data.** No limit was raised, and no planted bug was removed. Nine were looser, and are put back as far as the design allows.
+
+### Put back
+| test | what was looser | now |
+|---|---|---|
+| The oracle's `judge_succession` (`ce30b0f1`) | A batch had to wait for its executor's previous run, and then only for runs whose very bytes it read. | For every run that wrote a line which it read. Batches that clash on a line must also commit in the order of their runs. The old rule cannot hold, since independent batches are in flight together. |
+| `five_voters_bear_two_old_disks_beside_a_lost_one` (`c0e42668`) | Changed after it failed. At its seed, the damaged replica was no longer silent. | Seeds 1 to 8. The replica must be silent in at least one. |
+| `a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound` (`38514d77`) | Its delay went from 120 ms to 100 ms, where the open bug still shows. | `so_does_one_that_waits_longer_for_its_core` must pass at 120 ms. It failed with `cc36c835`, where a section took 6.3 s, and that change was taken out. |
+| The simulator's `pause_per_packet` (`be27d02e`) | With the product's allowance, a lightly loaded process never rested. | `scale` and half the seeds with cells rest after every round again. The two tests of stalled links run both ways. |
+| The pause between chaos's faults (`cdfedc93`) | Changed after a failure. Every fault waited for downtime to run off. | Only the five that need replicas to stay wait. For those the test was wrong: a rebuild after a crash loop is promised, and undoes their staging. |
+| `the_ported_solver_finishes_its_plan_after_programs_and_nodes_were_killed` (`6490b0cb`) | Its program took a mutex, so a process's writers no longer conflicted. | `so_it_does_without_its_mutex`. The orders are still booked by one load. |
+| Forced restarts of plain sections (`65c45133`) | A reader could fail only once on each page. | A section that borrows pages first goes through its tries without them. |
+| The staging of the model's `calls::view` (`7235f954`) | Two batches in flight could stand in for a run on unsaved writes. | Only where no call reads what the other writes. |
+| `one_commit_follows_the_golden_trace` (`5bca96c6`) | Its window ended before the last answers. | Two steps longer. |
+
+### The rest
+| test | verdict |
+|---|---|
+| `HOLDFAST_CHECK=0` for the Rust tests (`7779a5cf`) | As strict: the mode is new, and they run what they ran before. But a Rust user's debug build checks by default, and only `sections/checks.rs` and the unoptimised C and C++ programs run that way. |
+| `judge_succession`, after seed 882000084 of `--calls` | The oracle was wrong: a failed run had written a line whole, and read its own bytes. Only that case is exempt. |
+| `judge_view`, `judge_reruns` | As strict. The executor names the runs that it shows, and each is still replayed on the true history. |
+| `Calls::draw` | As strict. A quarter of the seeds have two keys, and the other draws stay. |
+| `closures_that_capture_equal_vectors_share_an_executor` | **Another test.** It passes with `define_with`. Its old case, a `Vec` captured under `define_shared`, still splits executors. The guide says so, and no test does. |
+| `many_frees_share_their_round_trips`, `the_work_of_idle_workers_grows_no_faster_than_their_number`, four tests in `reach.rs`, three in `downtime.rs`, and the case `engine` of `changes_that_cpp_17_does_not_show_are_refused` | Stricter: no longer expected to fail, with the same loads and limits. |
+| `two_hundred_programs_on_twenty_busy_lines_keep_the_bound` | The same. A bound on retries came and went with `cc36c835`. |
+| Chaos's `outlast` (`19a81452`) | As strict, though changed after a failure. It begins to look sooner, so its deadline is earlier. |
+| The model's `commit`, and the rules of `calls::view` | Stricter. The old scopes stay, beside new ones. |
+| `the_woken_help_and_the_lane_comes_back_for_the_rest` | As strict. Its three counts are still exact. |
+| `each_entry_brings_the_commands_that_it_holds` | As strict. It decodes the entries for the same counts. |
+| `plain_reported.cpp` | As strict. `rand` works now, so it calls `dup`. A pointer is volatile, so that the optimiser keeps a line that must be reported. |
+| The planted bugs that moved with their code; the harmless mutants; the fuzz target `wire_messages` | The same by reading. The checker did not run them. |
+| All others | As strict. They follow a new field, argument or name. |
+
+**Chaos has not passed since its pause was put back.** Three runs had idle priority on 31 cores, at a load of 150 to 210. None lost data or gave a wrong answer, but their slowest sections took 2.4 to 3.6 s.
+In one, `calm` after `mayhem` also failed: a home was handed to its preferred node three times in 60 s, and that node never won. The cause was not traced.

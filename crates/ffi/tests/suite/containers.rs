@@ -8,7 +8,8 @@ use holdfast_testbed::Cluster;
 use crate::tools::{Running, compile, program, run};
 
 fn build(cluster: &Cluster, compiler: &str, name: &str) -> PathBuf {
-    let compiler = format!("{compiler} -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish");
+    let compiler =
+        format!("{compiler} -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_borrow_page,--wrap=hf_finish");
     compile(cluster, &compiler, &program(&format!("cpp/containers/{name}.cpp")), "holdfast-plain")
 }
 

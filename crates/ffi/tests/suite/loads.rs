@@ -10,7 +10,8 @@ use crate::tools::{Running, compile, program, run};
 const MIB: u64 = 1 << 20;
 
 fn build(cluster: &Cluster, compiler: &str) -> PathBuf {
-    let compiler = format!("{compiler} -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish");
+    let compiler =
+        format!("{compiler} -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_borrow_page,--wrap=hf_finish");
     compile(cluster, &compiler, &program("cpp/containers/loads.cpp"), "holdfast-plain")
 }
 

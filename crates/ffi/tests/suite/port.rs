@@ -44,13 +44,28 @@ fn the_port_changes_under_15_percent_of_the_lines_and_the_guide_shows_them() {
     assert_eq!(shown, changed);
 }
 
-/// Each version audits its own plan. The miles depend on the threads' timing, but the customers' accounts do not.
 #[test]
 fn the_ported_solver_finishes_its_plan_after_programs_and_nodes_were_killed() {
-    let mut cluster = Cluster::start(3, 3);
-    let [local, shared] = [("local", "holdfast"), ("shared", "holdfast-plain")].map(|(name, package)| {
-        compile(&cluster, "g++ -O2 -Wextra", &in_repository(&format!("examples/port/{name}.cpp")), package)
+    solve_amid_kills(|source| source);
+}
+
+/// Then the threads of one process conflict too.
+#[test]
+fn so_it_does_without_its_mutex() {
+    solve_amid_kills(|source| {
+        assert!(source.contains("static inline std::mutex"));
+        source.replace("static inline std::mutex", "static inline thread_local std::mutex")
     });
+}
+
+/// Each version audits its own plan. The miles depend on the threads' timing, but the customers' accounts do not.
+fn solve_amid_kills(edit: fn(String) -> String) {
+    let mut cluster = Cluster::start(3, 3);
+    let edited = cluster.folder().join("shared.cpp");
+    fs::write(&edited, edit(fs::read_to_string(in_repository("examples/port/shared.cpp")).unwrap())).unwrap();
+    let [local, shared] =
+        [(in_repository("examples/port/local.cpp"), "holdfast"), (edited, "holdfast-plain")]
+            .map(|(source, package)| compile(&cluster, "g++ -O2 -Wextra", &source, package));
     for node in 0..3 {
         let solvers = [(); 2].map(|()| {
             let mut solver = as_user(&cluster, &shared);

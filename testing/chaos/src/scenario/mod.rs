@@ -235,11 +235,9 @@ impl Scenario {
         matches!(self, Scenario::NewestAway | Scenario::LoseMajority | Scenario::LongDoubt)
     }
 
-    /// What earlier faults may have left of a node's downtime. With more, this one would pass for part of a crash loop, and replicas would move.
-    fn bearable_downtime(self, args: &Args) -> Duration {
-        let keeps_a_node_away = self.counts_on_placement()
-            || matches!(self, Scenario::DeadAndRestart | Scenario::RepairBesideLoss);
-        if keeps_a_node_away { Duration::ZERO } else { args.repair_after() / 2 }
+    /// Downtime from earlier faults would have the replicas rebuilt that this one needs to stay. All others follow at once.
+    fn needs_rested_nodes(self) -> bool {
+        self.counts_on_placement() || matches!(self, Scenario::DeadAndRestart | Scenario::RepairBesideLoss)
     }
 
     pub fn fits(self, args: &Args) -> Result<()> {

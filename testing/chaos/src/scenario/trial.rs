@@ -41,10 +41,11 @@ pub fn now() -> Micros {
 
 impl<'a, 'lab> Trial<'a, 'lab> {
     pub fn new(lab: &'a mut Lab<'lab>, scenario: Scenario, rng: SmallRng) -> Result<Self> {
-        let downtime_ms = lab.await_whole(|_| true)?.nodes.iter().map(|node| node.downtime_ms).max();
-        let downtime = Duration::from_millis(downtime_ms.unwrap_or(0));
-        let rest = downtime.saturating_sub(scenario.bearable_downtime(lab.args));
-        poll(rest, || lab.check_alive().map(|()| None::<()>))?;
+        if scenario.needs_rested_nodes() {
+            let downtime_ms = lab.await_whole(|_| true)?.nodes.iter().map(|node| node.downtime_ms).max();
+            let downtime = Duration::from_millis(downtime_ms.unwrap_or(0));
+            poll(downtime, || lab.check_alive().map(|()| None::<()>))?;
+        }
         let (from, kind, detail) = (now(), scenario.to_string(), String::new());
         let fault = Fault { kind, detail, from, healed: 0, to: 0, victims: Vec::new(), silenced: None };
         let status = lab.await_whole(|_| true)?;

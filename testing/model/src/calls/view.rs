@@ -160,6 +160,7 @@ pub struct World {
     ticks: u8,
     has_shown_no_state: bool,
     has_lost_to_predecessor: bool,
+    has_run_on_unsaved: bool,
     has_overlapped: bool,
 }
 
@@ -413,7 +414,7 @@ impl World {
                 let unsaved = executor.batches[1 - call].map(|batch| batch.run);
                 let earlier = unsaved.or(executor.saved[1 - call].map(|(run, _)| run));
                 let run = executor.run(call, scope)?;
-                self.has_overlapped |= unsaved.is_some_and(|it| run.saw.contains(&it.number));
+                self.has_run_on_unsaved |= unsaved.is_some_and(|it| run.saw.contains(&it.number));
                 self.has_shown_no_state |= !scope.is_one_state(run, earlier, &self.tries);
             }
             Step::Send(call) => self.send(call, scope)?,
@@ -487,10 +488,18 @@ impl Model for Scope {
                 !world.has_lost_to_predecessor
             }),
             Property::sometimes(
-                "all commit, after a run on unsaved writes or with both batches in flight",
+                "all commit, after a run on unsaved writes or, if there can be none, with both batches in flight",
                 |scope: &Scope, world: &World| {
                     let committed = world.tries.iter().filter_map(|sent| scope.commit_time(sent));
-                    world.has_overlapped && committed.count() == scope.programs.len()
+                    let reads_from_the_other = |call: usize| {
+                        scope.programs[call].reads.iter().any(|&line| scope.writes(1 - call, line))
+                    };
+                    let is_staged = if (0..CALLS).any(reads_from_the_other) {
+                        world.has_run_on_unsaved
+                    } else {
+                        world.has_overlapped
+                    };
+                    is_staged && committed.count() == scope.programs.len()
                 },
             ),
         ]

@@ -75,6 +75,8 @@ use crate::{Coverage, Micros, Setup};
 const ROUND_DELAY: Micros = 40;
 /// A process that asks for this many rounds in a row, with no input, is spinning.
 const MAX_IDLE_ROUNDS: u32 = 2_000;
+/// Of a process that [rests after every round](Setup::rests_after_every_round).
+const LONGEST_PAUSE: Micros = 8_000;
 /// How often [`World::run_until`] looks at its condition.
 const POLL_PERIOD: Micros = 50_000;
 
@@ -498,7 +500,10 @@ impl World {
             ),
         };
         let now = std::time::Duration::from_micros(self.now);
-        let pause = self.process(from).pace.pause_after(sent, now).rest.as_micros() as Micros;
+        let pause = match self.setup.rests_after_every_round {
+            true => LONGEST_PAUSE.min((sent.packet_interval * sent.packets).as_micros() as Micros),
+            false => self.process(from).pace.pause_after(sent, now).rest.as_micros() as Micros,
+        };
         self.process(from).rests_until =
             self.now + pause + self.network.limps.wait_for_core(from, &mut self.rng);
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));

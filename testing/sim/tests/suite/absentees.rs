@@ -303,8 +303,9 @@ fn a_node_that_was_given_up_makes_no_second_root_with_an_empty_one() {
 /// Nodes 0, 1 and 2 admit node 4 again while node 3 is away. Then two of them have old disks, and the third none.
 #[test]
 fn five_voters_bear_two_old_disks_beside_a_lost_one() {
-    for is_empty in [false, true] {
-        let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+    let mut silent_runs = 0;
+    for (is_empty, seed) in (1..=8).map(|seed| (false, seed)).chain([(true, 1)]) {
+        let (mut world, a, _) = stage_with_seed(Setup::new(5, 2, 5), seed);
         world.kill(Peer::Node(4), Death::PowerLoss);
         world.run_for(A_FEW_SECONDS);
         let old = [0, 1].map(|node| (node, world.drive(node).disk.copy()));
@@ -332,10 +333,12 @@ fn five_voters_bear_two_old_disks_beside_a_lost_one() {
             "{}",
             world.describe()
         );
+        silent_runs += u32::from(world.awaited() == [4]);
         world.start(4);
         give_the_word(&mut world, &[2]);
         assert_serves(&mut world, 2);
     }
+    assert!(silent_runs > 0, "the damaged replica spoke in every run");
 }
 
 /// The four cannot tell this from the case above. An empty node in the dead one's place says that it has nothing more.

@@ -64,7 +64,7 @@ fn one_commit_follows_the_golden_trace() {
     let job = world.spawn(a, async move |program| run(&program, Mode::Writing, body).await);
     let sent = Rc::new(RefCell::new(Vec::new()));
     let (mut trace, mut returned) = (String::new(), None);
-    for step in 0..16 {
+    for step in 0..18 {
         let envelopes = sent.clone();
         world.run_until_sent(if step == 0 { STEP / 2 } else { STEP }, move |envelope| {
             envelopes.borrow_mut().push(envelope.clone());

@@ -195,15 +195,26 @@ fn a_home_with_its_majority_goes_on_without_the_root() {
 }
 
 /// Its stamps take about as long as those of a program that counts as limping, and each of its sections waits for several answers.
-#[test]
-fn a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound() {
+fn starve_a_program(wait: u64) -> (World, Slowest) {
     let (mut world, a, b) = stage();
     let others = Slowest::default();
     others.start(&mut world, a, 2, MILLI, &[X]);
     Slowest::default().start(&mut world, b, 10, MILLI, &[X, Z, 2 * Z, Y]);
     others.demand_bound(&mut world, SECOND);
-    world.limp(&[b], Limp::Starved(100 * MILLI));
+    world.limp(&[b], Limp::Starved(wait));
+    (world, others)
+}
+
+#[test]
+fn a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound() {
+    let (mut world, others) = starve_a_program(100 * MILLI);
     known_issue("limping-seeds", TOO_SLOW, || others.demand_bound(&mut world, 15 * SECOND));
+}
+
+#[test]
+fn so_does_one_that_waits_longer_for_its_core() {
+    let (mut world, others) = starve_a_program(120 * MILLI);
+    others.demand_bound(&mut world, 15 * SECOND);
 }
 
 fn restart_all(world: &mut World) {

@@ -31,6 +31,7 @@ fn large(machines: u32, nodes_each: u32, homes: u32) -> Setup {
         ceiling_step: 1 << 20,
         cache_bytes: 0,
         shares_machines: true,
+        rests_after_every_round: true,
         ..setup
     }
 }
@@ -180,7 +181,12 @@ fn a_quiet_link_that_stalls_is_gone_round_before_it_counts_as_down() {
 }
 
 fn stall_links(per_s: u64, stall: Micros, limit: Micros) {
-    let mut setup = large(16, 1, 16);
+    for rests_after_every_round in [false, true] {
+        stall_links_of(Setup { rests_after_every_round, ..large(16, 1, 16) }, per_s, stall, limit);
+    }
+}
+
+fn stall_links_of(mut setup: Setup, per_s: u64, stall: Micros, limit: Micros) {
     setup.layout.cells = 4;
     let (mut world, latencies) = start(setup, 16, 20, per_s);
     // In a cell, to its relay, and in a column.

@@ -27,7 +27,11 @@ pub fn stage() -> (World, Peer, Peer) {
 }
 
 pub fn stage_with(setup: Setup) -> (World, Peer, Peer) {
-    let mut world = World::new(setup, 1);
+    stage_with_seed(setup, 1)
+}
+
+pub fn stage_with_seed(setup: Setup, seed: u64) -> (World, Peer, Peer) {
+    let mut world = World::new(setup, seed);
     await_whole(&mut world);
     assert!(world.has_preferred_leaders());
     let [a, b] = [(); 2].map(|()| {

@@ -1,4 +1,4 @@
-// Makes tries fail at chosen points. Link with -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish.
+// Makes tries fail at chosen points. Link with -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_borrow_page,--wrap=hf_finish.
 #pragma once
 #include <errno.h>
 #include <holdfast.h>
@@ -9,6 +9,8 @@ struct Restarts {
   long accesses = 0, count = 0;
   // Has each access leave errno as the library does when a wait of its own is interrupted.
   bool sets_errno = false;
+  // A read from a lent page cannot fail. So a section that would borrow goes through its tries twice, first without.
+  enum class Pages { unasked, withheld, lent } pages = Pages::unasked;
 
   // Each try of this thread's next section gets further than the last, until one fails only at its commit. The try
   // after that is left alone.
@@ -23,6 +25,7 @@ inline thread_local Restarts restarts;
 extern "C" {
 decltype(hf_read) __real_hf_read;
 decltype(hf_write) __real_hf_write;
+decltype(hf_borrow_page) __real_hf_borrow_page;
 decltype(hf_finish) __real_hf_finish;
 
 hf_status __wrap_hf_read(hf_section *section, hf_addr addr, void *into, size_t len) {
@@ -33,10 +36,21 @@ hf_status __wrap_hf_write(hf_section *section, hf_addr addr, const void *from, s
   return restarts.is_due() ? HF_CONFLICT : __real_hf_write(section, addr, from, len);
 }
 
+const void *__wrap_hf_borrow_page(hf_section *section, hf_addr addr) {
+  const void *const page = __real_hf_borrow_page(section, addr);
+  if (!page || !restarts.fail_at || restarts.pages == Restarts::Pages::lent) return page;
+  restarts.pages = Restarts::Pages::withheld;
+  return nullptr;
+}
+
 hf_status __wrap_hf_finish(hf_section *section, hf_status status, int *again) {
   if (restarts.fail_at) {
     const bool got_to_the_end = restarts.accesses < restarts.fail_at;
     restarts.fail_at = got_to_the_end ? 0 : restarts.fail_at + 1 + restarts.fail_at / 2;
+    if (got_to_the_end && restarts.pages == Restarts::Pages::withheld) {
+      restarts.pages = Restarts::Pages::lent;
+      restarts.fail_at = 1;
+    }
     restarts.accesses = 0;
     ++restarts.count;
     status = HF_CONFLICT;

@@ -15,7 +15,7 @@ use crate::tools::{Running, as_user, compile, in_repository, program, run, shell
 
 const LEVELS: [&str; 7] = ["-O0", "-O1", "-O2", "-O3", "-Os", "-Og -g", "-O3 -march=native"];
 /// What `restarts.hpp` needs.
-const FORCE_RESTARTS: &str = "-Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish";
+const FORCE_RESTARTS: &str = "-Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_borrow_page,--wrap=hf_finish";
 
 /// `-fchecking` has GCC verify the code that the pass leaves.
 const GCC: &str = "g++ -fchecking";

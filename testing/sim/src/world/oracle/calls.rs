@@ -69,6 +69,14 @@ fn unsaved_runs(books: &Books, saved_at: &FxHashMap<usize, Time>) -> Vec<Vec<usi
     all
 }
 
+fn reads_from(later: &Stroke, earlier: &Stroke) -> bool {
+    matches!(later, Stroke::Saw(..)) && !matches!(earlier, Stroke::Saw(..))
+}
+
+fn needs_an_order(one: &Stroke, other: &Stroke) -> bool {
+    !matches!((one, other), (Stroke::Saw(..), Stroke::Saw(..)) | (Stroke::Added(..), Stroke::Added(..)))
+}
+
 impl<'a> Judge<'a> {
     pub fn new(
         books: &'a Books,
@@ -148,7 +156,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// A batch is sent only once those whose writes it saw have committed, and is validated from after those commits.
+    /// A batch is sent only once those that wrote the lines it saw have committed, and is validated from after those commits.
+    /// Batches commit in the order of their runs, unless they only read or only add to each line that they share.
     fn judge_succession(&self, batch: &Batch) {
         let runs = batch.runs();
         for &run in &runs {
@@ -159,8 +168,16 @@ impl<'a> Judge<'a> {
                     None => !self.saved_at.contains_key(&run),
                 };
                 assert!(
-                    has_waited || !self.reads_from(run, earlier),
+                    has_waited || !self.meet([run, earlier], reads_from),
                     "hasty batch: that of {} did not wait for {}",
+                    self.name(run),
+                    self.name(earlier)
+                );
+                let times = self.saved_at.get(&earlier).zip(self.saved_at.get(&run));
+                assert!(
+                    times.is_none_or(|(first, second)| first < second)
+                        || !self.meet([run, earlier], needs_an_order),
+                    "hasty batch: that of {} overtook {}",
                     self.name(run),
                     self.name(earlier)
                 );
@@ -168,13 +185,14 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn reads_from(&self, run: usize, earlier: usize) -> bool {
-        let runs = [run, earlier].map(|it| &self.books.runs[it]);
-        let [run, earlier] = runs.map(|it| footprint(&it.strokes, it.succeeded == Some(true)));
-        let is_read = |stroke: &Stroke| matches!(stroke, Stroke::Saw(..));
-        run.iter().filter(|it| is_read(it.1)).any(|(read, _)| {
-            let mut writes = earlier.iter().filter(|it| !is_read(it.1));
-            writes.any(|(written, _)| read.page == written.page && read.mask & written.mask != 0)
+    /// Whether the two runs have strokes on one line of which `clashes` holds.
+    fn meet(&self, runs: [usize; 2], clashes: fn(&Stroke, &Stroke) -> bool) -> bool {
+        let runs = runs.map(|it| &self.books.runs[it]);
+        let [ones, others] = runs.map(|it| footprint(&it.strokes, it.succeeded == Some(true)));
+        ones.iter().any(|(here, one)| {
+            others.iter().any(|(there, other)| {
+                here.page == there.page && here.mask & there.mask != 0 && clashes(one, other)
+            })
         })
     }
 
