@@ -646,5 +646,6 @@ A model that had written none of the changes read each against its old form, up 
 | The planted bugs that moved with their code; the harmless mutants; the fuzz target `wire_messages` | The same by reading. The checker did not run them. |
 | All others | As strict. They follow a new field, argument or name. |
 
-**Chaos has not passed since its pause was put back.** Three runs had idle priority on 31 cores, at a load of 150 to 210. None lost data or gave a wrong answer, but their slowest sections took 2.4 to 3.6 s.
+**Three runs of chaos failed after its pause was put back.** They had idle priority on 31 cores, at a load of 150 to 210. None lost data or gave a wrong answer, but their slowest sections took 2.4 to 3.6 s.
 In one, `calm` after `mayhem` also failed: a home was handed to its preferred node three times in 60 s, and that node never won. The cause was not traced.
+The same faults passed on twelve cores at ordinary priority, in a build that still had the longer pause.
