@@ -50,6 +50,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [speed](speed.md): where the main job's time goes, and what did and did not help
 - [winning-back-box](winning-back-box.md): where the main job lost 13%, what won some of it back, and why 1.4 times is far
 - [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
+- [fast-path](fast-path.md): the common path rewritten to a budget, with every run against its targets
 - [flat-state](flat-state.md): a home's pages, locks and prepared tries rewritten to a budget, and why the helper threads stay
 - [leaders-path](leaders-path.md): flat messages, decisions that ride, and a budget that waiting for memory broke
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
