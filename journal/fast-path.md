@@ -36,6 +36,12 @@ Every run that finished verified its data. PostgreSQL's first was ended, while i
 
 On BOX a node peaked at 681 to 689 MiB, against 667 to 677 before. The program peaked at 214 to 225 MiB, against 521 to 558.
 
+## The faulty run
+One run of `bench/box --faults faulty` at `5f6f56b7`, on another such machine, made 48,750 sections a second at 307 us each. Its p99 was 30 ms, and its slowest section took 289 ms.
+Each of 14,725,505 acknowledged sections was there exactly once. The nodes peaked at 800 to 895 MiB.
+
+Logs are longer now, so we looked for a sag. The five minutes made 47,400, 45,400, 50,500, 50,900 and 49,500, which shows none. But spans of ten seconds ranged from 37,000 to 62,000, and the worst second made 26,400.
+
 ## Against the targets
 Ratios are of medians.
 
@@ -52,11 +58,11 @@ Ratios are of medians.
 | `--zipf 0.5` and `--hot-homes`: twice | 1.3 and 1.06, in [an earlier sitting](leaders-path.md#uneven-loads) | **missed** then, and not timed again |
 | a lone thread's median: at most 1.3 times the yardstick's | 1.01 | met |
 | three replicas: at most 1.4 times one | 1.02 | met |
-| a node's memory: 1.3 times its data plus 256 MiB, which is 922 | 689 | met in 12 s |
+| a node's memory: 1.3 times its data plus 256 MiB, which is 922 | 689, and 895 in the faulty run | met, narrowly |
 | C and C++: within 15% of Rust | C made 60,700 in 4 s, and Rust 54,700 in 12 s | likely for C, but not shown: the runs differ in length. C++ has only [one earlier run](two-sleeps.md#c-and-c). |
-| a faulty run passes the gates | not run | |
+| a faulty run passes the gates | p99 30 ms, and slowest 0.29 s | met |
 
 ## What the figures hide
 - **A lone thread's latency is bought by polling.** Its section burns 14 to 16 ms of CPU, which is over seven cores. The yardstick is as quick with 4.4 ms.
-- **Twelve seconds may flatter a longer log,** since its checkpoints come later.
+- **Twelve seconds may flatter a longer log,** since its checkpoints come later. The faulty run's first ten seconds made 59,000 a second, and the next ten, still before any fault, 37,000. We did not trace that.
 - **The p99 gained less than the median:** from 45 to 38 ms, against 13.9 to 9.8. The yardstick's is 11.
