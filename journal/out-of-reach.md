@@ -53,3 +53,7 @@ The first draft chose a way only if the program was waiting at the moment when i
 ## What is left
 - `status` does not show a wall that stops half of the programs or fewer. Those programs log it.
 - A tester needs a control on a third machine. With three machines and one of them dead, only programs on other machines can judge.
+
+## A verdict that its own leader took with it
+In one run of `large-packets-in`, the root's leader lost its groups after 2.8 s, but `status` named the cause only after 5.7 s. It had judged itself, and a verdict spreads in the answers to reports, which were stuck behind large packets.
+So its successor began again. A root's leader that judges itself now sends its successors a pulse unasked. A staged test holds the reports back.

@@ -463,6 +463,19 @@ fn a_verdict_outlasts_its_testers_and_the_roots_leader() {
 }
 
 #[test]
+fn the_roots_leader_tells_its_successors_of_its_own_verdict_unasked() {
+    let (mut world, programs) = cluster((3, 0), 1);
+    world.run_for(BOUND);
+    world.intercept(|it| it.from != it.to && matches!(it.message, Message::ToRoot(RootRequest::Report(_))));
+    let nodes = vec![(0, Finding::Blocked(Obstacle::NoLargePackets))];
+    let message = Message::ToRoot(RootRequest::Findings(Findings { by: TesterId::Program(0), nodes }));
+    world.deliver(&Envelope { from: programs[0], to: Peer::Node(0), message });
+    let has_heard =
+        |world: &World, node| world.node(node).unwrap().status(false).suspects.verdict_on(0).is_some();
+    assert!(world.run_until(100 * MILLI, |world| has_heard(world, 1) && has_heard(world, 2)));
+}
+
+#[test]
 fn a_failed_dial_is_not_held_against_a_node_that_has_just_been_silent() {
     let (mut world, programs) = cluster((3, 0), 1);
     world.pause(Peer::Node(1));

@@ -120,8 +120,16 @@ impl Leader {
                 Some(RootReply::Pulse(Box::new(self.pulse(version, state))))
             }
             (_, RootRequest::Findings(findings)) => {
+                let was_reachable = self.reach.is_reachable(cx.me());
                 for (node, finding) in findings.nodes {
                     self.reach.hear(findings.by, node, finding, self.supervisor.presence(node, cx), cx);
+                }
+                // Its successor must inherit the verdict, and the reports that ask for a pulse may not get here.
+                if was_reachable && !self.reach.is_reachable(cx.me()) {
+                    let pulse = RootReply::Pulse(Box::new(self.pulse(state.view.version, state)));
+                    for &node in &state.view.root.wanted {
+                        cx.outbox.send(Peer::Node(node), Message::FromRoot(pulse.clone()));
+                    }
                 }
                 None
             }

@@ -112,6 +112,10 @@ impl Reach {
         });
     }
 
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.cases.get(&node).and_then(Case::verdict).is_none()
+    }
+
     pub fn suspects(&self) -> Suspects {
         Suspects(self.cases.iter().map(|(&node, case)| (node, case.verdict())).collect())
     }
