@@ -649,3 +649,6 @@ A model that had written none of the changes read each against its old form, up 
 **Three runs of chaos failed after its pause was put back.** They had idle priority on 31 cores, at a load of 150 to 210. None lost data or gave a wrong answer, but their slowest sections took 2.4 to 3.6 s.
 In one, `calm` after `mayhem` also failed: a home was handed to its preferred node three times in 60 s, and that node never won. The cause was not traced.
 The same faults passed on twelve cores at ordinary priority, in a build that still had the longer pause.
+
+**`a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes` failed once in its set-up:** none of eight clusters got the placement that it needs. Run alone, six times, it needed one to three.
+It now sets up at most forty. A model that did not write that found it as strict, since the fault and the assertions still run once. Load probably skews the placement, and the planner's changes are not ruled out. A staging that needs no luck would be better.

@@ -248,7 +248,7 @@ fn with_each_home_on_an_added_node() -> Option<Cluster> {
 
 #[test]
 fn a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes() {
-    let mut cluster = (0..8).find_map(|_| with_each_home_on_an_added_node()).expect("it can be staged");
+    let mut cluster = (0..40).find_map(|_| with_each_home_on_an_added_node()).expect("it can be staged");
     let root = cluster.status().root.replicas;
     root.iter().for_each(|&node| cluster.wipe(node));
     root.iter().for_each(|&node| cluster.start_node(node));
