@@ -120,7 +120,7 @@ hf_status hf_root_set(hf_section *section, const char *name, hf_addr addr);
 hf_status hf_root_get_tagged(hf_section *section, const char *name, hf_addr *addr, uint64_t *tag);
 hf_status hf_root_set_tagged(hf_section *section, const char *name, hf_addr addr, uint64_t tag);
 /* The same with a layout too: JSON that describes the type and all that it leads to, as in
- * docs/reference/layouts.md. A root whose tag or layout differs is HF_INVALID. But if `differs` is
+ * crates/holdfast/layouts.md. A root whose tag or layout differs is HF_INVALID. But if `differs` is
  * not NULL, such a root reads as 0 and sets *differs, and hf_last_error says how it differs.
  * A root that is set already and has no layout gets none here, and the two setters above drop one. */
 hf_status hf_root_get_typed(hf_section *section, const char *name, uint64_t tag, const char *layout,

@@ -3,7 +3,7 @@
 Why Holdfast is as it is. Each entry gives a problem, the options with their figures, the choice, and the wrong guesses.
 Entries tell of the time when they were written; [docs](../docs/README.md) says what is true now. "The starting
 design" is the sketch that we had before any code, and "traps" are the twelve mistakes that it warned of
-([listed here](simulator.md)). BOX, RACK, FLEET and the like are [the set-ups](../docs/reference/workloads.md).
+([listed here](simulator.md)). BOX, RACK, FLEET and the like are [the set-ups](../bench/workloads.md).
 
 ## The protocol
 - [earlier-work](earlier-work.md): what we took from failure-atomic shared memory and hierarchical fault tolerance

@@ -2,7 +2,7 @@
 
 ## The problem
 Since [batched-doubt](bug-batched-doubt.md), a batch's calls need a home in common, and an executor had one batch in flight. So 64 independent queues made 35,900 calls a second on one home,
-and 4,300 on 64. [docs/internals/calls.md](../docs/internals/calls.md#batches-side-by-side) describes what was built.
+and 4,300 on 64. [crates/core/client/calls.md](../crates/core/client/calls.md#batches-side-by-side) describes what was built.
 
 ## Which runs go together
 The first four were weighed on paper.

@@ -2,7 +2,7 @@
 
 `rewrite` knows all its addresses beforehand, and `dispatch` has sharded queues and prefetches placed by hand. So neither showed
 what a customer's own trees and queues cost. The programs in [bench/linked](../bench/linked) do, and this entry says how they
-came to be [as they are](../docs/reference/workloads.md#linked-and-busy-data).
+came to be [as they are](../bench/workloads.md#linked-and-busy-data).
 
 ## A harness of their own
 `holdfast bench` is in Rust and is built with its library. These programs must be C++, and the same source must link with older

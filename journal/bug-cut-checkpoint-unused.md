@@ -4,7 +4,7 @@
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H5.
 
-**Cause.** The aids that salvage a damaged chunk are at the checkpoint's end, and [without them none of it is used](../docs/internals/repair.md#limits).
+**Cause.** The aids that salvage a damaged chunk are at the checkpoint's end, and [without them none of it is used](../crates/core/replication/repair.md#limits).
 By the same list of limits, a page also counts as lost if an entry that it needs is in no log any more. That form is not staged.
 
 **Why it is open.** No fix was tried. It takes damage on every disk of a group.

@@ -1,7 +1,7 @@
 # dispute-never-admits-newcomer: a home stays in dispute with all three nodes up, and two of them right
 
 **How it shows.** Node 0's replica is wrong, and the home is in dispute. Node 1 is paused and node 2 restarts, so the home loses its leader. Node 0 is paused and node 1 resumed, then the other way round, and then all run.
-Node 0 is elected, two terms on, and does not serve. Node 2 is not admitted, so it answers no comparison, and the majority that [would end the dispute](../docs/internals/repair.md) never forms. For the 30 s that it was watched, `status` said:
+Node 0 is elected, two terms on, and does not serve. Node 2 is not admitted, so it answers no comparison, and the majority that [would end the dispute](../crates/core/replication/repair.md) never forms. For the 30 s that it was watched, `status` said:
 
 ```
 home 0  DISPUTED  0 of 3 caught up; node 0 is elected and not yet serving; node 1 waits for a leader; node 2 has restarted and waits to hear from its peers

@@ -6,7 +6,7 @@
 
 **Cause.** An id was an epoch, a witness and a serial, drawn without asking anybody. The original had used the same for a try of its own, and the witness kept one bit for it.
 
-**Fix.** An id also has a random salt, and the witness keeps the salt of each commit that a program may have an id for ([clients.md](../docs/internals/clients.md#copies-of-a-program)). Making `hf_id` wait for the root was weighed and dropped: it has no way to fail during an outage, and the root need not have noticed a copy yet. What is left is an id that was taken before the snapshot, which no rule can split: see [copies-share-ids](bug-copies-share-ids.md).
+**Fix.** An id also has a random salt, and the witness keeps the salt of each commit that a program may have an id for ([clients.md](../crates/core/client/clients.md#copies-of-a-program)). Making `hf_id` wait for the root was weighed and dropped: it has no way to fail during an outage, and the root need not have noticed a copy yet. What is left is an id that was taken before the snapshot, which no rule can split: see [copies-share-ids](bug-copies-share-ids.md).
 
 **Test.** `nobody_is_told_of_one_copys_try_by_the_name_of_the_others` and `a_name_that_was_taken_in_doubt_still_serves_others_once_the_doubt_is_over` in the simulator. `--copies` now ends with a third program that asks about every try.
 

@@ -7,7 +7,7 @@ At a load of 100 to 200 on 32 cores, four such sections took 5, 13, 1 and 11 tri
 
 **Cause.** Followers stand after 200 to 500 ms of silence. One that did not still found afterwards that the leader lagged, and the leader found that it limped.
 
-**Fix.** A node knows that the round is coming, since a large message arrives in pieces and each tells the whole size. So it [announces the silence](../docs/internals/peers.md#how-long-a-silence-must-last): 250 ms for each mebibyte, and 1 s at most.
+**Fix.** A node knows that the round is coming, since a large message arrives in pieces and each tells the whole size. So it [announces the silence](../crates/core/peers/peers.md#how-long-a-silence-must-last): 250 ms for each mebibyte, and 1 s at most.
 Its peers wait that long, and take no samples of delay while it is silent. It passes no verdict of lateness on itself meanwhile. Only timers change, so no answer can.
 
 At a load of about 170 the same four sections then took 1, 2, 1 and 1 tries and up to 4.3 s, with no election. That is one run of each. The leader's longest round was 1.1 s. Twice its followers still found that it lagged, and that passed before they had elected another.

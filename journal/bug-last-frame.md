@@ -6,7 +6,7 @@
 
 **Cause.** A flush was reported although nothing outside its frame recorded it. A damaged last frame looks like a torn one, so a start took it for torn, and the disk counted as whole. Marks, signatures, manifests, a floor and the rescue of a last frame all guessed at the difference.
 
-**Fix.** After each frame's flush the log's end and its catalogue are [recorded](../docs/internals/repair.md#the-logs-end) in a file of their own, with a second flush, and only then is the frame reported. What is missing before the recorded end is damage, and the catalogue names it. Nothing behind it was reported. All the guessing is deleted, and with it the torn replica.
+**Fix.** After each frame's flush the log's end and its catalogue are [recorded](../crates/core/replication/repair.md#the-logs-end) in a file of their own, with a second flush, and only then is the frame reported. What is missing before the recorded end is damage, and the catalogue names it. Nothing behind it was reported. All the guessing is deleted, and with it the torn replica.
 
 Two things were added to the plain design of two slots. A slot that cannot be read may have been the newer one, so it is made up for only by a whole frame behind the other; and so that one bad block does not leave the end unknown, each slot has the record twice. Each log has slots of its own, or a start that is refused all reads would overwrite the record that a later start needs.
 

@@ -9,7 +9,7 @@ and a program whose clock stood still for under a second.
 **Cause.** A home that cannot hear the root goes by the prepare's age, and allows 2 s. Nothing saw to it that a fence came later than that. A first fix let a program send prepares for a second after an answered beat.
 But that second was measured by the program's clock, the answer was one node's word, and the sum of 1 s and 2 s left no slack. Fences of leavers and copies did not wait at all.
 
-**Fix.** One rule for all of these, in [the document](../docs/internals/clients.md#how-soon). A stamp, which a majority of the root confirms, lists the epochs that may be fenced within 2.25 s.
+**Fix.** One rule for all of these, in [the document](../crates/core/client/clients.md#how-soon). A stamp, which a majority of the root confirms, lists the epochs that may be fenced within 2.25 s.
 A program echoes a home's reading only after a stamp that it asked for later has left it off that list, and the callers of its batch too. That needs no clock at the program, and a relay has no say in it.
 Leavers and copies go on the list, and are fenced 2.25 s later. A home checks a prepare's age again as it votes. A cluster file with a `fence_ms` below 3,000 is refused.
 

@@ -8,7 +8,7 @@ That errand allocates 160,000 pages, and frees every other one in each of two se
 **Cause.** A free reads one line of the heap's entries, and left it to the cache to fetch the neighbours. The cache does not fetch or serve lines that seem write-hot, and keeps their heat in a table by hash.
 The first section changes 640,000 lines, and the table has 262,144 places. That this made most lines seem hot was found by reading, and not measured.
 
-**Fix.** A try that has freed 32 blocks, and goes on at two or more to a run, has all of a run's entries sent with the first, as [extras](../docs/internals/clients.md).
+**Fix.** A try that has freed 32 blocks, and goes on at two or more to a run, has all of a run's entries sent with the first, as [extras](../crates/core/client/clients.md).
 Those need no cache, and leave out lines that are in use. A prefetch would have waited for a neighbour's locks, even those of a try in doubt, and in a retry it would have claimed the neighbours' lines.
 
 **Test.** `cache::many_frees_take_a_round_trip_for_each_run_and_not_for_each_block`, in the library's `sections`. Without the fix it counts 512 round trips for 512 blocks. The errand's second frees now take 9,976.

@@ -10,7 +10,7 @@
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T14.
 
-**Cause.** At the leap each link falls silent for as long as it has become slower, and the next answer to anything is late by twice that. Timeouts follow [what has been measured](../docs/internals/peers.md#how-long-a-silence-must-last), and nothing has been yet.
+**Cause.** At the leap each link falls silent for as long as it has become slower, and the next answer to anything is late by twice that. Timeouts follow [what has been measured](../crates/core/peers/peers.md#how-long-a-silence-must-last), and nothing has been yet.
 We did not trace which timer runs out first.
 
 **Why it is open.** No fix was tried. Until the first late packet arrives, a node sees what it would see if its peers had died, so any timeout is passed by some leap, as in [load-causes-failover](bug-load-causes-failover.md).

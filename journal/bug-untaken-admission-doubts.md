@@ -15,4 +15,4 @@
 Without the check of the process (`UntakenAdmissionNamesTheVoter`) both lose a write: node 2 takes its admission, acknowledges the write, and returns with a disk from before, while the leader's is emptied.
 The model also asks that the log be whole and end before the entry, but none of its tests shows that those two are needed. They rest on the unit test.
 
-**Cost.** None in speed. By argument, not by a run: [the limit](../docs/internals/recovery.md#what-no-rule-can-tell) of a twin beside an empty machine now also takes in a third whose admission never reached it.
+**Cost.** None in speed. By argument, not by a run: [the limit](../crates/core/replication/recovery.md#what-no-rule-can-tell) of a twin beside an empty machine now also takes in a third whose admission never reached it.

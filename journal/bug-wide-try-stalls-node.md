@@ -6,7 +6,7 @@
 
 **Cause.** A replica enacted a try in one round, which took a gigabyte of fresh memory here. A leader also put each of its locks into a hash table in one round, and so did each successor, which was then deposed in its turn.
 
-**Fix.** A wide try is [enacted in steps](../docs/internals/cluster.md#wide-tries), and each step is a log entry. The design that we had sketched kept a cursor at each replica, and needed rules for streams, moves and successors. With the steps in the log, the state at each index is the same everywhere, and holds only a narrower prepared try. So none of those rules is needed.
+**Fix.** A wide try is [enacted in steps](../crates/core/server/cluster.md#wide-tries), and each step is a log entry. The design that we had sketched kept a cursor at each replica, and needed rules for streams, moves and successors. With the steps in the log, the state at each index is the same everywhere, and holds only a narrower prepared try. So none of those rules is needed.
 A very wide try's locks are one sorted list.
 
 That leaves the one round in which the leader takes the try in, which is [open](bug-large-entry-stalls-node.md).

@@ -1,7 +1,7 @@
 # Restarts and old disks in the middle of a move
 
 **The problem.** Most bugs that lost data had the same three parts: replicas moved, somebody missed it, and a disk went back in time. The simulator
-met them once in 100,000 seeds, and each fix had covered the one seed. So we went through the argument in [protocol.md](../docs/internals/recovery.md)
+met them once in 100,000 seeds, and each fix had covered the one seed. So we went through the argument in [protocol.md](../crates/core/replication/recovery.md)
 again, for each size of group and each step of a move, and wrote a scripted test for every doubt. Six failed. They are in
 `testing/sim/tests/suite/members.rs`.
 

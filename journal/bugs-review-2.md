@@ -91,7 +91,7 @@ The tests are in the same file, and in the transport's `cluster_file.rs`.
 The price of the first: a forced root that restarts before it has a second voter waits for dead draining nodes, as any lone root does, until their homes are forced on and they are removed.
 
 Reproduced and left: a node that holds nothing is removed while it is cut off, the lone root grows, and its old disk asks only that node. Waiting for a removed node's note would keep the root
-lone for good if the node is dead. It takes `--replicas 1`, and the third assumption of `docs/reference/guarantees.md` excludes it. `docs/internals/recovery.md` now lists it.
+lone for good if the node is dead. It takes `--replicas 1`, and the third assumption of `docs/reference/guarantees.md` excludes it. `crates/core/replication/recovery.md` now lists it.
 
 A draining node can miss the view in which it would note that removed nodes are back. That does no harm, because the root waits for its note of the members. Only a direct
 assertion had guarded that part of the note, and a staged test now does.
@@ -234,7 +234,7 @@ own note that all is written, and only opens the cluster. The loss is `force`'s,
 neither its map nor its open moves. It would stop every home under a new generation, collect each one's whole table of ownership with the time of each slot's last write, and log one new map, which is a pure function of those tables.
 A `LOST` home would have to be forced on or given up for good first, so that none comes back with a claim. That removes contests, held-back homes and the rules about the order of reports.
 It costs a pause of the intact homes, for as long as any home is away. Either design should be model-checked: one slot, three homes, three moves, two forcings of the root and two of homes, each from any prefix of its log,
-with reports delayed at will and the [invariant](../docs/internals/recovery.md#forcing) as the property. One loss of the tenth reading needs a second slot. Both were built afterwards: see [forced-root.md](forced-root.md).
+with reports delayed at will and the [invariant](../crates/core/replication/recovery.md#forcing) as the property. One loss of the tenth reading needs a second slot. Both were built afterwards: see [forced-root.md](forced-root.md).
 
 ## Identity: a thirteenth reading
 It found no wrong answer, and staged nothing. It read replication's `admission.rs`, `membership.rs`, `election.rs` and `recovery.rs`, and the node's `hosting.rs` and `identity.rs`, beside the model. It tried on paper:
@@ -659,7 +659,7 @@ It checked the second one's fixes, and found no wrong answer within the assumpti
 | **Every start panicked** if the last segment was cut short within a frame's padding, and had a bad block too. The log's end lay beyond the file's, so the new question about refused blocks was asked of a backward range. | No test had both faults in one file. | Any range may be asked about. |
 | Storage's tests of power losses never met the rescue of a torn frame. | Their entries have random indexes, so none continues its log. | A test with entries that follow each other, through twelve lives. |
 
-We staged two more, and left them as [limits](../docs/internals/repair.md#limits). A bad first block in a spare segment on two disks, and a power loss, leave the root `LOST` with nothing lost: that is the price of the
+We staged two more, and left them as [limits](../crates/core/replication/repair.md#limits). A bad first block in a spare segment on two disks, and a power loss, leave the root `LOST` with nothing lost: that is the price of the
 second reading's first fix. And a bad bit in a `NEXT` frame hides that the segment behind it has vanished. A gap in the segments' numbers would show that, but then a spare that vanishes would block the group too.
 
 ## Damaged disks: a fourth reading
@@ -674,7 +674,7 @@ It took up what the second had left. The tests are in `disks.rs` under `testing/
 We weighed setting a group aside whenever its last frame has a gap. That would cost a checkpoint after many an ordinary power loss. Loose entries cost nothing unless they are needed.
 The third fix has a price: for a pass after a copy, a third replica that goes wrong makes the group `DISPUTED`, where it used to be copied afresh.
 
-Left as [limits](../docs/internals/repair.md#limits), and not staged:
+Left as [limits](../crates/core/replication/repair.md#limits), and not staged:
 - A term's first entry is of no use from a damaged frame, since nothing says what it follows. No write of that term depends on it: a leader serves only once that entry is committed, so some disk of
   each later quorum has it in an earlier frame. But it may be all that protects an earlier term's entry from a rival log. A second flush after each such entry would close that, and make every election slower.
 - An entry that is spoilt in a replica's memory spreads if that replica leads and sends it on. That needs a checksum which the entry's first leader makes.

@@ -113,7 +113,7 @@ No system can both avoid that and bear one empty disk in a cluster of two. Compa
 - **B.** The seed, with all packets from other processes to the twin and the empty node held up for that long, as [assumption 1](../docs/reference/guarantees.md#assumptions) allows.
 
 The twin has the same memory and disk in both, and the empty node has none. They get the same messages, so they serve in B too, without what the successor committed.
-[recovery.md](../docs/internals/recovery.md#what-no-rule-can-tell) already counted such a twin as an old disk, but a storm never did, and so had spoiled two disks of two.
+[recovery.md](../crates/core/replication/recovery.md#what-no-rule-can-tell) already counted such a twin as an old disk, but a storm never did, and so had spoiled two disks of two.
 
 Now a storm leaves a twin asleep in that one case: its log has two voters of the root, the other one has the spoiled disk, is up and has no entry that the twin lacks, and the successor has one or is down.
 Twins still wake beside an empty disk in any larger root, and in a root of two at all other times. No limit, load or seed has changed.
@@ -163,10 +163,10 @@ Both seeds pass with that, and `hand_overs.rs` stages each half. A successor tha
 
 **A torn frame beside an unknown end.** All nodes stopped, and all disks were damaged. In 22070893, a group of two, node 1 had dropped a last frame with entry 324, which no log has, and node 0 could not tell where its log had ended.
 In 21610010 node 5 had dropped a last frame that it could not account for, and node 4 could not tell where its log had ended. Either pair may have committed an entry that is gone, so the group is `LOST`, and waits for `force`.
-[repair.md](../docs/internals/repair.md#limits) states that limit. The storm allows one disk to lose its end, but surveys the disks only after the power loss, so it does not count the torn one.
+[repair.md](../crates/core/replication/repair.md#limits) states that limit. The storm allows one disk to lose its end, but surveys the disks only after the power loss, so it does not count the torn one.
 The system could do better only with a record of the log's end that survives such damage. The checker is unchanged, and still fails both seeds.
 
 **A program that attached to a history's last moment.** The root was forced on at node 1 while the others were down, and node 1 died before any had heard. The others came back and went on with the former history.
-Then node 1 started, and a new program at the same instant. Node 0 showed it a view of the former history, which bound it to that. Node 1's history then took over, [as it may](../docs/internals/recovery.md#what-no-rule-can-tell), and every node turned the program away.
+Then node 1 started, and a new program at the same instant. Node 0 showed it a view of the former history, which bound it to that. Node 1's history then took over, [as it may](../crates/core/replication/recovery.md#what-no-rule-can-tell), and every node turned the program away.
 The cluster was whole, and only that program was not served. It had never had an epoch, so it held nothing of the former history, and could safely have followed.
 The remedy is to bind a program at its first epoch, and not at its first view. That changes the client and the transport's greeting, which keep histories apart, so it is left open. Until then such a program must attach again.

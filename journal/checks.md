@@ -367,7 +367,7 @@ These are the [weakened tests](known-rows.md) that no fix had touched.
 | W11 | The lone root's test copies its disk once the write is decided | Needed: an earlier copy can [wait for good](bug-lone-home-old-disk-locks.md), which the guarantees allow. That case has its own test |
 | W12 | The C test's call waits only once in its caller | Needed. A change fails a try that waits, so a body that always waits on a line that keeps changing commits only by luck. With the old body, two runs of three had not ended after 150 s. That a run which has waited commits is demanded on a quiet line |
 | W13 | A retry's round trips, 3 for 2 | Restored: the test demands 2 again |
-| W13 | Terms in office in 100 s, 4 for 3 | Follows a changed rule. Waits of 5, 25 and 50 s, as [documented](../docs/internals/peers.md), allow exactly four. The count is still exact |
+| W13 | Terms in office in 100 s, 4 for 3 | Follows a changed rule. Waits of 5, 25 and 50 s, as [documented](../crates/core/peers/peers.md), allow exactly four. The count is still exact |
 | W13 | Calls that make no crowd, 3 for 9 | Follows a changed rule (`65ac66e4`): a call also counts once for each that waits before it, so the fourth makes ten. Both sides of the threshold are still demanded |
 | W13 | A disk without jitter | The test was wrong, as judged [above](#four-changes-from-before-the-round) |
 | W14 | Smaller scopes of `reads` and `view` | The full searches never ended, and were not tried again. All five old scopes are now in `make test` as 20,000 random walks each, which find nothing, and do find a counterexample when a rule is left out. Walks prove nothing |

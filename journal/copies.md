@@ -22,7 +22,7 @@ reaches the wrong process is harmless, since it says which try it is about.
 
 A name costs this: answers to a connection that has been replaced are dropped, where they used to follow the process, and a join that is repeated on another connection may leave an unused epoch, which is fenced after 3 s. The simulator gives names as the transport does, and its bounds on time still hold.
 
-**Spares were a way round the names.** A [spare](../docs/reference/wire-format.md#hedged-connections) joins a link by saying its name, which a copy knows. So a copy that resumed while a link counted as lossy dialled spares, spoke in the original's stream, and
+**Spares were a way round the names.** A [spare](../crates/core/wire/wire-format.md#hedged-connections) joins a link by saying its name, which a copy knows. So a copy that resumed while a link counted as lossy dialled spares, spoke in the original's stream, and
 got the original's answers. We could have had the node send a number by the spare, to come back by the link, but that costs a round trip on the very link that loses packets. A check of the address fails behind NAT. Instead the dialler waits until its kernel has
 heard anything on the link since the spare was connected. In one chaos run of 100 s with `lossy-compute` and `loss-everywhere`, the slowest section then took 0.79 s. What is left: a network that gives a link to one copy, and a spare from before the snapshot to the other, still mixes them.
 

@@ -12,7 +12,7 @@ Only the last was built.
 |---|---|
 | Apply the newcomers' rule, "unfit for `--repair-ms`", to voters too | One line, but each good moment still resets it. So does each new leader of the root, which the node that comes and goes may be. |
 | Replace whom a group's leader names as behind | A large copy or an overload also leaves a replica behind, and more copies would make that worse. |
-| **Add up each node's downtime at the root** | Chosen. It replaces the newcomers' timer, and [one rule](../docs/internals/cluster.md#planning) covers disks, crash loops and lost large packets. |
+| **Add up each node's downtime at the root** | Chosen. It replaces the newcomers' timer, and [one rule](../crates/core/server/cluster.md#planning) covers disks, crash loops and lost large packets. |
 
 Three details each answer a case:
 - Pulses carry the figures, so that a new leader of the root goes on from them.

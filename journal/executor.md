@@ -4,7 +4,7 @@
 Linked queues of skewed popularity made 900 sections a second on FLEET, with threads still waiting after 100 s. A busy head serves one section for each turn
 across the network. Fair waiting later showed that ceiling to be 70 to 85 turns a second ([fair-waiting](fair-waiting.md)), so no tuning of plain sections could do.
 A model of the alternatives, made before any code, gave 3,000 a second for plain batching, and over 100,000 for an executor that keeps its lines, runs the next batch
-while the last commits, and fetches ahead along pointers. [docs/internals/calls.md](../docs/internals/calls.md) describes what was built, and
+while the last commits, and fetches ahead along pointers. [crates/core/client/calls.md](../crates/core/client/calls.md) describes what was built, and
 [calls-exactly-once](calls-exactly-once.md) the witness.
 
 ## Choices

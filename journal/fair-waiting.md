@@ -22,7 +22,7 @@ and that everybody else runs as if the line were not there.
 
 ## The design
 A read that waits behind an older section is *queued*, and then holds nothing but that place: no other claim, no turn, and no part of the limit. A convoy needs somebody who holds and waits, so there is none.
-The oldest section is never queued, which is all that the old argument for progress needed. [The protocol](../docs/internals/protocol.md#taking-turns) has the rest.
+The oldest section is never queued, which is all that the old argument for progress needed. [The protocol](../crates/core/protocol.md#taking-turns) has the rest.
 
 Weighed on paper and dropped:
 - **Every read that waits becomes a claim.** One thread that hangs in a first try would then stop the line, as one in a retry does.

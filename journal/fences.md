@@ -39,7 +39,7 @@ A lease is 2^17 stamps: an eighth of a home's ceiling step, so that one leap pas
 
 ## What we got wrong on the way
 - **We trusted a program that leaves.** Each leap costs others the tries that it overtakes, so at first a leaver that knew all its outcomes caused
-  none. Then programs could [have copies](../docs/internals/clients.md#copies-of-a-program), and a leaver cannot speak for its copy. We noticed, and patched only the case of a restore; the
+  none. Then programs could [have copies](../crates/core/client/clients.md#copies-of-a-program), and a leaver cannot speak for its copy. We noticed, and patched only the case of a restore; the
   model's counterexample made plain that this was the old mistake of believing the sender. Now every end of an epoch leaps. Leavers end in batches, one a second
   after a burst of 16, so that the 2^48 stamps last for 68 years of constant coming and going. We forgot the programs that die or exit without leaving, which [a review](bugs-review-2.md#time-fences-and-moves) found.
 - **A leap made tries lose that had no rival.** For up to 100 ms a home could learn of the leap from a reader, before the root's pulse had renewed its own lease. Now

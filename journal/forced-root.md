@@ -12,7 +12,7 @@ They were missed because no model had `force` in it, and the simulator's ledger 
 | option | verdict |
 |---|---|
 | Model the first design, and mend what the model finds. | It would have stayed too long to read, and each rule existed only to let somebody serve early. |
-| Stop every home, wait for all, and make the map a function of their answers. | Taken. [It fits on a page](../docs/internals/recovery.md#a-forced-root). |
+| Stop every home, wait for all, and make the map a function of their answers. | Taken. [It fits on a page](../crates/core/replication/recovery.md#a-forced-root). |
 | The same, but homes that were never forced on keep serving. | Their slots do always stay with them, on paper. But programs would need a map before there is one, and a zero names a range, which a wrong map sends past its holder. Not built. |
 | Compare the times of the slots' last writes, as the twelfth reading proposed. | Not needed. Nobody serves a doubtful slot, so there are never two written copies, and the moves' numbers already order the claims. |
 | A barrier in the leader's memory, in place of a seal in the home's state. | A successor with the former root's view may then drop pages that the census has counted on. The model shows it. |
@@ -59,7 +59,7 @@ stage the like moment of a census.
 
 ## Orders die with their root
 A survivor that had obeyed an order and died unheard could come back under a root that had forgotten the withdrawal, elect itself, and void two intact replicas.
-Its log now says whether it ever served ([orphans](../docs/internals/recovery.md#forcing)).
+Its log now says whether it ever served ([orphans](../crates/core/replication/recovery.md#forcing)).
 
 | option | verdict |
 |---|---|

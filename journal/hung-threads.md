@@ -1,6 +1,6 @@
 # Hung threads, starved sections and timeouts
 
-One thread that slept in a retry took the main job from 14,900 sections a second to 96. [The protocol](../docs/internals/protocol.md#threads-that-hang) says what happens now.
+One thread that slept in a retry took the main job from 14,900 sections a second to 96. [The protocol](../crates/core/protocol.md#threads-that-hang) says what happens now.
 The runs are in [hung-threads.csv](../bench/results/hung-threads.csv).
 
 | | before | after |

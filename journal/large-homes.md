@@ -1,6 +1,6 @@
 # Large homes
 
-Freeing 6 GiB stalled a node for seconds, and so did dropping a replica of that size, or freeing 80,000 pages in one section. [The cluster](../docs/internals/cluster.md#large-homes) says what happens now.
+Freeing 6 GiB stalled a node for seconds, and so did dropping a replica of that size, or freeing 80,000 pages in one section. [The cluster](../crates/core/server/cluster.md#large-homes) says what happens now.
 The runs are in [large-homes.csv](../bench/results/large-homes.csv), all on a machine with a load of 65 to 100 from other work.
 
 | | before | after |

@@ -1,6 +1,6 @@
 # A cache of lines for writing tries
 
-**The problem.** `trees` waited for 230 round trips a section. [The design](../docs/internals/clients.md#the-cache-of-lines) is in the documents. The runs are in
+**The problem.** `trees` waited for 230 round trips a section. [The design](../crates/core/client/clients.md#the-cache-of-lines) is in the documents. The runs are in
 [linked.csv](../bench/results/linked.csv) and [box.csv](../bench/results/box.csv), in the sittings that begin with `line-cache`.
 
 **The result,** on a quiet BOX, three runs each in turn, after 8 s of warming:

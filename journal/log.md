@@ -2,7 +2,7 @@
 
 **The problem.** Every commit waits for a flush on several nodes, and at full load the disk's bandwidth is the limit.
 The log must also say truthfully whether it lost anything, since a replica that lost data must not vouch for it.
-The format is in [docs/reference/disk-format.md](../docs/reference/disk-format.md).
+The format is in [crates/io/storage/disk-format.md](../crates/io/storage/disk-format.md).
 
 Figures are from one 32-core virtual machine (ext4 on virtio, 4 KiB physical blocks) that others were using: rough.
 

@@ -1,6 +1,6 @@
 # Checking the commit protocol before there was code
 
-**The problem.** `docs/internals/protocol.md` departs from the starting design in ways that are easy to get subtly wrong: a no is
+**The problem.** `crates/core/protocol.md` departs from the starting design in ways that are easy to get subtly wrong: a no is
 never logged, a leader enacts a decision before it is durable, and participants forget by marks. These had been argued
 on paper only.
 

@@ -1,6 +1,6 @@
 # A program behind a narrow link, and a link that stands still
 
-[The estimates of peers](peer-estimator.md) left two breaches of the 2 s bound on 16 machines. [peers.md](../docs/internals/peers.md) has the design, and [limping.csv](../bench/results/limping.csv) the runs.
+[The estimates of peers](peer-estimator.md) left two breaches of the 2 s bound on 16 machines. [peers.md](../crates/core/peers/peers.md) has the design, and [limping.csv](../bench/results/limping.csv) the runs.
 
 ## The narrow link
 We ran the limping faults again, with a throw-away line in each home's log that named the holder whenever a read had waited for 0.7 s. Late, starved and slow-disk machines passed.

@@ -18,7 +18,7 @@ Only the last was built. The others fell to a counterexample.
 | Depose a leader of which a program complains | One program's bad link would move the homes of all. |
 | Count complaints against the programs that are served | Behind a firewall for new connections, the old programs outvote every new one. |
 | Let programs go through a third node | A second data path beside the cells, and no cure for lost large packets. |
-| **Test dials by samples of nodes and programs, and a verdict by the root** | Chosen. [The rule](../docs/internals/peers.md#a-node-that-cannot-be-reached) has the details. |
+| **Test dials by samples of nodes and programs, and a verdict by the root** | Chosen. [The rule](../crates/core/peers/peers.md#a-node-that-cannot-be-reached) has the details. |
 
 A commit's path gains two looks at a list that is empty in a sound cluster. Each node makes one handshake a second, and sends 12 KiB each way.
 

@@ -1,6 +1,6 @@
 # One estimate for each peer, and a quicker failover
 
-[docs/internals/peers.md](../docs/internals/peers.md) has the design. Real figures are from virtual machines, each taken once. The runs are in [limping.csv](../bench/results/limping.csv).
+[crates/core/peers/peers.md](../crates/core/peers/peers.md) has the design. Real figures are from virtual machines, each taken once. The runs are in [limping.csv](../bench/results/limping.csv).
 
 ## The problem
 Nothing noticed a machine that was merely late or narrow. We first taught the simulator to make one late, narrow, lossy or starved. With six machines, the others kept

@@ -2,7 +2,7 @@
 
 **The problem.** A start that met one bad bit threw the whole checkpoint away, or the log from there on, before any peer had answered. With one bit on each
 of three disks, every page was whole on two of them and the home was gone. A read error passed for the log's end: all three nodes came up `HEALTHY` with under 60
-of 300 commits. [docs/internals/repair.md](../docs/internals/repair.md) says what happens now.
+of 300 commits. [crates/core/replication/repair.md](../crates/core/replication/repair.md) says what happens now.
 
 **Why it was missed.** Every test took "damaged" for a kind of "empty": the simulator and the chaos lab spoiled one disk at a time, and then a copy from the leader
 cures anything. The storage tests demanded only that damage be *reported*. The disk in memory could not fail a read at all, so the code for that had

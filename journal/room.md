@@ -1,6 +1,6 @@
 # Memory and disks that fill up
 
-Five cases stopped a cluster for good, with an ordinary fault or none. [The design](../docs/internals/room.md) is in the documents; this page has the choices.
+Five cases stopped a cluster for good, with an ordinary fault or none. [The design](../crates/core/replication/room.md) is in the documents; this page has the choices.
 
 | case | before | after |
 |---|---|---|

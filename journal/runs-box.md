@@ -2,7 +2,7 @@
 
 The story of the runs of 2027-01-04, as told at the time. [Performance](../docs/reference/performance.md) has the present figures.
 
-The [main job on BOX](../docs/reference/workloads.md): 6 nodes, 12 homes, 3 replicas, 1 GiB, 625 threads that never pause, encrypted and flushed. Every run was verified.
+The [main job on BOX](../bench/workloads.md): 6 nodes, 12 homes, 3 replicas, 1 GiB, 625 threads that never pause, encrypted and flushed. Every run was verified.
 See also [contention](runs-contention.md), [the cost of replication](runs-scale.md#the-cost-of-replication) and [many machines](runs-scale.md).
 
 ## The latest sitting, at `59ff892`

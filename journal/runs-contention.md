@@ -2,7 +2,7 @@
 
 The story of the runs of 2027-01-04, as told at the time. [Performance](../docs/reference/performance.md) has the present figures.
 
-All runs are on [BOX](../docs/reference/workloads.md), with 625 threads unless they say otherwise, and all were verified. The machines were shared
+All runs are on [BOX](../bench/workloads.md), with 625 threads unless they say otherwise, and all were verified. The machines were shared
 virtual ones and the runs short, 2 to 10 s: the same case can differ by 30%, so compare only within a group.
 [The journal](contention.md) says what was tried and why.
 

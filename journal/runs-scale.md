@@ -4,7 +4,7 @@ The story of the runs of 2027-01-04, as told at the time. [Performance](../docs/
 
 Every figure here is from **shared virtual machines** (AMD EPYC), whose speed differs by up to a factor of two from one to
 the next and from hour to hour. Their network is a tunnel that runs on the machines' own cores, so a packet costs far more than
-on real hardware. The set-ups and gates are in [workloads.md](../docs/reference/workloads.md). Every run is in [bench/results](../bench/results), and each was
+on real hardware. The set-ups and gates are in [workloads.md](../bench/workloads.md). Every run is in [bench/results](../bench/results), and each was
 verified unless it says otherwise. Most were made once, so read differences under a third as noise.
 
 | target | measured | |

@@ -1,6 +1,6 @@
 # A timetable in place of the pacer
 
-[docs/internals/cluster.md](../docs/internals/cluster.md#the-timetable) has the design. The runs are in [scale.csv](../bench/results/scale.csv). Each lasted 6 s, was made once, and was verified.
+[crates/core/server/cluster.md](../crates/core/server/cluster.md#the-timetable) has the design. The runs are in [scale.csv](../bench/results/scale.csv). Each lasted 6 s, was made once, and was verified.
 
 ## The problem
 A section on a large cluster waited out eight or nine paced rounds at random phases. The pacer put a node's whole loop to sleep, so a gateway was deaf meanwhile, and its allowance was a table by cores with an environment

@@ -1,5 +1,5 @@
 // A C++ type's layout, as the JSON that a typed root keeps. The library compares two such layouts.
-// docs/reference/layouts.md has the form, and docs/guides/changing-types.md says what a program has to do.
+// crates/holdfast/layouts.md has the form, and docs/guides/changing-types.md says what a program has to do.
 #ifndef HOLDFAST_LAYOUT_HPP
 #define HOLDFAST_LAYOUT_HPP
 

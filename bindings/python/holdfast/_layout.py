@@ -1,4 +1,4 @@
-"""Types as a root stores them (docs/reference/layouts.md), and as NumPy sees them.
+"""Types as a root stores them (crates/holdfast/layouts.md), and as NumPy sees them.
 
 The library checks, compares and spells layouts. This module only turns their JSON into objects and back.
 """

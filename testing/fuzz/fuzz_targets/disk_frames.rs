@@ -1,5 +1,5 @@
 //! Any frames in any order, with right checksums, so that the fuzzer reaches the decoders behind them.
-//! The frames are built from `docs/reference/disk-format.md`, not by storage's own code.
+//! The frames are built from `crates/io/storage/disk-format.md`, not by storage's own code.
 
 #![no_main]
 

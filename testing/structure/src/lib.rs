@@ -1,4 +1,4 @@
-//! Tests that the crates and their modules depend on each other as `docs/internals/architecture.md` says, that the
+//! Tests that the crates and their modules depend on each other as `crates/README.md` says, that the
 //! core has few constant durations, and that the documents keep their form.
 #![cfg(test)]
 #![deny(missing_docs)]

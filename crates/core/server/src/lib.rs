@@ -1,7 +1,7 @@
 //! A Holdfast node, as a state machine with no sockets, files, threads or clock.
 //!
 //! Inputs are `handle_*` calls, outputs are `drain_*` calls, and the time and the seed are arguments, so the same code runs in
-//! the server and under the simulator. `docs/internals/protocol.md` tells the story. Each module uses only those before it:
+//! the server and under the simulator. `crates/core/protocol.md` tells the story. Each module uses only those before it:
 //!
 //! - `config` and `host`: the node's settings, and what its groups share
 //! - `stamps`: how a home's leader gets a stamp

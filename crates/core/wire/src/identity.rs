@@ -1,4 +1,4 @@
-//! Who a process is, and which history it belongs to. `docs/internals/recovery.md` has the rules that rest on these.
+//! Who a process is, and which history it belongs to. `crates/core/replication/recovery.md` has the rules that rest on these.
 
 use std::fmt;
 

@@ -1,7 +1,7 @@
 //! Room in memory and on disks: what a node tells its storage, what storage answers, and what replicas tell each other.
 //!
 //! Two kinds of shortage are kept apart. If the *data* would not fit, a write is refused. If only the *log* is in the way, the write
-//! waits until a checkpoint has trimmed it. `docs/internals/room.md` has the rules.
+//! waits until a checkpoint has trimmed it. `crates/core/replication/room.md` has the rules.
 
 use std::collections::BTreeMap;
 

@@ -3,7 +3,7 @@
 use holdfast_wire::NodeId;
 use serde::{Serialize, Serializer};
 
-/// The version of everything in `docs/reference/disk-format.md`.
+/// The version of everything in `crates/io/storage/disk-format.md`.
 pub(crate) const FORMAT: u32 = 20;
 /// They differ only in some kinds of record and command, a checksum, and some last fields. So their directories are read as they are, once they are marked with [`FORMAT`].
 pub(crate) const FORMER_FORMATS: [u32; 2] = [18, 19];

@@ -42,7 +42,7 @@ impl Credentials {
     fn build(secret: &Secret) -> Result<Credentials, Error> {
         #[allow(
             deprecated,
-            reason = "ring has no post-quantum key exchange; docs/reference/wire-format.md says so"
+            reason = "ring has no post-quantum key exchange; crates/core/wire/wire-format.md says so"
         )]
         let crypto = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],

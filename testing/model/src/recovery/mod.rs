@@ -1,6 +1,6 @@
 //! A model of one replicated group whose nodes come back with old, empty and twin disks while its members change.
 //!
-//! It follows `docs/internals/recovery.md`. Raft is modelled as the library has it: voters take effect when their entry is applied,
+//! It follows `crates/core/replication/recovery.md`. Raft is modelled as the library has it: voters take effect when their entry is applied,
 //! one change is pending at a time, and a learner may stand. There are no clocks, so anybody may stand at any time. Without
 //! [`Scope::registry`], a leader may also admit any incarnation at any time.
 //!

@@ -1,4 +1,4 @@
-//! Nothing grows with the length of an outage. `docs/internals/room.md` lists every table, queue and log with its bound.
+//! Nothing grows with the length of an outage. `crates/core/replication/room.md` lists every table, queue and log with its bound.
 //!
 //! A list can miss a table, so these tests use none. They weigh whole processes: what one frees when it is killed is all that it
 //! had on the heap. Each outage is run twice under the same load, once three times as long, and nobody may weigh more for that.

@@ -1,4 +1,4 @@
-//! Twins, histories and `force`: each clause of `docs/internals/recovery.md`, staged.
+//! Twins, histories and `force`: each clause of `crates/core/replication/recovery.md`, staged.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

@@ -2,7 +2,7 @@
 //!
 //! A directory then forgets nothing unless it says so, and Raft's own argument holds with directories for its servers. An empty
 //! directory that takes a node's number is another server. It joins by an admission that the others commit without it, which is a
-//! change of members like any other. `docs/internals/recovery.md` has the rule.
+//! change of members like any other. `crates/core/replication/recovery.md` has the rule.
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,7 @@
 //!
 //! A typed root keeps the [`Layout`] of its type, and of every type that can be reached from it. A program that
 //! declares them otherwise is refused, and a tool can decode the data without the program's source.
-//! docs/reference/layouts.md has the stored form.
+//! crates/holdfast/layouts.md has the stored form.
 //!
 //! ```no_run
 //! use holdfast::layout::{Kind, Layout};

@@ -73,7 +73,7 @@ fn the_documented_example_is_what_rust_stores() {
         struct Job { amount: i64, label: [u8; 8] }
         struct Shop { jobs: Queue<Ptr<Job>> }
     }
-    let page = include_str!("../../../../../docs/reference/layouts.md");
+    let page = include_str!("../../../../../crates/holdfast/layouts.md");
     let json = page.split("```json").nth(1).unwrap().split("```").next().unwrap();
     assert_eq!(Layout::of::<Shop>().to_json(), json.split_whitespace().collect::<String>());
     assert_eq!(Layout::from_json(json.as_bytes()), Ok(Layout::of::<Shop>()));

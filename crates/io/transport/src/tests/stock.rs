@@ -1,4 +1,4 @@
-//! A dialler that shares no code with the endpoint's records: stock rustls for the handshake, and then `docs/reference/wire-format.md`.
+//! A dialler that shares no code with the endpoint's records: stock rustls for the handshake, and then `crates/core/wire/wire-format.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};

@@ -1,4 +1,4 @@
-//! An endpoint against a [peer of its own make](super::stock), which follows `docs/reference/wire-format.md` or breaks it.
+//! An endpoint against a [peer of its own make](super::stock), which follows `crates/core/wire/wire-format.md` or breaks it.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};

@@ -1,4 +1,4 @@
-//! Damages pairs of places on the two disks that have the last commit, and checks the invariant of `docs/internals/repair.md`.
+//! Damages pairs of places on the two disks that have the last commit, and checks the invariant of `crates/core/replication/repair.md`.
 //!
 //! A place is a frame's header, a catalogue, a cell or a copy of the end record with a bad bit, a checkpoint's block with one, or a block that the disk refuses.
 //! What the damage may cost is worked out from the bytes, so that storage cannot excuse itself.
