@@ -34,7 +34,7 @@ namespace holdfast::detail {
 // ---- What may go to another process ----
 
 // The largest space. Its addresses are never a process's own.
-inline constexpr std::uint64_t largest_space_bytes = std::uint64_t{2} << 40;
+inline constexpr std::uint64_t largest_space_bytes = std::uint64_t{16} << 40;
 inline constexpr std::size_t largest_call_bytes = 64 << 10;
 
 template <class T>

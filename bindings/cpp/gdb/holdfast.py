@@ -18,7 +18,7 @@ import gdb
 import gdb.xmethod
 
 BASE = 0x2000_0000_0000
-END = BASE + (2 << 40)
+END = BASE + (16 << 40)
 PAGE = 4096
 MAX_PATH_BYTES = 4096
 SCRATCH_BYTES = 256 << 10

@@ -101,6 +101,8 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     let cannot_write = || format!("cannot write {out}");
     let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempfile_in(folder);
     let draft = draft.with_context(cannot_write)?;
+    // The system's temporary folder may be small, or in memory.
+    _ = tempfile::env::override_temp_dir(folder);
     let trickle = Trickle { file: draft.as_file(), unflushed_bytes: 0 };
     let summary = backup::take(&space, trickle, &meter("copied")).with_context(cannot_write)?;
     draft.as_file().sync_all().with_context(cannot_write)?;

@@ -8,7 +8,7 @@ use holdfast::{Addr, SPACE_BASE, Section, Space};
 use holdfast_admin::{Holdup, Surveyor};
 use holdfast_wire::GroupId;
 use holdfast_wire::message::BEAT_INTERVAL;
-use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES};
+use holdfast_wire::space::LINE_BYTES;
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::troubles::Trouble;
 
@@ -52,7 +52,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let survey = Surveyor::new(&args.cluster.load()?)?.reach()?;
+    let file = args.cluster.load()?;
+    let border = file.layout.border();
+    let survey = Surveyor::new(&file)?.reach()?;
     let replicas = || survey.statuses().flat_map(|status| &status.replicas);
     let mut hottest: Vec<Line> = replicas().flat_map(lines_of).collect();
     hottest.sort_unstable_by_key(|line| (Reverse((line.waiting, line.conflicts)), line.offset));
@@ -65,7 +67,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !hottest.is_empty() {
         let owners = Space::attach(&args.cluster.path)?.run_read_only(|section| {
             let roots = section.roots()?;
-            hottest.iter().map(|line| describe(section, line.offset, &roots)).collect::<Result<Vec<_>, _>>()
+            let owner = |line: &Line| match border.is_of_books(line.offset) {
+                true => Ok("the heap's own books, or the table of named roots".into()),
+                false => describe(section, line.offset, &roots),
+            };
+            hottest.iter().map(owner).collect::<Result<Vec<_>, _>>()
         })?;
         writeln!(
             text,
@@ -91,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     if let Some(line) =
-        hottest.iter().find(|it| it.waiting >= WAITING_FOR_A_CALL && it.offset < MAX_SPACE_BYTES)
+        hottest.iter().find(|it| it.waiting >= WAITING_FOR_A_CALL && !border.is_of_books(it.offset))
     {
         writeln!(text, "\nSections wait in line for {:#x}. {USE_A_CALL}", SPACE_BASE + line.offset)?;
     }
@@ -126,9 +132,6 @@ fn lines_of(replica: &ReplicaStatus) -> Vec<Line> {
 }
 
 fn describe(section: &mut Section, offset: u64, roots: &[(Vec<u8>, Addr)]) -> holdfast::Result<String> {
-    if offset >= MAX_SPACE_BYTES {
-        return Ok("the heap's own books, or the table of named roots".into());
-    }
     let line = SPACE_BASE + offset;
     let mut blocks = Vec::new();
     // Several small blocks may share the line, which is itself a cause of conflicts.

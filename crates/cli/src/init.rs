@@ -1,20 +1,24 @@
 //! `holdfast init`: writes the cluster file.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use holdfast_admin::local::PORTS_PER_NODE;
 use holdfast_transport::{ClusterFile, split_address};
 use holdfast_wire::Layout;
-use holdfast_wire::layout::Timing;
+use holdfast_wire::layout::{NodeInfo, Timing};
 
 use crate::options::{describe_nodes, parse_size};
+use crate::sizing;
 
 const EXAMPLES: &str = "\
 Examples:
-  holdfast init --nodes db1:7000,db2:7000,db3:7000 --homes 12 --space 8GiB --out cluster.toml
+  holdfast init --machines db1,db2,db3 --space 8GiB --out cluster.toml
+  holdfast init --machines $(cat hosts) --space 2TiB --out cluster.toml
   holdfast init --nodes a1:7000,a2:7000,b1:7000,b2:7000,c1:7000,c2:7000 --domains a,a,b,b,c,c \\
                 --homes 12 --space 64GiB --out cluster.toml
 
@@ -24,13 +28,22 @@ Then copy the file to each machine, and run `holdfast node` there.";
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The nodes, numbered from 0. Each may use PORT to PORT+3; those with one HOST share a machine
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    /// The machines' names or addresses. Each gets as many nodes as its share of a full space needs
+    #[arg(long, required_unless_present = "nodes", conflicts_with = "nodes", num_args = 1.., value_name = "HOST,...")]
+    machines: Vec<String>,
+    /// The first port on each of --machines. Each node there takes the next four
+    #[arg(long, default_value_t = 7000, conflicts_with = "nodes")]
+    port: u16,
+    /// How many nodes each of --machines runs. A busy node uses about two cores [default: by --space, from 1 to 8]
+    #[arg(long, conflicts_with = "nodes", value_parser = clap::value_parser!(u16).range(1..=1000), value_name = "N")]
+    nodes_per_machine: Option<u16>,
+    /// In place of --machines: the nodes, numbered from 0. Each may use PORT to PORT+3; those with one HOST share a machine
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     nodes: Vec<String>,
-    /// How many homes to spread the pages over. Two for each node is a good start
+    /// How many homes to spread the pages over [default: at least two a machine, of up to 5GiB each]
     #[arg(long)]
-    homes: u32,
-    /// The size of the space, up to 2TiB. Pages that are never written cost nothing
+    homes: Option<u32>,
+    /// The size of the space, up to 16TiB. Pages that are never written cost nothing
     #[arg(long, value_parser = parse_size, value_name = "SIZE")]
     space: u64,
     /// Copies of each home. 3 survive one failure, 5 survive two
@@ -39,7 +52,7 @@ pub struct Args {
     // Off by default, since only the operator knows what fails together. With it, the loss of a rack takes one replica of
     // each group: 1,000 simulated machines lost one domain of 32, and the slowest section took 0.66 s. No run without
     // domains was compared. Give it wherever machines share power or a switch. See journal/cells.md.
-    /// Each node's failure domain (a rack, a zone), in the order of --nodes. Replicas spread over them
+    /// The failure domain (a rack, a zone) of each of --machines or --nodes. Replicas spread over them
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     domains: Vec<String>,
     // Off below 48 nodes. Cells fill packets: with 200 compute nodes on 12 homes, one cell served 24,996 sections a second
@@ -83,12 +96,18 @@ struct TimingArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { nodes, homes, space, replicas, domains, cells, trust_disks, out, timing } = args;
-    let nodes = describe_nodes(&nodes, domains)?;
+    let nodes = if args.nodes.is_empty() {
+        nodes_of_machines(&args)?
+    } else {
+        describe_nodes(&args.nodes, args.domains.clone())?
+    };
+    let Args { homes, space, replicas, cells, trust_disks, out, timing, .. } = args;
     let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms } = timing;
     let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms, ..Timing::default() };
-    let layout = Layout::new(nodes, homes, replicas, space);
-    let file = ClusterFile::create(Layout { timing, cells: cells.unwrap_or(layout.cells), ..layout })?;
+    let layout = Layout::new(nodes, 1, replicas, space);
+    let layout = Layout { timing, cells: cells.unwrap_or(layout.cells), ..layout };
+    let homes = homes.unwrap_or_else(|| sizing::homes(&layout));
+    let file = ClusterFile::create(Layout { homes, ..layout })?;
     let file = if trust_disks { file.trusting_disks() } else { file };
     for warning in warnings(&file.layout)? {
         holdfast_cli::say!("warning: {warning}");
@@ -99,11 +118,40 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let out = out.display();
     let nodes = file.layout.nodes.len();
     let space = ByteSize(space);
+    let advice = sizing::advice(&file.layout).unwrap_or_default();
     crate::print(&format!(
         "Wrote {out}: {nodes} nodes, {homes} homes of {replicas} replicas, {space} of space.\n\
          It holds the cluster's secret. Copy it to each machine, and start node N there with\n  \
-         holdfast node --cluster {out} --id N --dir DIR\n"
+         holdfast node --cluster {out} --id N --dir DIR\n{advice}"
     ))
+}
+
+fn nodes_of_machines(args: &Args) -> anyhow::Result<Vec<NodeInfo>> {
+    let parts = args.machines.iter().flat_map(|list| list.split([',', '\u{feff}']));
+    let hosts = Vec::from_iter(parts.flat_map(str::split_whitespace));
+    ensure!(!hosts.is_empty(), "--machines names no machine");
+    let (machines, domains) = (hosts.len(), args.domains.len());
+    ensure!(
+        domains == 0 || domains == machines,
+        "--domains names {domains} domains for {machines} machines: give one for each machine, in the same order"
+    );
+    let each =
+        args.nodes_per_machine.unwrap_or(sizing::nodes_per_machine(machines, args.replicas, args.space));
+    let last_port =
+        args.port.checked_add(each * PORTS_PER_NODE - 1).context("the ports run out: give a lower --port")?;
+    let (mut nodes, mut seen) = (Vec::new(), BTreeSet::new());
+    for (nth, host) in hosts.into_iter().enumerate() {
+        ensure!(seen.insert(host.to_lowercase()), "the machine {host} is named twice");
+        let host = host.parse::<Ipv6Addr>().map_or(host.into(), |address| format!("[{address}]"));
+        ensure!(
+            host.ends_with(']') || !host.contains(':'),
+            "{host} has a port: give it with --port, or use --nodes"
+        );
+        let domain = args.domains.get(nth).map_or("", |domain| domain.trim());
+        let ports = (args.port..=last_port).step_by(PORTS_PER_NODE.into());
+        nodes.extend(ports.map(|port| NodeInfo { address: format!("{host}:{port}"), domain: domain.into() }));
+    }
+    Ok(nodes)
 }
 
 fn warnings(layout: &Layout) -> anyhow::Result<Vec<String>> {

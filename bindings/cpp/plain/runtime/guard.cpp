@@ -77,7 +77,7 @@ void guard_space() {
     void *const base = reinterpret_cast<void *>(HF_SPACE_BASE);
     const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
     if (mmap(base, reserved_bytes, PROT_NONE, flags, -1, 0) != base) {
-      throw Invalid(std::string("cannot reserve 2 TiB of addresses for plain pointers (") + std::strerror(errno) +
+      throw Invalid(std::string("cannot reserve 16 TiB of addresses for plain pointers (") + std::strerror(errno) +
                     "); lift `ulimit -v`, or use holdfast::Ptr");
     }
     struct sigaction handler = {};

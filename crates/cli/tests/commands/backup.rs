@@ -74,7 +74,7 @@ fn a_backup_under_load_comes_up_whole_on_clusters_of_other_shapes() {
     assert!(fs::metadata(&file).unwrap().len() < 4 << 20, "the backup is not sparse");
     fails(folder, &restore_words(&file), "not empty");
 
-    for (nodes, homes, space_bytes) in [(4, 7, 1 << 40), (1, 1, 1 << 30)] {
+    for (nodes, homes, space_bytes) in [(4, 7, 1 << 40), (1, 1, 1 << 30), (3, 5, 16 << 40)] {
         let target = Cluster::start_with(nodes, homes, |layout| layout.space_bytes = space_bytes);
         succeeds(target.folder(), &restore_words(&file));
         let space = attach(target.folder());
@@ -88,6 +88,43 @@ fn a_backup_under_load_comes_up_whole_on_clusters_of_other_shapes() {
         assert_eq!(all.len(), blocks.len() + lens.len());
         space.run(|section| all.iter().try_for_each(|block| section.free(block.addr))).unwrap();
         space.run(|section| section.alloc(space_bytes as usize, Addr(0))).unwrap();
+    }
+}
+
+/// Some of its data lies where a small space has its books, and its own books need page numbers of 33 bits.
+#[test]
+fn a_space_of_16_tib_outlives_a_restart_and_a_restore() {
+    let start = |homes| Cluster::start_with(3, homes, |layout| layout.space_bytes = 16 << 40);
+    let far = || (1..16u8).map(|tib| (Addr(SPACE_BASE + (u64::from(tib) << 40) - 4096), [tib; 8192]));
+    let mut source = start(4);
+    let space = attach(source.folder());
+    build(&space);
+    for (addr, bytes) in far() {
+        space
+            .run(|section| section.alloc_at(addr, bytes.len()).and_then(|_| section.write(addr, &bytes)))
+            .unwrap();
+    }
+    let blocks = walk(&space);
+    drop(space);
+    (0..3).for_each(|node| source.kill(node));
+    source.start_all();
+    source.wait_healthy();
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    let restore = restore_words(&source.folder().join("a.backup"));
+    fails(
+        Cluster::start_with(1, 1, |layout| layout.space_bytes = 2 << 40).folder(),
+        &restore,
+        "--space of at least",
+    );
+
+    let target = start(7);
+    succeeds(target.folder(), &restore);
+    let space = attach(target.folder());
+    assert_eq!(walk(&space), blocks);
+    for (addr, bytes) in far() {
+        let mut found = [0; 8192];
+        space.run_read_only(|section| section.read(addr, &mut found)).unwrap();
+        assert!(found == bytes);
     }
 }
 

@@ -69,7 +69,7 @@ fn refuses_nonsense_and_writes_nothing() {
         ("12", "12 --domains x,y", "one for each node"),
         ("12", "12 --failover-ms 1", "each timing"),
         ("12", "12 --fence-ms 2999", "fence_ms must be at least 3000"),
-        ("8GiB", "3TiB", "at most 2 TiB"),
+        ("8GiB", "17TiB", "at most 16 TiB"),
         ("8GiB", "0", "whole number of 4 KiB pages"),
         ("cluster.toml", "missing/cluster.toml", "cannot write"),
         ("cluster.toml", ".", "not a plain file"),
@@ -78,4 +78,51 @@ fn refuses_nonsense_and_writes_nothing() {
     }
     assert_contains(&exits(2, folder.path(), &THREE_MACHINES.replace("8GiB", "lots")).1, "such as 512MiB");
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn chooses_nodes_and_homes_for_machines_and_a_size() {
+    let folder = tempfile::tempdir().unwrap();
+    for (machines, options, nodes, homes, advises_five) in [
+        (64, "2TiB", 512, 448, true),
+        (64, "16TiB --replicas 5", 512, 3584, false),
+        (64, "64GiB", 64, 128, true),
+        (3, "8GiB", 3, 6, false),
+        (3, "8GiB --nodes-per-machine 4", 12, 12, false),
+        (3, "16TiB", 24, 192, false),
+        (1, "1GiB --homes 5", 3, 5, false),
+    ] {
+        let hosts = Vec::from_iter((0..machines).map(|nth| format!("m{nth}"))).join(",");
+        let said =
+            succeeds(folder.path(), &format!("init --machines {hosts} --out c.toml --space {options}"));
+        let layout = ClusterFile::load(folder.path().join("c.toml")).unwrap().layout;
+        assert_eq!((layout.machine_count(), layout.nodes.len(), layout.homes), (machines, nodes, homes));
+        assert_eq!(said.contains("--replicas 5"), advises_five, "{said}");
+    }
+}
+
+#[test]
+fn a_list_of_machines_may_be_a_file_as_windows_saves_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = "init --space 1GiB --nodes-per-machine 2 --domains x,y,z --out c.toml --machines";
+    assert!(
+        crate::command(folder.path(), init)
+            .arg("\u{feff}a\r\nb, ::1\r\n\r\n")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    let nodes = ClusterFile::load(folder.path().join("c.toml")).unwrap().layout.nodes;
+    let nodes = Vec::from_iter(nodes.iter().map(|node| format!("{} {}", node.address, node.domain)));
+    assert_eq!(nodes, ["a:7000 x", "a:7004 x", "b:7000 y", "b:7004 y", "[::1]:7000 z", "[::1]:7004 z"]);
+    for (list, advice) in [
+        ("a,b,a", "a is named twice"),
+        ("a:7000,b,c", "--port"),
+        ("a,b", "one for each machine"),
+        (",", "no machine"),
+        ("a,b,c --port 65533", "lower --port"),
+    ] {
+        fails(folder.path(), &format!("{init} {list}"), advice);
+    }
 }

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Write};
 use std::time::Duration;
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::space::{MAX_SPACE_BYTES, SPACE_BASE};
+use holdfast_wire::space::{Border, SPACE_BASE};
 use holdfast_wire::time::Now;
 use holdfast_wire::troubles::SectionName;
 
@@ -18,6 +18,8 @@ const MAX_STEPS: usize = 32;
 pub struct SlowLog {
     /// What counts as long.
     pub threshold: Duration,
+    /// The space's, which tells addresses from the heap's metadata.
+    pub border: Border,
     /// Takes one report, which may have several lines.
     pub write: fn(&str),
 }
@@ -49,17 +51,17 @@ impl SlowLog {
             (Some(name), true) => format!("the call {name}, in its caller,"),
         };
         let own_ms = took.saturating_sub(timeline.waited).as_millis();
-        self.report(&what, took, || format!(" ({own_ms} in the program){timeline}"));
+        self.report(&what, took, || format!(" ({own_ms} in the program){}", timeline.text(self.border)));
     }
 }
 
 /// An offset, shown as the address by which the program knows it.
-struct Place(u64);
+struct Place(u64, Border);
 
 impl Display for Place {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
         match self.0 {
-            offset @ ..MAX_SPACE_BYTES => write!(to, "{:#x}", SPACE_BASE + offset),
+            offset if !self.1.is_of_books(offset) => write!(to, "{:#x}", SPACE_BASE + offset),
             offset => write!(to, "offset {offset:#x} (the heap's metadata, or the roots)"),
         }
     }
@@ -105,22 +107,22 @@ impl Step {
             Task::Sleep | Task::Listen(_) | Task::Call(_) | Task::AwaitCall(_) => Step::BackOff,
         }
     }
-}
 
-impl Display for Step {
-    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+    fn show(&self, border: Border, to: &mut fmt::Formatter) -> fmt::Result {
         match *self {
-            Step::Read { home, offset } => write!(to, "reading {} at home {home}", Place(offset)),
+            Step::Read { home, offset } => write!(to, "reading {} at home {home}", Place(offset, border)),
             Step::Ask(home) => write!(to, "confirming its reads at home {home}"),
             Step::Stamp => write!(to, "waiting for the root"),
             Step::Notices => write!(to, "bringing the cache up to date"),
             Step::Commit => write!(to, "committing"),
             Step::BackOff => write!(to, "backing off"),
-            Step::Failed(Failure::Conflict(Some(offset))) => write!(to, "lost on {}", Place(offset)),
-            Step::Failed(Failure::Busy(offset)) => write!(to, "met the busy line at {}", Place(offset)),
+            Step::Failed(Failure::Conflict(Some(offset))) => write!(to, "lost on {}", Place(offset, border)),
+            Step::Failed(Failure::Busy(offset)) => {
+                write!(to, "met the busy line at {}", Place(offset, border))
+            }
             Step::Failed(failure) => write!(to, "failed: {failure:?}"),
             Step::Turn => write!(to, "waiting for its turn to run"),
-            Step::Line(offset) => write!(to, "waiting for the line at {}", Place(offset)),
+            Step::Line(offset) => write!(to, "waiting for the line at {}", Place(offset, border)),
             Step::Session(home) => write!(to, "waiting for home {home}"),
             Step::Heap => write!(to, "waiting for the heap to find room"),
             Step::Batch => write!(to, "in a batch"),
@@ -165,14 +167,22 @@ impl Timeline {
             self.steps.remove(shortest.expect("there are steps"));
         }
     }
+
+    pub fn text(&self, border: Border) -> impl Display {
+        Text(self, border)
+    }
 }
 
-impl Display for Timeline {
+struct Text<'a>(&'a Timeline, Border);
+
+impl Display for Text<'_> {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
-        write!(to, ", in {} steps", self.count)?;
-        for &(step, from, took) in &self.steps {
+        let Text(timeline, border) = *self;
+        write!(to, ", in {} steps", timeline.count)?;
+        for &(step, from, took) in &timeline.steps {
             to.write_char('\n')?;
-            write!(to, "  at {:>5} ms, for {:>5} ms: {step}", self.age(from).as_millis(), took.as_millis())?;
+            write!(to, "  at {:>5} ms, for {:>5} ms: ", timeline.age(from).as_millis(), took.as_millis())?;
+            step.show(border, to)?;
         }
         Ok(())
     }
@@ -189,7 +199,7 @@ mod tests {
         timeline.add(Step::Commit, at(100), at(400));
         timeline.add(Step::Commit, at(400), at(800));
         (0..1000).for_each(|nth| timeline.add(Step::Line(nth), at(800 + nth), at(801 + nth)));
-        let text = timeline.to_string();
+        let text = timeline.text(Border::Low).to_string();
         assert!(text.starts_with(", in 1002 steps\n  at     0 ms, for   700 ms: committing\n"), "{text}");
         assert_eq!(text.lines().count(), 1 + MAX_STEPS);
     }

@@ -1,6 +1,6 @@
 //! The geometry of the space: lines, pages, runs and slots.
 //!
-//! The protocol deals in offsets from 0. Programs' data lies below [`MAX_SPACE_BYTES`]; the library keeps
+//! The protocol deals in offsets from 0. Programs' data lies below the [`Border`]; the library keeps
 //! the heap's books and the named roots above it, where no program's address reaches.
 
 use serde::{Deserialize, Serialize};
@@ -15,12 +15,42 @@ pub const PAGE_BYTES: usize = 4096;
 pub const RUN_BYTES: u64 = 64 << 10;
 /// So many neighbouring pages always share a slot, and so a home.
 pub const PAGES_PER_RUN: u64 = RUN_BYTES / PAGE_BYTES as u64;
-/// The largest space that a cluster can have: 2 TiB.
-pub const MAX_SPACE_BYTES: u64 = 2 << 40;
+/// The largest space that a cluster can have: 16 TiB.
+pub const MAX_SPACE_BYTES: u64 = 16 << 40;
 /// The address by which programs know the space's first byte. No process's own memory lies near it.
 pub const SPACE_BASE: u64 = 0x2000_0000_0000;
 /// Homes serve every offset below this.
-pub const OFFSET_LIMIT: u64 = 1 << 44;
+pub const OFFSET_LIMIT: u64 = 30 << 40;
+
+/// Where the programs' offsets end, and those of the heap's books begin. Stored data depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u64)]
+pub enum Border {
+    /// For a space that fits below it.
+    #[default]
+    Low = 2 << 40,
+    /// For a larger one.
+    High = MAX_SPACE_BYTES,
+}
+
+impl Border {
+    /// That of a space of this size.
+    pub fn of(space_bytes: u64) -> Border {
+        if space_bytes <= Border::Low.offset() { Border::Low } else { Border::High }
+    }
+
+    /// The first offset of the books.
+    #[inline]
+    pub const fn offset(self) -> u64 {
+        self as u64
+    }
+
+    /// Whether this byte is the library's own.
+    #[inline]
+    pub fn is_of_books(self, offset: u64) -> bool {
+        offset >= self.offset()
+    }
+}
 
 /// A page's offset divided by [`PAGE_BYTES`].
 pub type PageNo = u64;
@@ -43,7 +73,7 @@ pub fn slot_of(page: PageNo, slot_count: usize) -> SlotId {
 /// walk that is taken in steps has only this to remember.
 pub type Place = u64;
 
-const PLACES_PER_SLOT: u64 = OFFSET_LIMIT / PAGE_BYTES as u64;
+const PLACES_PER_SLOT: u64 = OFFSET_LIMIT.next_power_of_two() / PAGE_BYTES as u64;
 
 /// Where this page comes.
 #[inline]

@@ -106,7 +106,7 @@ fn bad_arguments() {
 
 #[test]
 fn the_heap_in_a_tiny_space_and_in_the_largest() {
-    for bytes in [6 << 20, 2 << 40] {
+    for bytes in [6 << 20, 2 << 40, 16 << 40] {
         let cluster = cluster_with_space(bytes);
         run(&cluster, &compile_c(&cluster, "heap"), &[]);
         assert!(cluster.status().used_bytes < 64 << 20);

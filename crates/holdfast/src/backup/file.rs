@@ -7,11 +7,13 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 
-use holdfast_wire::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES};
+use holdfast_wire::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{BackupError, Summary};
-use crate::heap::{Contents, RootValue};
+use crate::heap::books::GRANULE;
+use crate::heap::memory::Bytes;
+use crate::heap::{Merger, RootValue, Roots};
 
 const MAGIC: &[u8; 16] = b"holdfast backup\n";
 pub const FORMAT: u32 = 4;
@@ -23,7 +25,7 @@ pub const FORMER_FORMAT: u32 = 2;
 /// Some pages, each its number (8), a bit for each line that follows (8), and those lines. The first pass leaves out
 /// pages that are all zero.
 const PAGES: u8 = 1;
-/// Some of the heap's blocks, each its start (8) and end (8).
+/// Some of the heap's blocks, each its start (8) and end (8), in the order of their starts.
 const BLOCKS: u8 = 2;
 /// Before format 4: a root's address (8), its type's tag (8), and its name.
 const ROOT_WITHOUT_LAYOUT: u8 = 3;
@@ -91,8 +93,7 @@ impl<W: Write> Writer<W> {
                 let room = MAX_BODY_BYTES + HEAD_BYTES - PAGE_HEAD_BYTES;
                 while let Some((lines, bytes)) = pages.next_if(|(_, bytes)| body.len() + bytes.len() <= room)
                 {
-                    body.extend([lines.page, lines.mask].map(u64::to_le_bytes).as_flattened());
-                    body.extend_from_slice(bytes);
+                    pack(lines, bytes, body);
                     len_bytes += bytes.len();
                 }
             })?;
@@ -101,17 +102,25 @@ impl<W: Write> Writer<W> {
         Ok(())
     }
 
-    pub fn end(mut self, contents: &Contents) -> io::Result<Summary> {
-        for blocks in contents.blocks.chunks(MAX_BODY_BYTES / 16) {
-            let words = blocks.iter().flat_map(|block| [block.start, block.end]);
-            self.record(BLOCKS, |body| body.extend(words.flat_map(u64::to_le_bytes)))?;
-        }
-        for (name, value) in &contents.roots {
+    /// After all pages, and in address order.
+    pub fn blocks(&mut self, blocks: &[Bytes]) -> io::Result<()> {
+        self.summary.blocks += blocks.len();
+        blocks.chunks(MAX_BODY_BYTES / 16).try_for_each(|blocks| {
+            self.record(BLOCKS, |body| {
+                for block in blocks {
+                    body.extend([block.start, block.end].map(u64::to_le_bytes).as_flattened());
+                }
+            })
+        })
+    }
+
+    pub fn end(mut self, roots: &Roots) -> io::Result<Summary> {
+        for (name, value) in roots {
             self.record(ROOT, |body| body.extend(value.to_bytes().iter().chain(name)))?;
         }
         self.record(END, |_| {})?;
         self.out.flush()?;
-        Ok(self.summary.with(contents))
+        Ok(Summary { roots: roots.len(), ..self.summary })
     }
 }
 
@@ -120,10 +129,11 @@ impl Summary {
         *(if self.later_passes == 0 { &mut self.data_bytes } else { &mut self.changed_bytes }) +=
             len_bytes as u64;
     }
+}
 
-    fn with(self, contents: &Contents) -> Summary {
-        Summary { blocks: contents.blocks.len(), roots: contents.roots.len(), ..self }
-    }
+fn pack(lines: Lines, bytes: &[u8], body: &mut Vec<u8>) {
+    body.extend([lines.page, lines.mask].map(u64::to_le_bytes).as_flattened());
+    body.extend_from_slice(bytes);
 }
 
 fn word(bytes: &[u8], nth: usize) -> u64 {
@@ -137,6 +147,15 @@ pub struct Pages {
 }
 
 impl Pages {
+    /// Whole pages that are from no file.
+    pub fn whole(pass: u32, pages: &[(PageNo, Vec<u8>)]) -> Pages {
+        let mut record = vec![PAGES; HEAD_BYTES];
+        pages
+            .iter()
+            .for_each(|(page, bytes)| pack(Lines { page: *page, mask: u64::MAX }, bytes, &mut record));
+        Pages { pass, record }
+    }
+
     /// Ends early if the record is malformed.
     pub fn iter(&self) -> impl Iterator<Item = (Lines, &[u8])> {
         let mut rest = &self.record[HEAD_BYTES..];
@@ -148,11 +167,17 @@ impl Pages {
     }
 }
 
-/// Hands over each record of pages once it is checked. The file is known to be whole only when this returns.
+pub enum Part {
+    Pages(Pages),
+    /// In address order, and apart from each other.
+    Blocks(Vec<Bytes>),
+}
+
+/// Hands over each part once it is checked. The file is known to be whole only when this returns.
 pub fn read(
     mut file: impl Read,
-    mut take: impl FnMut(Pages) -> Result<(), BackupError>,
-) -> Result<(Contents, Summary), BackupError> {
+    mut take: impl FnMut(Part) -> Result<(), BackupError>,
+) -> Result<(Roots, Summary), BackupError> {
     let mut fill = |into: &mut [u8]| match file.read_exact(into) {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
             Err(BackupError::Damaged("it is cut short"))
@@ -169,7 +194,7 @@ pub fn read(
         FORMER_FORMAT => 0,
         other => return Err(BackupError::OtherFormat(other)),
     };
-    let mut contents = Contents::default();
+    let (mut roots, mut merger, mut last_start) = (Roots::new(), Merger::default(), 0);
     let mut summary = Summary { checksum, ..Summary::default() };
     loop {
         let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
@@ -198,26 +223,37 @@ pub fn read(
                     used += PAGE_HEAD_BYTES + bytes.len();
                 }
                 require(used == len, "a page is cut short")?;
-                take(pages)?;
+                take(Part::Pages(pages))?;
             }
             PASS => summary.later_passes += 1,
             SALVAGED => summary.is_salvaged = true,
-            BLOCKS if len.is_multiple_of(16) && body.chunks(16).all(|it| word(it, 0) < word(it, 1)) => {
-                contents.blocks.extend(body.chunks(16).map(|block| word(block, 0)..word(block, 1)));
+            BLOCKS if len.is_multiple_of(16) => {
+                let blocks = body.chunks(16).map(|block| word(block, 0)..word(block, 1));
+                let is_sound = |Bytes { start, end }| {
+                    let is_in_order = std::mem::replace(&mut last_start, start) <= start && start < end;
+                    is_in_order && end <= 2 * MAX_SPACE_BYTES && (start | end).is_multiple_of(GRANULE)
+                };
+                require(blocks.clone().all(is_sound), "a block makes no sense")?;
+                let blocks = merger.pass(blocks);
+                summary.blocks += blocks.len();
+                take(Part::Blocks(blocks))?;
             }
             ROOT_WITHOUT_LAYOUT if has_name_after(16) => {
                 let value = RootValue { addr: word(body, 0), tag: word(body, 1), layout: None };
-                contents.roots.push((body[16..].into(), value));
+                roots.push((body[16..].into(), value));
             }
             ROOT if has_name_after(RootValue::BYTES) => {
-                contents.roots.push((body[RootValue::BYTES..].into(), RootValue::parse(body)));
+                roots.push((body[RootValue::BYTES..].into(), RootValue::parse(body)));
             }
             END => {
                 require(fill(&mut [0]).is_err(), "it goes on after its end")?;
                 // Only `force` makes blocks overlap, and format 2 has no other mark of it.
-                summary.is_salvaged |= contents.merge_overlapping_blocks();
-                let summary = summary.with(&contents);
-                return Ok((contents, summary));
+                summary.is_salvaged |= merger.has_merged;
+                let blocks = merger.rest();
+                summary.blocks += blocks.len();
+                summary.roots = roots.len();
+                take(Part::Blocks(blocks))?;
+                return Ok((roots, summary));
             }
             _ => return Err(BackupError::Damaged("a record makes no sense")),
         }
@@ -240,11 +276,19 @@ mod tests {
         writer.pages(1, [(Lines { page: 3, mask: 5 }, &[0; 128][..])].into_iter()).unwrap();
         let layout = Some(crate::heap::roots::StoredLayout { addr: 3, len: 4, hash: 5 });
         let roots = vec![(b"name".to_vec(), RootValue { addr: 1, tag: 2, layout })];
-        writer.end(&Contents { blocks: vec![0..16, 32..64], roots: roots.clone() }).unwrap();
+        writer.blocks(&[0..16, 32..64]).unwrap();
+        writer.end(&roots).unwrap();
 
         let check = |bytes: &[u8]| read(bytes, |_| Ok(()));
-        let (contents, summary) = check(&file).unwrap();
-        assert_eq!((contents.blocks, contents.roots, summary.data_bytes), (vec![0..16, 32..64], roots, 4096));
+        let mut blocks = Vec::new();
+        let (found, summary) = read(&file[..], |part| {
+            if let Part::Blocks(more) = part {
+                blocks.extend(more);
+            }
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!((blocks, found, summary.data_bytes), (vec![0..16, 32..64], roots, 4096));
         assert_eq!((summary.later_passes, summary.changed_bytes), (1, 128));
         assert!(summary.is_salvaged);
         let as_format_2 = [&MAGIC[..], &FORMER_FORMAT.to_le_bytes(), &file[MAGIC.len() + 4..]].concat();

@@ -6,8 +6,12 @@
 
 mod file;
 mod restore;
+mod spool;
+mod stage;
+mod writers;
 
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::mpsc::sync_channel;
 use std::thread;
@@ -20,11 +24,15 @@ use holdfast_wire::view::restores::Purpose;
 use self::file::Writer;
 pub use self::file::may_replace;
 pub use self::restore::{Backup, Restore, Turn};
-use crate::heap::Transcript;
+use self::spool::Spool;
+use crate::heap::books::Books;
+use crate::heap::{Merger, Paper, Transcript};
 use crate::{Error, Options, Space, block_on};
 
-/// The most that is asked for at once, over all homes.
-const ROUND_BYTES: usize = 16 << 20;
+/// The most that is asked for at once, over all homes. It grows with the nodes, so that none is kept from its sections for longer.
+const ROUND_BYTES: RangeInclusive<usize> = 16 << 20..=64 << 20;
+const ROUND_BYTES_PER_NODE: usize = 2 << 20;
+const MOST_LANES: usize = 4;
 const MAX_ROUNDS_UNWRITTEN: usize = 4;
 /// Each pass should be shorter than the last. A failover sets that back, so one that is not proves nothing.
 const MAX_PASSES_WITHOUT_GAIN: u32 = 12;
@@ -95,25 +103,31 @@ pub struct Summary {
 /// Attaches in order to [`take`] a backup. Unlike a program, that may be done with a salvage's file too, and while outcomes
 /// fill a node.
 pub fn attach(cluster_file: &Path) -> Result<Space, Error> {
-    Space::attach_with(cluster_file, Options { purpose: Purpose::Backup, ..Options::from_env()? })
+    let options = Options::from_env()?;
+    let options = Options { purpose: Purpose::Backup, lanes: options.lanes.min(MOST_LANES), ..options };
+    Space::attach_with(cluster_file, options).inspect(Space::start_all_lanes)
 }
 
 /// Holds every commit that returned before the call. Progress starts again with each pass.
+///
+/// The heap's metadata waits in a temporary file, of up to an eighth of the data's size.
 pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Result<Summary, BackupError> {
     let mut writer = Writer::begin(out)?;
     if space.0.is_salvage() {
         writer.mark_as_salvaged()?;
     }
-    let mut transcript = Transcript::default();
+    let mut transcript = Transcript { books: Books::of(&space.0.layout), paper: Spool::new()? };
+    let border = transcript.books.border;
     thread::scope(|scope| {
         let (fetched, unwritten) = sync_channel::<(u32, Vec<Changes>)>(MAX_ROUNDS_UNWRITTEN);
         let writing = scope.spawn(|| {
             unwritten.into_iter().try_for_each(|(pass, changes)| {
                 let books =
-                    changes.iter().flat_map(Changes::extents).filter(|it| Transcript::is_for(it.0.page));
-                books.for_each(|(extent, bytes)| transcript.put(extent, bytes));
+                    changes.iter().flat_map(Changes::extents).filter(|it| border.is_of_books(it.0.offset()));
+                books.for_each(|(extent, bytes)| transcript.paper.put(extent.offset(), bytes));
+                transcript.paper.check()?;
                 let data =
-                    changes.iter().flat_map(Changes::pages).filter(|it| !Transcript::is_for(it.0.page));
+                    changes.iter().flat_map(Changes::pages).filter(|it| !border.is_of_books(it.0.offset()));
                 writer.pages(pass, data)
             })
         });
@@ -121,7 +135,14 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
         writing.join().expect("writing does not panic")?;
         copied
     })?;
-    Ok(writer.end(&transcript.contents(&space.0.layout)?)?)
+    let mut merger = Merger::default();
+    for blocks in transcript.blocks() {
+        writer.blocks(&merger.pass(blocks?))?;
+    }
+    writer.blocks(&merger.rest())?;
+    let roots = transcript.roots()?;
+    transcript.paper.check()?;
+    Ok(writer.end(&roots)?)
 }
 
 /// Hands over what each round has fetched, and stops early if `keep` says no.
@@ -130,15 +151,18 @@ fn copy(
     progress: Progress<'_>,
     keep: impl Fn(u32, Vec<Changes>) -> bool,
 ) -> Result<(), BackupError> {
-    let mut copier = Copier::new(ROUND_BYTES);
-    let mut section = space.begin_read_only_async();
+    let round_bytes = space.0.layout.nodes.len() * ROUND_BYTES_PER_NODE;
+    let mut copier = Copier::new(round_bytes.clamp(*ROUND_BYTES.start(), *ROUND_BYTES.end()));
+    let (mut section, mut helpers) = space.begin_on_all_lanes();
     let mut fetched_at = Instant::now();
     let mut has_failed = false;
     // Which pass had the fewest bytes.
     let mut pass_bytes = 0;
     let mut shortest = (usize::MAX, 0);
     loop {
-        match block_on(copier.advance(&mut section.attempt)).map_err(|failure| section.explain(failure)) {
+        let mut helping = Vec::from_iter(helpers.iter_mut().map(|helper| &mut helper.attempt));
+        let copied = block_on(copier.advance_with(&mut section.attempt, &mut helping));
+        match copied.map_err(|failure| section.explain(failure)) {
             Ok(Copied::Some(changes)) => {
                 pass_bytes += changes.iter().map(|it| it.bytes.len()).sum::<usize>();
                 if !keep(copier.pass(), changes) {
@@ -167,6 +191,6 @@ fn copy(
             }
             Err(error) => return Err(error.into()),
         }
-        section = space.begin_read_only_async();
+        (section, helpers) = space.begin_on_all_lanes();
     }
 }

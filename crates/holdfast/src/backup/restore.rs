@@ -7,50 +7,43 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::path::Path;
-use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::channel;
-use std::thread;
-use std::time::Instant;
 
-use holdfast_client::Window;
-use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
+use holdfast_wire::space::{Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, Layout};
 use rustc_hash::FxHashMap;
 
-use super::file::{self, Pages};
-use super::{BackupError, Progress, Summary, copy};
-use crate::heap::{Contents, RESTORE_PAGE, Transcript};
-use crate::lock::lock;
-use crate::{Error, Options, Section, Space, block_on};
+use super::file::{self, Pages, Part};
+use super::stage::{Stage, WRITTEN};
+use super::{BackupError, Progress, Summary, copy, writers};
+use crate::heap::books::Books;
+use crate::heap::{Roots, Scribe, Sheets};
+use crate::{Error, Options, Space};
 
 const PAGE: u64 = PAGE_BYTES as u64;
-/// The most sections under way at once, each of about a MiB.
-const WRITERS: usize = 16;
-/// With one more section, which waits for a writer.
-const MOST_BYTES_UNDER_WAY: usize = (WRITERS + 1) << 20;
-/// A section of pages is run this often before its timeout ends the restore.
-const RUNS_PER_SECTION: usize = 3;
 const BOOK_PAGES_PER_SECTION: usize = 256;
+/// The new books are written whenever they have grown by this many pages.
+const BOOK_PAGES_AT_ONCE: usize = 8 * BOOK_PAGES_PER_SECTION;
+const CHANGED: BackupError = BackupError::Damaged("it changed while it was read");
 
 /// A file that has been read to its end, and found whole.
 pub struct Backup {
     file: File,
-    contents: Contents,
+    roots: Roots,
     summary: Summary,
-    /// The end of the last page.
+    /// The end of the last page, or of the last block's run.
     data_end: u64,
     /// The pages that some pass has as all zero, each with the last such pass. Up to that one they are not written: zeroes would take
     /// room, and so would what the program had freed before the backup ended.
     zeroed_in: FxHashMap<PageNo, u32>,
 }
 
-/// A backup, with the heap's books written out for one cluster.
+/// A backup, that has been found to fit one cluster.
 pub struct Restore {
     backup: Backup,
-    books: Transcript,
+    scribe: Scribe,
 }
 
 impl Backup {
@@ -61,7 +54,15 @@ impl Backup {
         let mut done = 0;
         let mut data_end = 0;
         let mut zeroed_in = FxHashMap::default();
-        let (contents, summary) = file::read(BufReader::new(&file), |pages| {
+        let (roots, summary) = file::read(BufReader::new(&file), |part| {
+            let pages = match part {
+                Part::Pages(pages) => pages,
+                Part::Blocks(blocks) => {
+                    data_end =
+                        data_end.max(blocks.last().map_or(0, |block| block.end.next_multiple_of(RUN_BYTES)));
+                    return Ok(());
+                }
+            };
             for (lines, bytes) in pages.iter() {
                 done += bytes.len() as u64;
                 data_end = data_end.max((lines.page + 1) * PAGE);
@@ -72,7 +73,7 @@ impl Backup {
             progress(done, file_bytes);
             Ok(())
         })?;
-        Ok(Backup { file, contents, summary, data_end, zeroed_in })
+        Ok(Backup { file, roots, summary, data_end, zeroed_in })
     }
 
     /// What the check found in the file.
@@ -82,8 +83,7 @@ impl Backup {
 
     /// The smallest space that it fits. The heap uses only whole runs.
     pub fn space_bytes(&self) -> u64 {
-        let blocks_end = self.contents.blocks.iter().map(|block| block.end).max().unwrap_or(0);
-        self.data_end.max(blocks_end.checked_next_multiple_of(RUN_BYTES).unwrap_or(u64::MAX))
+        self.data_end
     }
 
     /// Prepares a restore into a cluster of this layout, or says why it would not fit. It writes nothing.
@@ -92,7 +92,7 @@ impl Backup {
             return Err(BackupError::TooLarge(self.space_bytes()));
         }
         self.file.rewind().map_err(|_| BackupError::NotSeekable)?;
-        Ok(Restore { books: Transcript::of(&self.contents, layout)?, backup: self })
+        Ok(Restore { scribe: Scribe::new(Books::of(layout), &self.roots)?, backup: self })
     }
 }
 
@@ -128,71 +128,6 @@ impl Turn {
     }
 }
 
-/// How far a restore has got, as noted in the space itself.
-///
-/// Copies of one restore, resumed from a snapshot, share its epoch until the root notices. Within a pass they write the same
-/// bytes. Every section validates the stage, so that the slower copy cannot lay an earlier pass, or its zeroes, over a later.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Stage {
-    epoch: Epoch,
-    pass: u64,
-}
-
-/// The [`Stage::pass`] of a restore that has written everything.
-const WRITTEN: u64 = u64::MAX;
-
-impl Stage {
-    fn read(section: &mut Section) -> Result<Stage, Error> {
-        let mut words = [[0; 8]; 2];
-        block_on(section.as_async().read_at(RESTORE_PAGE, words.as_flattened_mut()))?;
-        let [epoch, pass] = words.map(u64::from_le_bytes);
-        Ok(Stage { epoch, pass })
-    }
-
-    fn write(self, section: &mut Section) -> Result<(), Error> {
-        section
-            .as_async()
-            .write_at(RESTORE_PAGE, [self.epoch, self.pass].map(u64::to_le_bytes).as_flattened())
-    }
-
-    /// Runs a section that commits only while the restore is at this stage.
-    fn run(
-        self,
-        space: &Space,
-        mut body: impl FnMut(&mut Section) -> Result<(), Error>,
-    ) -> Result<(), BackupError> {
-        space.run(|section| match Stage::read(section)? == self {
-            true => Ok(body(section)?),
-            false => Err(BackupError::LostTurn),
-        })
-    }
-
-    /// As [`Stage::run`], for a body that writes some of this pass's pages, and so may be run again after a timeout.
-    ///
-    /// A run that was left in doubt is no worse than a slower copy's. If it commits at all, that is within the stage, and with the
-    /// same bytes.
-    fn run_repeatedly(
-        self,
-        space: &Space,
-        mut body: impl FnMut(&mut Section) -> Result<(), Error>,
-    ) -> Result<(), BackupError> {
-        for _ in 1..RUNS_PER_SECTION {
-            match self.run(space, &mut body) {
-                Err(BackupError::Cluster(Error::Unknown | Error::Unavailable(_))) => {}
-                ended => return ended,
-            }
-        }
-        self.run(space, body)
-    }
-}
-
-/// What was under way once a section had been handed to the writers.
-struct Load {
-    own_bytes: usize,
-    /// With those of the sections that share the link with it.
-    all_bytes: usize,
-}
-
 fn explain(error: BackupError) -> BackupError {
     match error {
         BackupError::Cluster(Error::Fenced) => BackupError::LostTurn,
@@ -215,15 +150,14 @@ impl Restore {
             section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
             Ok(stage.write(section)?)
         })?;
-        let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
+        let Restore { backup, mut scribe } = self;
         let done = AtomicU64::new(0);
-        let all = data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE;
-        let is_wanted = |stage: Stage, lines: Lines| {
-            self.backup.zeroed_in.get(&lines.page).is_none_or(|&pass| stage.pass > pass.into())
-        };
-        let put = |stage: Stage, pages: Vec<(Lines, &[u8])>| {
+        let all = backup.summary.data_bytes + backup.summary.changed_bytes;
+        let is_wanted =
+            |pass: u32, lines: Lines| backup.zeroed_in.get(&lines.page).is_none_or(|&last| pass > last);
+        let put = |(stage, pages): (Stage, Pages)| {
             stage.run_repeatedly(space, |section| {
-                pages.iter().filter(|it| is_wanted(stage, it.0)).try_for_each(|&(lines, mut rest)| {
+                pages.iter().filter(|it| is_wanted(pages.pass, it.0)).try_for_each(|(lines, mut rest)| {
                     lines.extents().try_for_each(|extent| {
                         let bytes =
                             rest.split_off(..usize::from(extent.len)).expect("each line has its bytes");
@@ -232,66 +166,61 @@ impl Restore {
                 })
             })?;
             let bytes = pages.iter().map(|(_, bytes)| bytes.len() as u64).sum();
-            progress(done.fetch_add(bytes, Relaxed) + bytes, all);
-            Ok::<_, BackupError>(())
+            progress(all.min(done.fetch_add(bytes, Relaxed) + bytes), all);
+            Ok(())
         };
-
-        let ((read, unwritten), (written, results)) = (channel::<(Stage, Pages, Load)>(), channel());
-        let unwritten = Mutex::new(unwritten);
-        let (_, summary) = thread::scope(|scope| {
-            for _ in 0..WRITERS {
-                scope.spawn(|| {
-                    for (stage, pages, load) in std::iter::from_fn(|| lock(&unwritten).recv().ok()) {
-                        let began = Instant::now();
-                        let result = put(stage, pages.iter().collect());
-                        written.send((result, load, began.elapsed())).expect("the results are kept");
-                    }
-                });
-            }
-            let read = read;
-            let mut window = Window::new(MOST_BYTES_UNDER_WAY);
-            let (mut under_way, mut bytes_under_way) = (0, 0);
-            let whole = file::read(BufReader::new(&self.backup.file), |pages| {
+        writers::run(space.timeout(), put, |writers| {
+            let mut send = |pages: Pages| {
                 let next = Stage { pass: pages.pass.into(), ..stage };
-                let own_bytes = pages.iter().filter(|it| is_wanted(next, it.0)).map(|it| it.1.len()).sum();
-                // A later pass overwrites an earlier one, so it must not overtake it.
-                let allowed = if next == stage { WRITERS } else { 0 };
-                while under_way > allowed || (under_way > 0 && bytes_under_way + own_bytes > window.bytes()) {
-                    let (result, load, took) = results.recv().expect("the writers stay to the end");
-                    result?;
-                    under_way -= 1;
-                    bytes_under_way -= load.own_bytes;
-                    window.note_step(load.all_bytes, took, space.timeout());
-                }
-                under_way += 1;
-                bytes_under_way += own_bytes;
                 if next != stage {
+                    // A later pass overwrites an earlier one, so it must not overtake it.
+                    writers.finish()?;
                     stage.run(space, |section| next.write(section))?;
                     stage = next;
                 }
-                let load = Load { own_bytes, all_bytes: bytes_under_way };
-                read.send((stage, pages, load)).expect("the writers stay to the end");
-                Ok(())
+                let bytes = pages.iter().filter(|it| is_wanted(pages.pass, it.0)).map(|it| it.1.len()).sum();
+                writers.send((stage, pages), bytes)
+            };
+            let sections_of = |books: Sheets| {
+                let pages = Vec::from_iter(books);
+                let sections = pages.chunks(BOOK_PAGES_PER_SECTION);
+                Vec::from_iter(sections.map(|pages| Pages::whole(backup.summary.later_passes + 1, pages)))
+            };
+            let mut open_pages = 0;
+            let (_, summary) = file::read(BufReader::new(&backup.file), |part| match part {
+                Part::Pages(pages) => send(pages),
+                Part::Blocks(blocks) => blocks.into_iter().try_for_each(|block| {
+                    if block.end > backup.data_end {
+                        return Err(CHANGED);
+                    }
+                    scribe.enter(block)?;
+                    if scribe.page_count() >= open_pages + BOOK_PAGES_AT_ONCE {
+                        sections_of(scribe.finished_pages()).into_iter().try_for_each(&mut send)?;
+                        open_pages = scribe.page_count();
+                    }
+                    Ok(())
+                }),
             })?;
-            results.iter().take(under_way).try_for_each(|(result, ..)| result)?;
-            Ok::<_, BackupError>(whole)
+            if summary.checksum != backup.summary.checksum {
+                return Err(CHANGED);
+            }
+            sections_of(scribe.last_pages()?).into_iter().try_for_each(send)
         })?;
-        if summary.checksum != self.backup.summary.checksum {
-            return Err(BackupError::Damaged("it changed while it was read"));
-        }
-        let books: Vec<_> =
-            self.books.0.iter().map(|(&page, bytes)| (Extent::whole(page).into(), &bytes[..])).collect();
-        books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(stage, pages.to_vec()))?;
         stage.run(space, |section| Stage { pass: WRITTEN, ..stage }.write(section))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::thread;
+
     use holdfast_testbed::Cluster;
+    use holdfast_wire::space::Extent;
 
     use super::*;
     use crate::backup::file::Writer;
+    use crate::backup::stage::RUNS_PER_SECTION;
+    use crate::block_on;
 
     /// Two users of one turn stand for two copies of one process.
     #[test]
@@ -303,7 +232,7 @@ mod tests {
             let page = (Extent::whole(0).into(), &[pass as u8 + 1; PAGE_BYTES][..]);
             writer.pages(pass, [page].into_iter()).unwrap();
         }
-        writer.end(&Contents::default()).unwrap();
+        writer.end(&Roots::new()).unwrap();
         let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         restore().write(&turn, &|_, _| {}).unwrap();
@@ -326,7 +255,7 @@ mod tests {
         let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
         let pages = (0..3 * 256).map(|page| (Extent::whole(page).into(), &[1; PAGE_BYTES][..]));
         writer.pages(0, pages).unwrap();
-        writer.end(&Contents::default()).unwrap();
+        writer.end(&Roots::new()).unwrap();
         let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         let (under_way, most) = (AtomicU64::new(0), AtomicU64::new(0));
@@ -365,7 +294,7 @@ mod tests {
             writer.pages(pass, pages.map(|page| (Extent::whole(page).into(), content(page)))).unwrap();
         }
         writer.pages(4, [(Lines { page: 0, mask: 2 }, &[2; 64][..])].into_iter()).unwrap();
-        writer.end(&Contents::default()).unwrap();
+        writer.end(&Roots::new()).unwrap();
         let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         restore.write(&turn, &|_, _| {}).unwrap();
@@ -387,8 +316,9 @@ mod tests {
         let path = cluster.folder().join("backup");
         let run = RUN_BYTES;
         let blocks = vec![0..3 * run, 2 * run..10 * run, 3 * run..3 * run + 16, 10 * run..10 * run + 16];
-        let contents = Contents { blocks, roots: Vec::new() };
-        Writer::begin(File::create(&path).unwrap()).unwrap().end(&contents).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+        writer.blocks(&blocks).unwrap();
+        writer.end(&Roots::new()).unwrap();
         let backup = Backup::check(&path, &|_, _| {}).unwrap();
         let is_salvaged = backup.summary().is_salvaged;
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();

@@ -107,7 +107,7 @@ impl Block {
         Ok(())
     }
 
-    fn record(&self, memory: &mut impl Memory, taken: bool) -> Result<()> {
+    pub(super) fn record(&self, memory: &mut impl Memory, taken: bool) -> Result<()> {
         let books = &self.books;
         let mut put = |offset, mut bytes: Vec<u8>| {
             if !taken {

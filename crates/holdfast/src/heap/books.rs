@@ -12,7 +12,7 @@
 //! are marked.
 
 use holdfast_wire::Layout;
-use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::space::{Border, LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::view::SLOTS_PER_HOME;
 use smallvec::SmallVec;
 
@@ -31,14 +31,28 @@ pub(super) const COVERED: u8 = 1;
 /// A mark: a block starts with the node.
 pub(super) const COVERED_FIRST: u8 = 2;
 
-// The shelves: parts of the offsets above the programs' data. Each has room for its contents in a full-size
-// space, and for rounding up to whole stripes.
-const ENTRY_SHELF: u64 = MAX_SPACE_BYTES;
-const TREE_SHELF: u64 = 2 * MAX_SPACE_BYTES;
-const TREE_LEVEL_BYTES: u64 = MAX_SPACE_BYTES / 4;
-pub(super) const ROOT_SHELF: u64 = 4 * MAX_SPACE_BYTES;
-/// A page that no shelf reaches, in which a restore notes how far it has got.
-pub(crate) const RESTORE_PAGE: u64 = ROOT_SHELF - PAGE;
+const TIB: u64 = 1 << 40;
+const TREE_LEVEL_BYTES: u64 = TIB / 2;
+pub(super) const ROOT_SHELF_BYTES: u64 = 8 * TIB;
+
+/// Where the *shelves* begin: parts of the offsets above the programs' data. Each has room for its contents in a space that
+/// reaches the border, and for rounding up to whole stripes.
+pub(super) struct Shelves {
+    entries: u64,
+    trees: u64,
+    pub roots: u64,
+}
+
+const _: () = assert!(Shelves::beyond(Border::High).roots + ROOT_SHELF_BYTES == OFFSET_LIMIT);
+
+impl Shelves {
+    const fn beyond(border: Border) -> Shelves {
+        match border {
+            Border::Low => Shelves { entries: 2 * TIB, trees: 4 * TIB, roots: 8 * TIB },
+            Border::High => Shelves { entries: 16 * TIB, trees: 19 * TIB, roots: 22 * TIB },
+        }
+    }
+}
 
 /// The shape of a space, which never changes.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +63,7 @@ pub(crate) struct Books {
     pub(super) slots: u64,
     /// Of each tree, from the runs at level 0. The top level is one family.
     pub(super) levels: u32,
+    pub border: Border,
 }
 
 /// A node of a stripe's tree.
@@ -77,11 +92,26 @@ impl Books {
     pub fn new(space_bytes: u64, homes: u64, slots: u64) -> Books {
         let rows = (space_bytes / RUN_BYTES).div_ceil(homes);
         let levels = 1 + rows.saturating_sub(1).checked_ilog(FAN_OUT).unwrap_or(0);
-        Books { bytes: space_bytes / RUN_BYTES * RUN_BYTES, stripes: homes, slots, levels }
+        Books {
+            bytes: space_bytes / RUN_BYTES * RUN_BYTES,
+            stripes: homes,
+            slots,
+            levels,
+            border: Border::of(space_bytes),
+        }
     }
 
     pub fn of(layout: &Layout) -> Books {
         Books::new(layout.space_bytes, layout.homes.into(), (layout.homes * SLOTS_PER_HOME).into())
+    }
+
+    pub(super) fn shelves(&self) -> Shelves {
+        Shelves::beyond(self.border)
+    }
+
+    /// A page that no shelf reaches, in which a restore notes how far it has got.
+    pub fn restore_note(&self) -> u64 {
+        self.shelves().roots - PAGE
     }
 
     /// Byte `at` of what `slot` keeps on a shelf. What is stored there must not cross a run.
@@ -94,7 +124,7 @@ impl Books {
     pub(super) fn entries(&self, data: &Bytes) -> Bytes {
         let run = data.start / RUN_BYTES;
         let in_slot = run / self.slots * RUN_BYTES + data.start % RUN_BYTES;
-        let start = self.shelved(ENTRY_SHELF, run % self.slots, in_slot / GRANULE * ENTRY_BYTES);
+        let start = self.shelved(self.shelves().entries, run % self.slots, in_slot / GRANULE * ENTRY_BYTES);
         start..start + (data.end - data.start) / GRANULE * ENTRY_BYTES
     }
 
@@ -129,7 +159,7 @@ impl Books {
 
     /// The counts and marks of a node's children. Read them with [`Family`].
     pub(super) fn family(&self, parent: Node) -> Bytes {
-        let shelf = TREE_SHELF + u64::from(parent.level - 1) * TREE_LEVEL_BYTES;
+        let shelf = self.shelves().trees + u64::from(parent.level - 1) * TREE_LEVEL_BYTES;
         let start = self.shelved(shelf, parent.stripe, parent.index * PAGE);
         start..start + FAMILY_BYTES
     }

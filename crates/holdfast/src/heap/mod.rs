@@ -12,7 +12,7 @@
 //! - [`checks`]: whether writes stay within their blocks
 //! - [`gauge`]: how much is allocated
 //! - [`roots`]: names for the ways into the data
-//! - [`transcript`]: reading and writing the books for a backup
+//! - [`transcript`], [`scribe`]: reading the books for a backup, and writing them for a restore
 //!
 //! `space/heap.rs` offers all of that as methods of sections.
 
@@ -24,6 +24,7 @@ pub(crate) mod gauge;
 pub(crate) mod memory;
 pub(crate) mod patch;
 pub(crate) mod roots;
+mod scribe;
 mod stripe;
 pub(crate) mod survey;
 #[cfg(test)]
@@ -31,6 +32,6 @@ mod tests;
 mod transcript;
 mod workshop;
 
-pub(crate) use books::RESTORE_PAGE;
 pub(crate) use roots::RootValue;
-pub(crate) use transcript::{Contents, Transcript};
+pub(crate) use scribe::Scribe;
+pub(crate) use transcript::{Merger, Paper, Roots, Sheets, Transcript};

@@ -5,10 +5,10 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
+use holdfast_wire::space::{LINE_BYTES, RUN_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::books::{Books, PAGE, ROOT_SHELF};
+use super::books::{Books, PAGE, ROOT_SHELF_BYTES};
 use super::memory::{Bytes, Memory, word};
 use crate::Result;
 
@@ -83,8 +83,9 @@ fn slot_of(books: &Books, hash: u128) -> u64 {
 
 /// Place `p` of a slot has the places of page `p + 1` below it. None past the end of the shelf.
 fn place_offset(books: &Books, slot: u64, place: u64) -> Option<u64> {
-    let stripes = (OFFSET_LIMIT - ROOT_SHELF) / (books.slots * RUN_BYTES) - 1;
-    (place * PLACE_BYTES < stripes * RUN_BYTES).then(|| books.shelved(ROOT_SHELF, slot, place * PLACE_BYTES))
+    let stripes = ROOT_SHELF_BYTES / (books.slots * RUN_BYTES) - 1;
+    (place * PLACE_BYTES < stripes * RUN_BYTES)
+        .then(|| books.shelved(books.shelves().roots, slot, place * PLACE_BYTES))
 }
 
 /// The offsets of the places where a name may be, in order.

@@ -209,6 +209,51 @@ async fn search(
 
 /// Every live block, in address order.
 pub(crate) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes>> {
+    let (mut walk, mut found) = (Walk::new(books), Vec::new());
+    while let Some(blocks) = walk.next(memory).await? {
+        found.extend(blocks);
+    }
+    Ok(found)
+}
+
+/// The live blocks in address order, some at a time.
+pub(super) struct Walk {
+    books: Books,
+    /// The stretches of runs in use that are still ahead, the lowest last.
+    ahead: Option<Vec<Bytes>>,
+    last: Bytes,
+}
+
+impl Walk {
+    pub fn new(books: Books) -> Walk {
+        Walk { books, ahead: None, last: 0..0 }
+    }
+
+    pub async fn next(&mut self, memory: &mut impl Memory) -> Result<Option<Vec<Bytes>>> {
+        let books = self.books;
+        let ahead = match &mut self.ahead {
+            Some(ahead) => ahead,
+            unknown => unknown.insert(runs_in_use(books, memory).await?.into_iter().rev().collect()),
+        };
+        let Some(runs) = ahead.last_mut() else { return Ok(None) };
+        let batch_runs = if len_of(&self.last) > RUN_BYTES { 1 } else { WALK_AHEAD_RUNS };
+        let batch = runs.start..runs.end.min(runs.start + batch_runs * RUN_BYTES);
+        let starts = batch.clone().step_by(RUN_BYTES as usize);
+        let ranges: Vec<Bytes> = starts.map(|run| books.entries(&(run..run + RUN_BYTES))).collect();
+        let entries = memory.read(&ranges).await?;
+        let firsts = each_entry(&entries).enumerate().filter(|&(_, entry)| books::is_start(entry));
+        let found = Vec::from_iter(firsts.filter_map(|(nth, _)| {
+            let start = batch.start + nth as u64 * GRANULE;
+            Some(start..start + books::block_len(&entries[nth * ENTRY_BYTES as usize..])?)
+        }));
+        self.last = found.last().unwrap_or(&self.last).clone();
+        runs.start = batch.end.max(self.last.end / RUN_BYTES * RUN_BYTES);
+        ahead.pop_if(|runs| runs.is_empty());
+        Ok(Some(found))
+    }
+}
+
+async fn runs_in_use(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes>> {
     let no_detour = Detour::default();
     let mut survey = Survey::new(books, Sight::Exact, &no_detour);
     let mut used: Vec<Bytes> = Vec::new();
@@ -220,24 +265,7 @@ pub(crate) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec
             _ => used.push(piece.data),
         }
     }
-    let mut found: Vec<Bytes> = Vec::new();
-    for runs in used {
-        let mut at = runs.start;
-        while at < runs.end {
-            let after_long_block = found.last().is_some_and(|block| len_of(block) > RUN_BYTES);
-            let batch_runs = if after_long_block { 1 } else { WALK_AHEAD_RUNS };
-            let batch = at..runs.end.min(at + batch_runs * RUN_BYTES);
-            let starts = batch.clone().step_by(RUN_BYTES as usize);
-            let ranges: Vec<Bytes> = starts.map(|run| books.entries(&(run..run + RUN_BYTES))).collect();
-            let entries = memory.read(&ranges).await?;
-            found.extend(batch.clone().step_by(GRANULE as usize).filter_map(|start| {
-                let len = books::block_len(&entries[((start - at) / GRANULE * ENTRY_BYTES) as usize..])?;
-                Some(start..start + len)
-            }));
-            at = batch.end.max(found.last().map_or(0, |block| block.end / RUN_BYTES * RUN_BYTES));
-        }
-    }
-    Ok(found)
+    Ok(used)
 }
 
 /// The block that starts at `start`, if one does. Reads one line.

@@ -1,96 +1,76 @@
 //! The books away from any cluster, for backups.
 //!
 //! Where the books lie depends on the number of homes and the size of the space, so their pages mean nothing to
-//! another cluster. A backup holds the [`Contents`] instead, and a restore writes new books from those.
+//! another cluster. A backup holds the blocks and the roots instead, and a restore has a [`Scribe`](super::Scribe) write new books.
 
 use std::collections::BTreeMap;
 
-use holdfast_wire::Layout;
-use holdfast_wire::space::{Extent, MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 
-use super::block::Block;
-use super::books::{Books, PAGE, widen};
+use super::books::{Books, PAGE};
 use super::memory::{Bytes, Memory, len_of, word};
 use super::roots::{self, RootValue};
-use super::survey;
-use crate::{Error, Result, block_on};
+use super::survey::Walk;
+use crate::{Result, block_on};
 
-/// What the books say.
-#[derive(Debug, Default)]
-pub(crate) struct Contents {
-    pub blocks: Vec<Bytes>,
-    pub roots: Vec<(Vec<u8>, RootValue)>,
+pub(crate) type Roots = Vec<(Vec<u8>, RootValue)>;
+
+/// What a transcript's bytes are kept on, by protocol offset.
+pub(crate) trait Paper {
+    /// Fills `into`, which is all zero, with what has been put there.
+    fn get(&mut self, offset: u64, into: &mut [u8]);
+    fn put(&mut self, offset: u64, bytes: &[u8]);
 }
 
-impl Contents {
-    /// A home that was forced on may have missed that a block was freed, while another has the block that took its place. The two
-    /// become one, so that nothing in either is handed out again. Returns whether there were any such.
-    pub fn merge_overlapping_blocks(&mut self) -> bool {
-        let count = self.blocks.len();
-        self.blocks.sort_unstable_by_key(|block| block.start);
-        for mut block in std::mem::take(&mut self.blocks) {
-            while let Some(last) = self.blocks.pop_if(|last| last.end > block.start) {
-                // A long block is whole pages.
-                block = widen(&(last.start.min(block.start)..last.end.max(block.end)), PAGE);
-            }
-            self.blocks.push(block);
+pub(crate) type Sheets = BTreeMap<PageNo, Vec<u8>>;
+
+impl Paper for Sheets {
+    fn get(&mut self, offset: u64, into: &mut [u8]) {
+        for extent in Extent::split(offset, into.len() as u64) {
+            let Some(page) = BTreeMap::get(self, &extent.page) else { continue };
+            into[(extent.offset() - offset) as usize..][..extent.len.into()]
+                .copy_from_slice(&page[extent.bytes()]);
         }
-        self.blocks.len() < count
+    }
+
+    fn put(&mut self, offset: u64, bytes: &[u8]) {
+        for extent in Extent::split(offset, bytes.len() as u64) {
+            self.entry(extent.page).or_insert_with(|| vec![0; PAGE_BYTES])[extent.bytes()]
+                .copy_from_slice(&bytes[(extent.offset() - offset) as usize..][..extent.len.into()]);
+        }
     }
 }
 
-/// The pages of the books. Writes to the programs' data are dropped.
-#[derive(Default)]
-pub(crate) struct Transcript(pub BTreeMap<PageNo, Vec<u8>>);
+/// The pages of the books.
+pub(crate) struct Transcript<P> {
+    pub books: Books,
+    pub paper: P,
+}
 
-impl Transcript {
-    pub fn is_for(page: PageNo) -> bool {
-        page >= MAX_SPACE_BYTES / PAGE_BYTES as u64
+impl<P: Paper> Transcript<P> {
+    /// Some at a time, in address order. A salvage's may overlap.
+    pub fn blocks(&mut self) -> impl Iterator<Item = Result<Vec<Bytes>>> {
+        let mut walk = Walk::new(self.books);
+        std::iter::from_fn(move || block_on(walk.next(self)).transpose())
     }
 
-    pub fn put(&mut self, extent: Extent, bytes: &[u8]) {
-        self.0.entry(extent.page).or_insert_with(|| vec![0; PAGE_BYTES])[extent.bytes()]
-            .copy_from_slice(bytes);
+    pub fn roots(&mut self) -> Result<Roots> {
+        let books = self.books;
+        block_on(roots::list(&books, self))
     }
 
-    pub fn contents(mut self, layout: &Layout) -> Result<Contents> {
-        let books = Books::of(layout);
-        let blocks = block_on(survey::blocks(books, &mut self))?;
-        let mut contents = Contents { blocks, roots: block_on(roots::list(&books, &mut self))? };
-        contents.merge_overlapping_blocks();
-        Ok(contents)
-    }
-
-    pub fn of(contents: &Contents, layout: &Layout) -> Result<Transcript> {
-        let books = Books::of(layout);
-        let mut transcript = Transcript::default();
-        for data in &contents.blocks {
-            if data.end > books.bytes || !block_on(Block::new(books, data.clone()).take(&mut transcript))? {
-                return Err(Error::Invalid(format!(
-                    "there is no room for the block at offset {:#x}",
-                    data.start
-                )));
-            }
-        }
-        for (name, value) in &contents.roots {
-            if !block_on(roots::set(&books, &mut transcript, name, *value))? {
-                return Err(Error::NoSpace("there are too many roots for so few homes".into()));
-            }
-        }
-        Ok(transcript)
-    }
-
-    fn copy(&self, ranges: &[Bytes]) -> Vec<u8> {
+    fn copy(&mut self, ranges: &[Bytes]) -> Vec<u8> {
         let mut bytes = Vec::new();
-        for extent in ranges.iter().flat_map(|range| Extent::split(range.start, len_of(range))) {
-            let page = self.0.get(&extent.page).map_or(&[0; PAGE_BYTES][..], Vec::as_slice);
-            bytes.extend_from_slice(&page[extent.bytes()]);
+        for range in ranges {
+            let at = bytes.len();
+            bytes.resize(at + len_of(range) as usize, 0);
+            self.paper.get(range.start, &mut bytes[at..]);
         }
         bytes
     }
 }
 
-impl Memory for Transcript {
+impl<P: Paper> Memory for Transcript<P> {
     async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
         Ok(self.copy(ranges))
     }
@@ -108,18 +88,57 @@ impl Memory for Transcript {
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
-        for extent in Extent::split(offset, bytes.len() as u64).filter(|it| Transcript::is_for(it.page)) {
-            self.put(extent, &bytes[(extent.offset() - offset) as usize..][..extent.len.into()]);
+        if self.books.border.is_of_books(offset) {
+            self.paper.put(offset, bytes);
         }
         Ok(())
     }
 
     fn add(&mut self, offset: u64, delta: i64) -> Result<()> {
-        let count = offset..offset + 8;
-        self.write(offset, &word(&self.copy(&[count])).wrapping_add_signed(delta).to_le_bytes())
+        let mut count = [0; 8];
+        self.paper.get(offset, &mut count);
+        self.write(offset, &word(&count).wrapping_add_signed(delta).to_le_bytes())
     }
 
     fn zero(&mut self, _: Bytes) -> Result<()> {
         Ok(())
+    }
+}
+
+/// Makes one of blocks that overlap, so that nothing in either is handed out again.
+///
+/// A home that was forced on may have missed that a block was freed, while another has the block that took its place.
+#[derive(Default)]
+pub(crate) struct Merger {
+    /// The blocks that a later one may yet change.
+    held: Vec<Bytes>,
+    pub has_merged: bool,
+}
+
+impl Merger {
+    /// Takes the next blocks, in the order of their starts, and returns those that are settled by them.
+    pub fn pass(&mut self, blocks: impl IntoIterator<Item = Bytes>) -> Vec<Bytes> {
+        blocks.into_iter().for_each(|block| self.push(block));
+        let open_from = self.held.last().map_or(0, |last| last.start / PAGE * PAGE);
+        let open = self.held.split_off(self.held.partition_point(|block| block.end <= open_from));
+        std::mem::replace(&mut self.held, open)
+    }
+
+    /// The last blocks.
+    pub fn rest(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.held)
+    }
+
+    fn push(&mut self, mut block: Bytes) {
+        if let Some(last) = self.held.pop_if(|last| last.end > block.start) {
+            // A long block is whole pages, so it takes in what others have of its first.
+            block = last.start / PAGE * PAGE..last.end.max(block.end).next_multiple_of(PAGE);
+            while self.held.pop_if(|last| last.start >= block.start).is_some() {}
+            if let Some(last) = self.held.last_mut() {
+                last.end = last.end.min(block.start);
+            }
+            self.has_merged = true;
+        }
+        self.held.push(block);
     }
 }

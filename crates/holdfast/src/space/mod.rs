@@ -3,6 +3,7 @@
 //! It starts with one lane. A section takes the first lane that is not crowded, so that a few lanes with full packets
 //! do the work, and another is started when all are.
 
+mod all_lanes;
 mod async_section;
 mod calls;
 mod checks;
@@ -127,7 +128,11 @@ impl Space {
                     .into(),
             ));
         }
-        let cache = Arc::new(Cache::new(cluster.layout.homes, options.cache_mib.saturating_mul(1 << 20)));
+        let cache = Arc::new(Cache::new(
+            cluster.layout.homes,
+            cluster.layout.border(),
+            options.cache_mib.saturating_mul(1 << 20),
+        ));
         let timeout_us = Arc::new(AtomicU64::new(DEFAULT_TIMEOUT.as_micros() as u64));
         let attachment = Arc::new(Attachment {
             layout: cluster.layout.clone(),
@@ -378,7 +383,11 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
         tries_in_flight: options.tries_in_flight,
         direct: options.direct,
         local_node,
-        slow_log: options.log_slow.map(|threshold| SlowLog { threshold, write: write_to_stderr }),
+        slow_log: options.log_slow.map(|threshold| SlowLog {
+            threshold,
+            border: cluster.layout.border(),
+            write: write_to_stderr,
+        }),
         ..defaults
     }
 }

@@ -349,7 +349,9 @@ pub fn check_layout(layout: &Layout) -> Result<(), InvalidLayout> {
     )?;
     require(
         (1..=MAX_SPACE_BYTES).contains(space_bytes) && space_bytes.is_multiple_of(PAGE_BYTES as u64),
-        format!("the space must be a whole number of 4 KiB pages and at most 2 TiB, not {space_bytes} bytes"),
+        format!(
+            "the space must be a whole number of 4 KiB pages and at most 16 TiB, not {space_bytes} bytes"
+        ),
     )?;
     let least_fence_ms = holdfast_wire::layout::Timing::default().fence_ms;
     require(

@@ -1,4 +1,4 @@
-//! A model of commit, settling, fencing and forgetting, as the pages in `docs/internals` state them, small enough for
+//! A model of commit, settling, fencing and forgetting, as the pages in `crates/core` state them, small enough for
 //! every state to be visited.
 //!
 //! One epoch sends a few tries, each to every home; home 0 is their witness. A home's Raft group is a log

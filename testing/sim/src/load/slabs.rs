@@ -148,7 +148,8 @@ pub async fn back_up(program: Program, load: Load, mut rng: SmallRng) {
     while !is_closing(&program) {
         program.nap(rng.random_range(1..8 * load.think)).await;
         let mut attempt = program.begin(Mode::ReadOnly);
-        while let Ok(copied) = copier.advance(&mut attempt).await {
+        let mut helper = program.begin(Mode::ReadOnly);
+        while let Ok(copied) = copier.advance_with(&mut attempt, &mut [&mut helper]).await {
             match copied {
                 Copied::Some(changes) => {
                     for (extent, bytes) in changes.iter().flat_map(Changes::extents) {

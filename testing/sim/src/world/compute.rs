@@ -124,7 +124,9 @@ impl World {
         self.say(format_args!("*** c{number} starts"));
         let process = Process::new(&self.setup, &mut self.rng);
         let shared = self.computes.iter().find_map(|(_, it)| it.as_ref()).filter(|_| self.setup.shares_cache);
-        let own = || Arc::new(Cache::new(self.setup.layout.homes, self.setup.cache_bytes));
+        let own = || {
+            Arc::new(Cache::new(self.setup.layout.homes, self.setup.layout.border(), self.setup.cache_bytes))
+        };
         let cache = shared.map_or_else(own, |other| other.cache.clone());
         let compute = self.new_compute(number, purpose, cache, process.clock);
         self.computes.push((process, Some(compute)));

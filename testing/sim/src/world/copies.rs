@@ -36,7 +36,9 @@ impl World {
         self.wiretap.has_copies = true;
         let (peer, number) = (self.attach(), self.computes.len() - 1);
         let clock = self.computes[number].0.clock;
-        let cache = || Arc::new(Cache::new(self.setup.layout.homes, self.setup.cache_bytes));
+        let cache = || {
+            Arc::new(Cache::new(self.setup.layout.homes, self.setup.layout.border(), self.setup.cache_bytes))
+        };
         let mirrors =
             (0..snapshots).map(|_| self.new_compute(number as u64, Purpose::Program, cache(), clock));
         let mut mirrors: Vec<Compute> = mirrors.collect();

@@ -5,13 +5,15 @@
 //! every line is at least as new as the pass's first stamp. So after one that is not mixed, every line has either
 //! been fetched at its stamp or has not changed since it was fetched: the copy is exact.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{HomeReply, Period};
 use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo, each_line, slot_of};
 use holdfast_wire::time::Time;
+use roaring::RoaringTreemap;
 
 use super::reading::GARBLED;
 use super::{Mode, Try};
@@ -23,8 +25,8 @@ const MAX_ANSWER_BYTES: usize = 128 << 10;
 /// What a page is guessed to yield after the first pass. An answer that would be too long leaves pages out.
 const GUESSED_CHANGE_BYTES: usize = 512;
 
-/// Runs, each with a bit for each page.
-type Runs = BTreeMap<u64, u16>;
+/// About a bit for each page, where they lie close together.
+type PageSet = RoaringTreemap;
 
 /// Some lines of some pages. No page comes twice in a pass.
 #[derive(Clone, Debug)]
@@ -66,7 +68,7 @@ pub struct Copier {
     /// Every line of the copy is at least this new.
     since: Time,
     /// Every page that was ever listed.
-    listed: Runs,
+    listed: PageSet,
     pass: Option<Pass>,
 }
 
@@ -74,14 +76,14 @@ struct Pass {
     stamp: Time,
     is_mixed: bool,
     pages: usize,
-    ahead: VecDeque<PageNo>,
+    ahead: PageSet,
 }
 
 impl Copier {
     /// It asks for up to `round_bytes` at once, over all homes, and never gets much more than twice what it has asked for.
     pub fn new(round_bytes: usize) -> Copier {
         let window = Window::new(round_bytes);
-        Copier { window, passes_ended: 0, since: Time::ZERO, listed: Runs::new(), pass: None }
+        Copier { window, passes_ended: 0, since: Time::ZERO, listed: PageSet::new(), pass: None }
     }
 
     /// The number of the present pass, from 0.
@@ -91,29 +93,43 @@ impl Copier {
 
     /// The present pass's pages that are done, and those in all.
     pub fn progress(&self) -> (usize, usize) {
-        self.pass.as_ref().map_or((0, 0), |pass| (pass.pages - pass.ahead.len(), pass.pages))
+        self.pass.as_ref().map_or((0, 0), |pass| (pass.pages - pass.ahead.len() as usize, pass.pages))
     }
 
     /// Takes one round trip. After a failure, go on with a try that began later.
     pub async fn advance<P: Port>(&mut self, attempt: &mut Try<P>) -> Result<Copied, Failure> {
-        attempt.begin_call()?;
-        self.step(attempt).await.map_err(|failure| attempt.fail(failure))
+        self.advance_with(attempt, &mut []).await
     }
 
-    async fn step<P: Port>(&mut self, attempt: &mut Try<P>) -> Result<Copied, Failure> {
+    /// As [`Copier::advance`], but shares the fetching with some read-only tries on other lanes. Each is new, or has helped only this `attempt`.
+    pub async fn advance_with<P: Port>(
+        &mut self,
+        attempt: &mut Try<P>,
+        helpers: &mut [&mut Try<P>],
+    ) -> Result<Copied, Failure> {
+        attempt.begin_call()?;
+        self.step(attempt, helpers).await.map_err(|failure| attempt.fail(failure))
+    }
+
+    async fn step<P: Port>(
+        &mut self,
+        attempt: &mut Try<P>,
+        helpers: &mut [&mut Try<P>],
+    ) -> Result<Copied, Failure> {
         if attempt.mode() == Mode::Writing {
             return Err(Failure::Invalid("only a read-only section can copy the space"));
         }
         let period = Period { since: self.since, stamp: attempt.stamp(false).await? };
         let Some(pass) = &mut self.pass else {
             let ahead = self.list(attempt, period).await?;
-            self.pass = Some(Pass { stamp: period.stamp, is_mixed: false, pages: ahead.len(), ahead });
+            self.pass =
+                Some(Pass { stamp: period.stamp, is_mixed: false, pages: ahead.len() as usize, ahead });
             return Ok(Copied::Some(Vec::new()));
         };
         pass.is_mixed |= period.stamp != pass.stamp;
         if !pass.ahead.is_empty() {
             let began = attempt.port.now();
-            let fetched = attempt.scan(&mut pass.ahead, period, self.window.bytes()).await;
+            let fetched = attempt.scan(helpers, &mut pass.ahead, period, self.window.bytes()).await;
             let used_bytes = fetched.as_ref().map_or(0, |&(_, used_bytes)| used_bytes);
             let took = attempt.port.now().saturating_sub(began);
             self.window.note_step(used_bytes, took, attempt.port.timeout());
@@ -128,14 +144,10 @@ impl Copier {
     }
 
     /// In order, every page that has changed in the period, and perhaps some others.
-    async fn list<P: Port>(
-        &mut self,
-        attempt: &mut Try<P>,
-        period: Period,
-    ) -> Result<VecDeque<PageNo>, Failure> {
+    async fn list<P: Port>(&mut self, attempt: &mut Try<P>, period: Period) -> Result<PageSet, Failure> {
         let (homes, slot_count) =
             (attempt.this.slot_map.serials.len() as HomeId, attempt.this.slot_map.slots.len());
-        let (mut is_vague, mut changed) = (vec![None; slot_count], Runs::new());
+        let (mut is_vague, mut changed) = (vec![None; slot_count], PageSet::new());
         let mut slots_of = vec![None; homes as usize];
         let mut questions =
             Vec::from_iter((0..homes).map(|home| Question::new(home, Query::List(period, 0))));
@@ -154,7 +166,9 @@ impl Copier {
                     *is_vague.get_mut(slot as usize).ok_or(GARBLED)?.get_or_insert(false) |=
                         vague.contains(&slot);
                 }
-                runs.into_iter().for_each(|(run, pages)| *changed.entry(run).or_default() |= pages);
+                for (run, pages) in runs {
+                    changed.extend(each_line(pages.into()).map(|nth| run * PAGES_PER_RUN + nth as u64));
+                }
                 questions.extend(next.map(|from| Question::new(home, Query::List(period, from))));
             }
         }
@@ -162,15 +176,13 @@ impl Copier {
         if is_vague.contains(&None) {
             return Err(Failure::Conflict(None));
         }
-        for (&run, &pages) in &self.listed {
-            if is_vague[slot_of(run * PAGES_PER_RUN, slot_count) as usize] == Some(true) {
-                *changed.entry(run).or_default() |= pages;
-            }
+        if is_vague.contains(&Some(true)) {
+            changed.extend(
+                self.listed.iter().filter(|&page| is_vague[slot_of(page, slot_count) as usize] == Some(true)),
+            );
         }
-        changed.iter().for_each(|(&run, &pages)| *self.listed.entry(run).or_default() |= pages);
-        let pages =
-            |(run, mask): (u64, u16)| each_line(mask.into()).map(move |nth| run * PAGES_PER_RUN + nth as u64);
-        Ok(changed.into_iter().flat_map(pages).collect())
+        self.listed |= &changed;
+        Ok(changed)
     }
 }
 
@@ -181,14 +193,15 @@ impl<P: Port> Try<P> {
     /// round of small changes would look like a link that carries little.
     async fn scan(
         &mut self,
-        ahead: &mut VecDeque<PageNo>,
+        helpers: &mut [&mut Try<P>],
+        ahead: &mut PageSet,
         period: Period,
         round_bytes: usize,
     ) -> Result<(Vec<Changes>, usize), Failure> {
         let page_bytes = if period.since == Time::ZERO { PAGE_BYTES } else { GUESSED_CHANGE_BYTES };
-        let count = ahead.len().min(round_bytes.div_ceil(page_bytes));
+        let count = (ahead.len() as usize).min(round_bytes.div_ceil(page_bytes));
         let mut by_home = BTreeMap::<HomeId, Vec<PageNo>>::new();
-        for &page in ahead.range(..count) {
+        for page in ahead.iter().take(count) {
             by_home.entry(self.this.slot_map.home_of(page)).or_default().push(page);
         }
         let parts = || {
@@ -203,7 +216,7 @@ impl<P: Port> Try<P> {
         };
 
         let (mut fetched, mut left_out) = (Vec::new(), Vec::new());
-        for question in self.ask(parts().map(scan).collect()).await? {
+        for question in self.ask_with(helpers, parts().map(scan).collect()).await? {
             let (Query::Scan { pages, .. }, Some(HomeReply::Changes { at, masks, bytes, .. })) =
                 (question.query, question.answer)
             else {
@@ -221,8 +234,31 @@ impl<P: Port> Try<P> {
         }
         let fetched_bytes: usize = fetched.iter().map(|it| it.bytes.len()).sum();
         let used_bytes = fetched_bytes.max((count - left_out.len()) * page_bytes);
-        ahead.drain(..count);
-        left_out.into_iter().for_each(|page| ahead.push_front(page));
+        ahead.remove_range(..ahead.select(count as u64).unwrap_or(PageNo::MAX));
+        ahead.extend(left_out);
         Ok((fetched, used_bytes))
+    }
+
+    /// Deals the questions out to this try and its helpers. They only carry them: the stamp and the slot map are this try's.
+    async fn ask_with(
+        &mut self,
+        helpers: &mut [&mut Try<P>],
+        questions: Vec<Question>,
+    ) -> Result<Vec<Question>, Failure> {
+        let moment = self.moment().await?;
+        let share = questions.len().div_ceil(1 + helpers.len());
+        let mut questions = questions.into_iter();
+        let mut asking = Vec::new();
+        for attempt in std::iter::once(self).chain(helpers.iter_mut().map(|helper| &mut **helper)) {
+            if attempt.this.stamp.is_none() {
+                attempt.read_as_of(moment);
+            }
+            if questions.len() > 0 {
+                attempt.begin_call()?;
+                asking.push(attempt.ask(questions.by_ref().take(share).collect()));
+            }
+        }
+        let answers: Result<Vec<_>, _> = join_all(asking).await.into_iter().collect();
+        Ok(answers?.into_iter().flatten().collect())
     }
 }

@@ -12,11 +12,11 @@ use crossbeam_utils::CachePadded;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{HomeId, Term};
 use holdfast_wire::message::{Change, FeedCursor};
-use holdfast_wire::space::{LineMask, Lines, PageNo};
+use holdfast_wire::space::{Border, LineMask, Lines, PageNo};
 use holdfast_wire::time::{Span, Time};
 
 use super::line_hash;
-use super::policy::{Policy, is_of_books};
+use super::policy::Policy;
 use super::shard::{Contradiction, Origin, Shard};
 
 const BYTES_PER_SHARD: usize = 256 << 10;
@@ -68,7 +68,7 @@ pub struct Subscribed<'a> {
 }
 
 impl LineCache {
-    pub fn new(homes: usize, capacity_bytes: usize) -> LineCache {
+    pub fn new(homes: usize, border: Border, capacity_bytes: usize) -> LineCache {
         let shards_per_home = ((capacity_bytes / BYTES_PER_SHARD).min(MAX_SHARDS) / homes).max(1);
         let shards = homes * shards_per_home;
         LineCache {
@@ -80,7 +80,7 @@ impl LineCache {
             room_for_books: capacity_bytes / 2,
             hand: AtomicUsize::new(0),
             is_full: AtomicBool::new(false),
-            policy: Policy::new(capacity_bytes),
+            policy: Policy::new(border, capacity_bytes),
         }
     }
 
@@ -185,8 +185,8 @@ impl LineCache {
         let had = self.read(self.shard_of(home, missed.page)).holdings(missed.page);
         let absent = !(had.valid | had.changed | missed.mask);
         let near = (1..=NEIGHBOURS).fold(0, |near, by| near | missed.mask << by | missed.mask >> by) & absent;
-        let has_room =
-            !self.is_full.load(Relaxed) && (!is_of_books(missed) || self.held_bytes() < self.room_for_books);
+        let has_room = !self.is_full.load(Relaxed)
+            && (!self.policy.is_of_books(missed) || self.held_bytes() < self.room_for_books);
         let new = if has_room && had.valid & !missed.mask != 0 {
             absent
         } else if near != 0 && self.policy.may_fetch_ahead(Lines { mask: near, ..missed }) {

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use crossbeam_utils::CachePadded;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{FeedCursor, LinesAhead, Notice, Subscriber};
-use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Border, Lines, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Span, Time};
 use holdfast_wire::voucher::{Vouched, Voucher};
 
@@ -67,10 +67,10 @@ fn line_hash(page: PageNo, line: usize) -> usize {
 
 impl Cache {
     /// An empty cache, for a cluster with so many homes.
-    pub fn new(homes: u32, capacity_bytes: usize) -> Cache {
+    pub fn new(homes: u32, border: Border, capacity_bytes: usize) -> Cache {
         Cache {
             homes: (0..homes).map(|_| RwLock::default()).collect(),
-            lines: LineCache::new(homes as usize, capacity_bytes),
+            lines: LineCache::new(homes as usize, border, capacity_bytes),
             capacity_bytes,
             versions: AtomicUsize::new(0),
             hand: AtomicUsize::new(0),
@@ -80,6 +80,10 @@ impl Cache {
             leaps: Leaps::default(),
             vouched: CachePadded::default(),
         }
+    }
+
+    pub(super) fn border(&self) -> Border {
+        self.lines.policy.border
     }
 
     pub(super) fn is_enabled(&self) -> bool {

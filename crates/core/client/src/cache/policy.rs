@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI64, AtomicU8, AtomicU64};
 
-use holdfast_wire::space::{LineMask, Lines, MAX_SPACE_BYTES, PageNo, each_line};
+use holdfast_wire::space::{Border, LineMask, Lines, PageNo, each_line};
 
 use super::line_hash;
 
@@ -32,6 +32,7 @@ const MAX_CREDIT: i64 = 4096;
 
 #[derive(Debug)]
 pub struct Policy {
+    pub border: Border,
     /// By a hash of the line.
     heat: Box<[AtomicU8]>,
     /// A Bloom filter of the pages of which a line was ever asked for. Others cost no lock.
@@ -70,9 +71,10 @@ impl Account {
 
 impl Policy {
     /// The tables take under a hundredth of a large cache.
-    pub fn new(capacity_bytes: usize) -> Policy {
+    pub fn new(border: Border, capacity_bytes: usize) -> Policy {
         let len = (capacity_bytes >> 10).clamp(1 << 10, 1 << 18).next_power_of_two();
         Policy {
+            border,
             heat: (0..len).map(|_| AtomicU8::new(0)).collect(),
             pages: (0..len / 64).map(|_| AtomicU64::new(0)).collect(),
             subscribing: Account::new(),
@@ -161,23 +163,24 @@ impl Policy {
     }
 
     pub fn may_fetch_ahead(&self, lines: Lines) -> bool {
-        self.fetching_ahead[usize::from(is_of_books(lines))].spend(lines.mask.count_ones().into())
+        self.fetching_ahead[usize::from(self.is_of_books(lines))].spend(lines.mask.count_ones().into())
     }
 
     /// A try has wanted these lines, and so many of them were there because they had been fetched ahead.
     pub fn note_fetched_ahead(&self, lines: Lines, count: u32) {
-        self.fetching_ahead[usize::from(is_of_books(lines))].earn(i64::from(count) * LINES_PER_LINE_AHEAD);
+        self.fetching_ahead[usize::from(self.is_of_books(lines))]
+            .earn(i64::from(count) * LINES_PER_LINE_AHEAD);
     }
 
     /// The cache has saved a try so many round trips.
     pub fn note_saved_trips(&self, count: u32) {
         self.subscribing.earn(i64::from(count) * READS_PER_SAVED_TRIP);
     }
-}
 
-/// Whether the lines are the library's own. They are read far less often than the data that they describe.
-pub fn is_of_books(lines: Lines) -> bool {
-    lines.offset() >= MAX_SPACE_BYTES
+    /// Whether the lines are the library's own. They are read far less often than the data that they describe.
+    pub fn is_of_books(&self, lines: Lines) -> bool {
+        self.border.is_of_books(lines.offset())
+    }
 }
 
 #[cfg(test)]
@@ -188,7 +191,7 @@ mod tests {
 
     /// How many of 1,000 reads go past the cache, if the line changes after every so many.
     fn left_alone(reads_per_change: usize) -> usize {
-        let policy = Policy::new(1 << 20);
+        let policy = Policy::new(Border::Low, 1 << 20);
         let mut is_cached = false;
         let mut read = |nth: usize| {
             let is_hot = policy.note_read(LINE);
@@ -209,7 +212,7 @@ mod tests {
 
     #[test]
     fn a_process_that_never_reads_a_line_twice_subscribes_only_a_sample() {
-        let policy = Policy::new(1 << 20);
+        let policy = Policy::new(Border::Low, 1 << 20);
         let subscribed = |reads| (0..reads).filter(|_| policy.may_subscribe()).count();
         subscribed(MAX_CREDIT);
         assert!((90..=110).contains(&subscribed(100 * SAMPLE)));
@@ -219,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_loader_keeps_one_mebibyte_and_more_only_once_the_cache_pays() {
-        let policy = Policy::new(256 << 20);
+        let policy = Policy::new(Border::Low, 256 << 20);
         let kept_pages = |pages| (0..pages).filter(|_| policy.may_keep_unread(64)).count();
         assert_eq!(kept_pages(1 << 18), 256);
         policy.note_saved_trips(100);

@@ -72,7 +72,7 @@ fn a_hit_is_right_in_whatever_order_pages_and_notices_arrive() {
     for seed in 0..400 {
         let mut random = SmallRng::seed_from_u64(seed);
         let capacity = random.random_range(2..20);
-        let cache = Cache::new(1, capacity * PAGE_BYTES);
+        let cache = Cache::new(1, Border::Low, capacity * PAGE_BYTES);
         let writes = vec![vec![0]; PAGES as usize];
         let mut home = Home { clock: 1, term: 1, writes, subscribed: BTreeSet::new(), feed: Vec::new() };
         let mut on_the_way = Vec::new();
@@ -124,7 +124,7 @@ fn content_at(cache: &Cache, page: PageNo, at: u64) -> Option<u8> {
 
 #[test]
 fn a_wrong_answer_does_not_outlast_the_next_right_one() {
-    let cache = Cache::new(1, 8 * PAGE_BYTES);
+    let cache = Cache::new(1, Border::Low, 8 * PAGE_BYTES);
     let cursor = FeedCursor { term: 2, sequence: 0 };
     // Page 0 changed at 15, so the first span is too long. Page 1 came from the same home.
     cache.insert(0, 0, version(1, 0, 20), None, false);
@@ -139,7 +139,7 @@ fn a_wrong_answer_does_not_outlast_the_next_right_one() {
 
 #[test]
 fn no_page_is_believed_to_hold_past_the_notice_that_lists_it() {
-    let cache = Cache::new(1, 8 * PAGE_BYTES);
+    let cache = Cache::new(1, Border::Low, 8 * PAGE_BYTES);
     cache.insert(0, 0, version(1, 0, 10), Some(FeedCursor { term: 1, sequence: 0 }), false);
     let changed = Some(vec![change((0, &(0, forged_promise(Time(50)))))]);
     let cursor = FeedCursor { term: 1, sequence: 1 };
@@ -153,7 +153,7 @@ fn no_page_is_believed_to_hold_past_the_notice_that_lists_it() {
 fn threads_see_only_true_lines_while_notices_come_and_lines_are_evicted() {
     const CAPACITY: usize = 512 << 10;
     const PAGES: u64 = 400;
-    let cache = Cache::new(1, CAPACITY);
+    let cache = Cache::new(1, Border::Low, CAPACITY);
     let content = |line: u64, at: u64| if line < 4 { at - (at - line) % 4 } else { 0 };
     let is_done = std::sync::atomic::AtomicBool::new(false);
     let read = || {
@@ -204,7 +204,7 @@ fn threads_see_only_true_lines_while_notices_come_and_lines_are_evicted() {
 
 #[test]
 fn the_latest_voucher_is_kept_unless_it_has_changed() {
-    let (cache, at) = (Cache::new(1, 0), Time::of_stamp);
+    let (cache, at) = (Cache::new(1, Border::Low, 0), Time::of_stamp);
     let latest = || (0..10).map(at).rfind(|&time| cache.voucher_for(time).covers(time));
     for (told, vouched) in [(5, 5), (3, 3), (9, 8)] {
         cache.keep_voucher(at(told), Voucher::of(at(vouched)));

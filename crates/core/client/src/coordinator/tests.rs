@@ -174,8 +174,11 @@ impl Bench {
             timing: Default::default(),
             cells: Default::default(),
         };
-        let coordinator =
-            Coordinator::new(Config::new(layout, String::new()), Arc::new(Cache::new(2, 0)), Now::ZERO);
+        let coordinator = Coordinator::new(
+            Config::new(layout, String::new()),
+            Arc::new(Cache::new(2, holdfast_wire::space::Border::Low, 0)),
+            Now::ZERO,
+        );
         let (prepares, readers) = Default::default();
         let world = World {
             assembler: Assembler::default(),

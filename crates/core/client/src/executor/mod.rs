@@ -45,7 +45,6 @@ use holdfast_wire::kept::Kept;
 use holdfast_wire::message::{
     Call, CallId, Event, ExecutorKey, FromExecutor, Order, ProcedureId, Return, ToExecutor,
 };
-use holdfast_wire::space::MAX_SPACE_BYTES;
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
@@ -164,7 +163,12 @@ impl Executor {
         let homes = shared.home_count();
         Executor {
             sessions: Sessions::new(shared.clone(), epoch, key, homes, now),
-            workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
+            workspace: Box::new(Workspace::new(
+                shared.slot_map(),
+                Store::new(homes, &config),
+                homes,
+                shared.cache.border(),
+            )),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(homes, shared.timers.failover, shared.slow_log),
             starts: Starts::default(),
@@ -469,7 +473,7 @@ impl Executor {
     fn await_lines(&mut self, ticket: Ticket, about: u64, last: LineNo) {
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         let age = queued.age;
-        let is_step = self.workspace.missing.len() == 1 && last < line_at(MAX_SPACE_BYTES);
+        let is_step = self.workspace.missing.len() == 1 && last < self.workspace.books_from;
         queued.steps += u32::from(is_step);
         // A home sends no leads with a line that the crawler has asked for, and that keeps only a step or two ahead.
         if is_step && queued.steps.is_multiple_of(STEPS_PER_EXPLORATION) {

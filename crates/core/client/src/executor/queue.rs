@@ -270,7 +270,8 @@ impl Queue {
         let mut queued = self.calls.remove(&ticket)?;
         queued.begin(Step::Turn, self.now);
         if let (Some(log), Some(trace)) = (self.slow_log, &queued.trace) {
-            let details = || format!(" about offset {:#x}{}", queued.call.about, trace.timeline);
+            let details =
+                || format!(" about offset {:#x}{}", queued.call.about, trace.timeline.text(log.border));
             log.report("a call, in the executor,", trace.timeline.age(self.now), details);
         }
         self.passed_over.remove(&ticket);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::prefetch::prefetch;
-use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES, OFFSET_LIMIT, PageNo, pointee};
+use holdfast_wire::space::{Border, LINE_BYTES, OFFSET_LIMIT, PageNo, pointee};
 use holdfast_wire::time::Time;
 
 use super::log::{Add, Embargo, Log, Undo};
@@ -48,6 +48,8 @@ pub(super) enum Stop {
 #[derive(Default)]
 pub struct Workspace {
     pub(super) store: Store,
+    /// The first line of the heap's books.
+    pub(super) books_from: LineNo,
     pub(super) embargo: Embargo,
     /// No batch has committed later.
     pub(super) saved_at: Time,
@@ -287,8 +289,14 @@ fn copy(into: &mut [u8], from: &[u8]) {
 
 /// For the executor.
 impl Workspace {
-    pub(super) fn new(map: Arc<SlotMap>, store: Store, homes: usize) -> Workspace {
-        Workspace { store, map: Some(map), is_connected: vec![false; homes], ..Workspace::default() }
+    pub(super) fn new(map: Arc<SlotMap>, store: Store, homes: usize, border: Border) -> Workspace {
+        Workspace {
+            store,
+            books_from: line_at(border.offset()),
+            map: Some(map),
+            is_connected: vec![false; homes],
+            ..Workspace::default()
+        }
     }
 
     pub(super) fn map(&self) -> &SlotMap {
@@ -330,7 +338,7 @@ impl Workspace {
     pub(super) fn drop_idle_writes(&mut self) {
         self.writes.retain(|undo| {
             let line = &mut self.store[undo.place];
-            if undo.line < line_at(MAX_SPACE_BYTES) || undo.before != Some(line.bytes) {
+            if undo.line < self.books_from || undo.before != Some(line.bytes) {
                 return true;
             }
             line.in_run = Touch::Read;

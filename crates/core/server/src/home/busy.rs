@@ -6,7 +6,7 @@
 
 use holdfast_wire::message::{Read, Refusal, When};
 use holdfast_wire::ops::Ops;
-use holdfast_wire::space::{LineMask, Lines, MAX_SPACE_BYTES, PAGE_BYTES, PageNo, each_line};
+use holdfast_wire::space::{Border, LineMask, Lines, PageNo, each_line};
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
 use rustc_hash::FxHashMap;
@@ -34,12 +34,17 @@ pub struct BusyLines {
     /// No mask is zero. Each line has been counted often in this period or the last, which bounds them.
     busy: FxHashMap<PageNo, LineMask>,
     has_news: bool,
+    border: Border,
 }
 
 impl BusyLines {
+    pub fn new(border: Border) -> BusyLines {
+        BusyLines { border, ..BusyLines::default() }
+    }
+
     /// Counts one call at each of the lines. The library's own records lie beyond the programs' space, and are never busy.
     pub fn count(&mut self, lines: Lines) {
-        if lines.page >= MAX_SPACE_BYTES / PAGE_BYTES as u64 {
+        if self.border.is_of_books(lines.offset()) {
             return;
         }
         for line in each_line(lines.mask) {
@@ -155,7 +160,7 @@ mod tests {
 
     #[test]
     fn the_librarys_own_lines_are_never_busy() {
-        let own = Lines::at(MAX_SPACE_BYTES);
+        let own = Lines::at(Border::Low.offset());
         let mut lines = BusyLines::default();
         (0..100).for_each(|_| lines.count(own));
         assert_eq!(lines.first_among(own), None);

@@ -151,6 +151,11 @@ impl Layout {
         Some(placed)
     }
 
+    /// Where the heap's books begin.
+    pub fn border(&self) -> crate::space::Border {
+        crate::space::Border::of(self.space_bytes)
+    }
+
     /// The root's first replicas.
     pub fn place_root(&self) -> Vec<NodeId> {
         self.pick(&self.ring(), 0, root_size(self.nodes.len(), self.machine_count(), self.replicas))

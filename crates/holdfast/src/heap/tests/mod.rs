@@ -4,6 +4,7 @@ mod costs;
 mod doubt;
 mod model;
 mod plain;
+mod scribe;
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -69,7 +69,7 @@ proptest! {
 
     #[test]
     fn behaves_like_a_map_of_blocks(
-        space in prop::sample::select(vec![RUN_BYTES, 3 * RUN_BYTES, MIB, 5 * MIB, 100 * MIB, 9000 * MIB, MAX_SPACE_BYTES]),
+        space in prop::sample::select(vec![RUN_BYTES, 3 * RUN_BYTES, MIB, 5 * MIB, 100 * MIB, 9000 * MIB, 2 << 40, MAX_SPACE_BYTES]),
         homes in prop::sample::select(vec![1u64, 2, 3, 12]),
         steps in prop::collection::vec(step(), 1..120),
     ) {

@@ -2,7 +2,7 @@
 
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
-use holdfast_wire::space::{MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES, SPACE_BASE, pointee};
+use holdfast_wire::space::{Border, PAGE_BYTES, RUN_BYTES, SPACE_BASE, pointee};
 
 use super::*;
 
@@ -94,7 +94,7 @@ fn a_successor_works_off_a_backlog_on_a_deep_structure_in_a_few_round_trips() {
 }
 
 /// A line of the heap's books that every allocation reads. Those beside it have counts.
-const MARKS: u64 = 2 * MAX_SPACE_BYTES;
+const MARKS: u64 = 2 * Border::Low.offset();
 
 pub fn allocate(workspace: &mut Workspace) -> Result<u64, Failure> {
     word_at(workspace, MARKS)?;

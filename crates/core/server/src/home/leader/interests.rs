@@ -36,7 +36,7 @@ impl Interests {
             claims: Claims::new(&cx.timers),
             feed: Feed::new(term, cx.shared.config.feed_changes),
             executors: Executors::new(term),
-            busy: BusyLines::default(),
+            busy: BusyLines::new(cx.shared.config.layout.border()),
         }
     }
 

@@ -83,10 +83,9 @@ impl Table {
     /// record lies in the first place where its map looks.
     #[inline]
     fn index_of(&self, page: PageNo) -> u64 {
-        let Ok(page) = u32::try_from(page) else { return u64::MAX };
+        let Ok(run) = u32::try_from(page / PAGES_PER_RUN) else { return u64::MAX };
         let homes = (self.slot_count as u32 / SLOTS_PER_HOME).max(1);
-        let (run, within) = (page / PAGES_PER_RUN as u32, page % PAGES_PER_RUN as u32);
-        u64::from(run % homes) << u32::BITS | u64::from(run / homes * PAGES_PER_RUN as u32 + within)
+        (u64::from(run % homes) << u32::BITS | u64::from(run / homes)) * PAGES_PER_RUN + page % PAGES_PER_RUN
     }
 
     #[inline]

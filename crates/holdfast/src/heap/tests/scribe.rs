@@ -1,0 +1,73 @@
+//! A restore's books against those that the allocator makes.
+
+use holdfast_wire::space::{MAX_SPACE_BYTES, RUN_BYTES};
+use proptest::prelude::*;
+
+use super::*;
+use crate::heap::allocator::{alignment, rounded};
+use crate::heap::block::Block;
+use crate::heap::{Merger, Roots, Scribe, Sheets, Transcript};
+
+fn sizes() -> impl Strategy<Value = u64> {
+    prop_oneof![6 => 1..600u64, 2 => 1..3 * RUN_BYTES, 1 => Just(RUN_BYTES), 1 => 1..200 * MIB, 1 => 1..1u64 << 41]
+}
+
+fn without_zeroes(mut pages: Sheets) -> Sheets {
+    pages.retain(|_, bytes| bytes.iter().any(|&byte| byte != 0));
+    pages
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn a_scribe_writes_the_allocators_books_and_each_page_once(
+        space in prop::sample::select(vec![5 * MIB, 9000 * MIB, 2 << 40, 3 << 40, MAX_SPACE_BYTES]),
+        homes in 1..8u64,
+        steps in prop::collection::vec((prop_oneof![Just(0), sizes()], sizes()), 0..60),
+    ) {
+        let books = Books::new(space, homes, homes * 32);
+        let mut expected = Transcript { books, paper: Sheets::new() };
+        let mut scribe = Scribe::new(books, &Roots::new()).unwrap();
+        let (mut written, mut blocks, mut end) = (Vec::new(), Vec::new(), 0);
+        for (gap, len) in steps {
+            let len = rounded(len).unwrap();
+            let start = (end + gap).next_multiple_of(alignment(len));
+            if start + len <= space {
+                end = start + len;
+                prop_assert!(block_on(Block::new(books, start..end).take(&mut expected)).unwrap());
+                scribe.enter(start..end).unwrap();
+                written.extend(scribe.finished_pages());
+                prop_assert!(scribe.page_count() as u64 <= 2 + 4 * homes);
+                blocks.push(start..end);
+            }
+        }
+        written.extend(scribe.last_pages().unwrap());
+        let mut made = Transcript { books, paper: Sheets::from_iter(written.iter().cloned()) };
+        prop_assert_eq!(made.paper.len(), written.len());
+        prop_assert_eq!(Vec::from_iter(made.blocks().flat_map(Result::unwrap)), blocks);
+        prop_assert!(without_zeroes(made.paper) == without_zeroes(expected.paper));
+    }
+
+    #[test]
+    fn merged_blocks_lie_apart_and_cover_all_that_overlapped(
+        steps in prop::collection::vec((0..9000u64, prop_oneof![1..4000u64, 1..20_000u64]), 1..40),
+    ) {
+        let (mut merger, mut merged, mut blocks, mut start) = (Merger::default(), Vec::new(), Vec::new(), 0);
+        for (step, len) in steps {
+            let len = rounded(len).unwrap();
+            start = (start + step).next_multiple_of(alignment(len));
+            blocks.push(start..start + len);
+            merged.extend(merger.pass(blocks.last().cloned()));
+        }
+        merged.extend(merger.rest());
+        let lie_apart = |blocks: &[Bytes]| blocks.windows(2).all(|pair| pair[0].end <= pair[1].start);
+        prop_assert!(lie_apart(&merged));
+        prop_assert_eq!((merger.has_merged, merged != blocks), (!lie_apart(&blocks), !lie_apart(&blocks)));
+        for Bytes { start, end } in merged.iter().cloned() {
+            prop_assert!(rounded(end - start) == Some(end - start) && start.is_multiple_of(alignment(end - start)));
+        }
+        let mut granules = blocks.into_iter().flat_map(|block| block.step_by(16));
+        prop_assert!(granules.all(|at| merged.iter().any(|block| block.contains(&at))));
+    }
+}
