@@ -11,7 +11,7 @@ use super::BackupError;
 use crate::lock::lock;
 
 /// The most sections under way at once, each of about a MiB.
-const WRITERS: usize = 96;
+const WRITERS: usize = 48;
 /// With one more section, which waits for a writer.
 const MOST_BYTES_UNDER_WAY: usize = (WRITERS + 1) << 20;
 
