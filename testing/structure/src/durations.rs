@@ -70,8 +70,9 @@ fn literals(tokens: TokenStream) -> Vec<String> {
 #[test]
 fn the_core_has_few_constant_durations_and_each_has_its_reason() {
     let mut census = Census::default();
-    for part in std::fs::read_dir(repository().join("crates/core")).unwrap() {
-        modules::items(&part.unwrap().path().join("src/lib.rs")).iter().for_each(|item| census.visit(item));
+    let parts = std::fs::read_dir(repository().join("crates/core")).unwrap().map(|it| it.unwrap().path());
+    for part in parts.filter(|part| part.is_dir()) {
+        modules::items(&part.join("src/lib.rs")).iter().for_each(|item| census.visit(item));
     }
     let Census { constants, without_reason, outside_constants } = census;
     let advice = "derive it from the Timers in crates/core/wire/src/timers.rs, or say why it is constant";
