@@ -1,6 +1,6 @@
 # unexplained-on-real-machines: single sections of just over 2 s in large runs (open)
 
-**How it showed.** Earlier versions had sections of 2.09 to 2.30 s on FLEET, THOUSAND, RACK and BOX, each once, and none at a failover. See [the known misses](../docs/reference/guarantees.md#known-misses).
+**How it showed.** Earlier versions had sections of 2.09 to 2.30 s on FLEET, THOUSAND, RACK and BOX, each once, and none at a failover. See [the known misses](../KNOWN_ISSUES.md#other-known-misses).
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T19.
 

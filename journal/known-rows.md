@@ -73,7 +73,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 |---|---|---|---|---|
 | S1 | One key, and no roles | known issue | [one-key-no-roles](bug-one-key-no-roles.md) | [`a_program_cannot_pass_for_a_node`](../crates/io/transport/src/tests/wire.rs) † |
 | S2 | Metrics have no login | unchanged, and not promised | [running](../docs/operations/running.md#watching) |  |
-| S3 | Disks and backups are not encrypted | unchanged, and not promised | [running](../docs/operations/running.md#backups) |  |
+| S3 | Disks and backups are not encrypted | unchanged, and not promised | [running](../docs/operations/backups.md) |  |
 | S4 | Strangers' handshakes take a core | known issue | [handshake-cpu](bug-handshake-cpu.md) | [`a_strangers_first_message_is_not_answered_however_often_it_comes`](../crates/io/transport/src/tests/strangers.rs) † |
 | S5 | Chosen keys made a map deep | fixed, but for maps of layout 1 | [unkeyed-map-hash](bug-unkeyed-map-hash.md) | [`keys_that_were_chosen_to_collide_make_a_map_no_deeper`](../crates/holdfast/tests/collections.rs) |
 | S6 | Programs shut the operator out | fixed | [full-node-refuses-operator](bug-full-node-refuses-operator.md) | [`a_node_that_is_full_of_programs_keeps_a_few_places_for_commands`](../crates/io/transport/src/tests/strangers.rs) |
@@ -102,14 +102,14 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | H18 | A program stood still for 10 s | fixed for a link that crawls; that run is not explained | [program-stood-still-10s](bug-program-stood-still-10s.md) | [`so_is_one_that_crawls_either_way`](../crates/io/transport/src/tests/relayed.rs) |
 | H19 | A moving slot refused half its prepares | fixed | [slot-locked-in-doubt](bug-slot-locked-in-doubt.md) | [`a_slot_that_cannot_leave_for_a_section_in_doubt_goes_on_serving`](../testing/sim/tests/suite/moves.rs) |
 | H20 | Endless offers of a replica | fixed | [endless-offers](bug-endless-offers.md) | [`a_replica_is_not_offered_to_unreachable_nodes_by_turns_while_another_could_take_it`](../testing/sim/tests/suite/repairs.rs) |
-| H21 | Two leaders cannot reach each other | allowed wait, unchanged. The test has only the way round | [guarantees](../docs/reference/guarantees.md#known-misses) | [`two_leaders_that_cannot_reach_each_other_settle_through_their_followers`](../testing/sim/tests/suite/grey.rs) |
+| H21 | Two leaders cannot reach each other | allowed wait, unchanged. The test has only the way round | [guarantees](../KNOWN_ISSUES.md#other-known-misses) | [`two_leaders_that_cannot_reach_each_other_settle_through_their_followers`](../testing/sim/tests/suite/grey.rs) |
 | H22 | A call in doubt outlasts its timeout | allowed wait, unchanged | [guarantees](../docs/reference/guarantees.md#calls) | [`a_call_in_a_prepared_batch_outlasts_its_timeout`](../testing/sim/tests/suite/calls/traps.rs) |
-| H23 | A cluster file whose nodes are all gone | refused, as before | [guarantees](../docs/reference/guarantees.md#known-misses) |  |
+| H23 | A cluster file whose nodes are all gone | refused, as before | [guarantees](../KNOWN_ISSUES.md#other-known-misses) |  |
 | H24 | A single replica's old disk keeps a lock | allowed wait | [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md) | [`a_single_replicas_old_disk_gives_no_half_of_a_section_that_it_has_in_doubt`](../testing/sim/tests/suite/limits.rs) |
 | H25 | Stamps run out | refused | [stamps-run-out](bug-stamps-run-out.md) | [`stamps_that_have_run_out_do_not_begin_again`](../testing/sim/tests/suite/confused.rs) |
 | H26 | Ordinary C++ stops the program | refused, as before | [cpp](../docs/guides/plain-sections.md#what-a-section-may-call) | [`what_cannot_be_undone_stops_the_program`](../crates/ffi/tests/suite/plain/mod.rs) |
 | H27 | A program's records had no cap | refused at a cap, which is a known issue | [program-bits-uncapped](bug-program-bits-uncapped.md), [fenced-too-often](bug-fenced-too-often.md) | [`a_program_that_is_fenced_again_and_again_keeps_a_bounded_number_of_bits`](../testing/sim/tests/suite/epochs.rs), [`a_program_rejoins_however_often_it_was_fenced`](../testing/sim/tests/suite/epochs.rs) † |
-| H28 | Programs outrun a backup | refused, as before. No test reaches the refusal | [running](../docs/operations/running.md#backups) |  |
+| H28 | Programs outrun a backup | refused, as before. No test reaches the refusal | [running](../docs/operations/backups.md) |  |
 
 ## Time bounds
 | | what it was | how it ended | journal | test |

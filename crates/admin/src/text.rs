@@ -168,10 +168,7 @@ impl Status {
                 f,
                 "  Check its name servers and /etc/hosts, or run this on one of the cluster's machines."
             )?;
-            writeln!(
-                f,
-                "  If a machine is gone with its name, see \"When something fails\" in docs/operations/running.md.\n"
-            )?;
+            writeln!(f, "  If a machine is gone with its name, see docs/operations/failures.md.\n")?;
         }
         if !self.may_give_up.is_empty() {
             let (nodes, ids) = (plural(self.may_give_up.len(), "node"), ids(&self.may_give_up));

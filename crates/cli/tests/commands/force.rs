@@ -1,4 +1,4 @@
-//! Salvage, by the very lines that `docs/operations/running.md` gives the operator.
+//! Salvage, by the very lines that `docs/operations/failures.md` gives the operator.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,7 +13,7 @@ use holdfast_wire::space::RUN_BYTES;
 use crate::identity::{await_quiet, get, put, put_often, set_aside, start_with_what_was_set_aside};
 use crate::*;
 
-const GUIDE: &str = include_str!("../../../../docs/operations/running.md");
+const GUIDE: &str = include_str!("../../../../docs/operations/failures.md");
 
 /// The guide's commands, in its order.
 #[derive(Clone, Copy)]
@@ -53,7 +53,7 @@ impl Salvage {
     }
 
     fn line(&self, step: Step) -> String {
-        let section = GUIDE.split_once("### Salvage").unwrap().1;
+        let section = GUIDE.split_once("## Salvage").unwrap().1;
         let mut lines = section.lines().filter_map(|line| line.strip_prefix("    holdfast "));
         let line = lines.nth(step as usize).unwrap().split('#').next().unwrap();
         let without = Vec::from_iter(self.without.iter().map(NodeId::to_string)).join(",");
