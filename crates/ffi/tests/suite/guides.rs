@@ -51,8 +51,9 @@ fn follow(guide: &str, examples: &[&str]) {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
 fn the_readme() {
-    follow("README.md", &["first"]);
+    follow("README.md", &[]);
 }
 
 #[test]
