@@ -87,7 +87,8 @@ fn tied_without_fork(program: &Path) -> Command {
 
 /// Starts, signals and kills a local cluster's nodes. None runs until it is started.
 pub struct LocalNodes {
-    program: PathBuf,
+    /// What the next node to start runs.
+    pub program: PathBuf,
     folder: PathBuf,
     /// Added to each node's command line.
     pub extra_args: Vec<String>,

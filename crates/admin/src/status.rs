@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::disk::Scrub;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::levels::Level;
 use holdfast_wire::links::Limp;
 use holdfast_wire::reach::{Obstacle, Unreachable};
 use holdfast_wire::room::Fullness;
@@ -15,7 +16,7 @@ use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Setback, St
 use holdfast_wire::view::GroupView;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{Epoch, GroupId, HomeId, Layout, NodeId, Term};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::{Answer, Survey};
 
@@ -50,6 +51,8 @@ pub struct Status {
     pub salvage: bool,
     /// The operator has promised that no disk is put back or cloned, so a majority of whole disks recovers by itself.
     pub trusts_disks: bool,
+    /// The number of the [level](holdfast_wire::levels) that the cluster writes at.
+    pub level: u32,
     /// The nodes that a group without a leader waits for, and could go on without after `holdfast give-up`. They are down, or have
     /// lost their disks.
     #[serde(skip)]
@@ -91,6 +94,11 @@ pub struct Node {
     pub address: String,
     /// Whether it answered this survey.
     pub state: NodeState,
+    /// The release that it runs, if it is up.
+    pub release: Option<String>,
+    /// The newest level that this speaks.
+    #[serde(serialize_with = "by_number")]
+    pub newest_level: Option<Level>,
     /// Why it is down, or what ails it.
     pub problem: Option<String>,
     /// It works, but far worse than its peers. The `problem` says how.
@@ -105,6 +113,10 @@ pub struct Node {
     pub fullness: Option<Fullness>,
     /// What the search for damage on its disk has found since it started.
     pub scrub: Option<Scrub>,
+}
+
+fn by_number<S: Serializer>(level: &Option<Level>, serializer: S) -> Result<S::Ok, S::Error> {
+    level.map(Level::number).serialize(serializer)
 }
 
 /// Whether a node answered. One that did may still have a [problem](Node::problem).
@@ -230,6 +242,9 @@ pub struct Compute {
     pub epochs: Vec<Epoch>,
     /// Known only while the root has a leader.
     pub open_sections: Option<u32>,
+    /// The newest level that its library speaks. Known only once the root's leader has heard it.
+    #[serde(serialize_with = "by_number")]
+    pub newest_level: Option<Level>,
     /// It is far later than the other programs, so it yields to them.
     pub limps: bool,
 }
@@ -296,6 +311,11 @@ impl Status {
             nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
             salvage: survey.statuses().any(|status| status.is_salvage),
             trusts_disks: trusts_disks(survey),
+            level: survey
+                .statuses()
+                .map(|it| it.level.written)
+                .fold(survey.view.level.written, Level::max)
+                .number(),
             awaiting_homes: survey.view.forcing.is_in_census,
             emptied: is_emptied(survey),
             restoring: survey.view.restoring.is_some(),
@@ -357,7 +377,10 @@ fn is_emptied(survey: &Survey) -> bool {
 impl Node {
     fn new(id: NodeId, survey: &Survey) -> Node {
         let (state, problem) = match &survey.answers[id as usize] {
-            Answer::Status(status) => (NodeState::Up, impairments(status)),
+            Answer::Status(status) => match status.levels.check_required(survey.view.level) {
+                Ok(()) => (NodeState::Up, impairments(status)),
+                Err(why) => (NodeState::Up, Some(format!("its release {why}"))),
+            },
             Answer::NotRunning | Answer::Silent if survey.heard_by_peers.contains(&id) => (
                 NodeState::Down,
                 Some("its peers hear it, but this machine cannot reach it: check the firewall".into()),
@@ -383,6 +406,8 @@ impl Node {
             id,
             address: survey.view.nodes[id as usize].address.clone(),
             state,
+            release: status.map(|status| status.release.clone()),
+            newest_level: status.map(|status| status.levels.newest),
             problem,
             limps: status.is_some_and(|status| status.limp.is_some()),
             downtime_ms: survey.downtime_of(id).as_millis() as u64,
@@ -439,6 +464,7 @@ fn impairments(status: &NodeStatus) -> Option<String> {
         None => status.is_distrusted.then_some("limped lately, and leads only in need"),
     };
     impairments.extend(limp.map(String::from));
+    impairments.extend(status.restart_refusal.iter().map(|why| format!("it will not restart, since {why}")));
     if status.disk_low {
         impairments.push("its disk is nearly full".into());
     }
@@ -604,6 +630,8 @@ fn standing_in_words(replica: &ReplicaStatus, leading: Option<&ReplicaStatus>) -
 
 fn computes(survey: &Survey, root_leader: Option<&NodeStatus>) -> Vec<Compute> {
     let open: Option<BTreeMap<Epoch, u32>> = root_leader.map(|it| it.open_sections.iter().copied().collect());
+    let levels: BTreeMap<Epoch, Level> =
+        root_leader.iter().flat_map(|it| &it.epoch_levels).copied().collect();
     let mut by_name = BTreeMap::<&str, Vec<Epoch>>::new();
     for (&epoch, compute) in &survey.view.computes {
         by_name.entry(&compute.name).or_default().push(epoch);
@@ -611,6 +639,7 @@ fn computes(survey: &Survey, root_leader: Option<&NodeStatus>) -> Vec<Compute> {
     let computes = by_name.into_iter().map(|(name, epochs)| Compute {
         name: name.into(),
         open_sections: open.as_ref().map(|open| epochs.iter().filter_map(|epoch| open.get(epoch)).sum()),
+        newest_level: epochs.iter().map(|epoch| levels.get(epoch).copied()).min().flatten(),
         limps: root_leader.is_some_and(|it| it.limping_epochs.iter().any(|epoch| epochs.contains(epoch))),
         epochs,
     });

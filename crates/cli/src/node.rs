@@ -82,6 +82,9 @@ pub struct Args {
     /// The system has refused this node memory: only say how much it needs
     #[arg(long, hide = true)]
     only_weigh: bool,
+    /// The node runs, and is to restart: only say whether this program could take over
+    #[arg(long, hide = true, requires = "id")]
+    rehearse: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -93,11 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Later the file may have been replaced, and it is the new one that a restart must run.
     let program = crate::options::own_path()?;
     let Some(id) = args.id else { return run_all(&program, &args) };
-    match args.only_weigh {
-        false => last_resort::run_again_with("--only-weigh"),
-        true => last_resort::give_up(),
-    }
-    let server = holdfast_node::Server::start(holdfast_node::Options {
+    let options = holdfast_node::Options {
         cluster_file: args.cluster.path.clone(),
         id,
         dir: args.dir,
@@ -108,7 +107,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,
         only_weighs: args.only_weigh,
-    })?;
+    };
+    if args.rehearse {
+        holdfast_node::rehearse(&options)?;
+        return crate::print(&format!("{}\n", holdfast_node::READY));
+    }
+    match args.only_weigh {
+        false => last_resort::run_again_with("--only-weigh"),
+        true => last_resort::give_up(),
+    }
+    let mut server = holdfast_node::Server::start(options)?;
+    server.rehearse_restarts(program.clone(), std::env::args_os().skip(1).collect());
     if let Some(address) = args.metrics {
         let address =
             holdfast_watch::serve_node_metrics(&args.cluster.load()?, id, server.metrics(), address)?;

@@ -5,8 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use bytesize::ByteSize;
-use holdfast_admin::{Operator, Status, Survey};
+use holdfast_admin::{Operator, OrderError, Status, Survey};
+use holdfast_wire::View;
+use holdfast_wire::view::orders::Step;
 
+/// A healthy cluster is not so for a moment whenever the root moves a replica or a leader.
+const READY_TIMEOUT: Duration = Duration::from_secs(10);
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PRINT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -24,6 +28,34 @@ pub struct Watching {
 }
 
 impl Watching {
+    /// Gives the order once `wish` no longer refuses. It waits only while the view says that this `may_help`.
+    pub fn order_once_ready(
+        &self,
+        operator: &mut Operator,
+        may_help: impl Fn(&View) -> bool,
+        wish: impl Fn(&View, &Status) -> Result<Vec<Step>, String>,
+    ) -> Result<View, OrderError> {
+        let timeout = self.timeout.map_or(READY_TIMEOUT, Duration::from_secs);
+        let mut refused_at = None;
+        loop {
+            let mut should_wait = true;
+            let result = operator.order(|view, status| {
+                should_wait = may_help(view);
+                wish(view, status)
+            });
+            if !matches!(result, Err(OrderError::Refused(_))) || !should_wait {
+                return result;
+            }
+            let since = refused_at.get_or_insert_with(|| {
+                holdfast_cli::say!("Waiting up to {timeout:?} for the cluster to be ready.");
+                Instant::now()
+            });
+            if since.elapsed() >= timeout {
+                return result;
+            }
+        }
+    }
+
     /// Prints what `left` says is left to do, whenever that changes, and `done` when nothing is.
     pub fn watch(
         &self,

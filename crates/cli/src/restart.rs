@@ -1,16 +1,12 @@
 //! `holdfast restart`: has the root restart the nodes in turn.
 
-use std::time::{Duration, Instant};
-
-use holdfast_admin::{NodeState, Operator, OrderError, Status};
+use anyhow::bail;
+use holdfast_admin::{NodeState, Operator, OrderError, Status, Survey};
 use holdfast_wire::view::orders::{Duty, Step};
 use holdfast_wire::{NodeId, View};
 
 use crate::options::ClusterOption;
 use crate::progress::{Watching, hindrance};
-
-/// A healthy cluster is not so for a moment whenever the root moves a replica or a leader.
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -23,6 +19,9 @@ Examples:
 /// Each hands over what it leads, and then runs its program file anew, with the same command line and process id:
 /// so replace the file first to upgrade. The next goes only when every replica has caught up. In a large cluster, up to
 /// an eighth of the nodes go together if they share no group.
+///
+/// Each node first tries that file out. If it could not start or join, the node runs on as it is, and the restart is called
+/// off. `holdfast upgrade --help` has the other steps of an upgrade.
 ///
 /// It first waits for the cluster to be healthy, for 10 s or for --timeout, and orders nothing if it is not.
 ///
@@ -49,50 +48,60 @@ fn restarting(view: &View) -> impl Iterator<Item = NodeId> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut operator = Operator::new(&args.cluster.load()?)?;
     if args.cancel {
-        operator
-            .countermand(|view| restarting(view).map(|node| Step::Assign(node, Duty::Serving)).collect())?;
+        cancel(&mut operator)?;
         return crate::print("No more nodes will restart.\n");
     }
-    let view = order_once_healthy(&mut operator, &args)?;
+    let are_members = |view: &View| args.ids.iter().all(|&node| view.staying().any(|it| it == node));
+    let view = args
+        .watching
+        .order_once_ready(&mut operator, are_members, |view, status| wish(&args.ids, view, status))?;
     let mut done = named(&args.ids, &view);
     done.retain(|&node| view.restart_roll.contains(&node) && !view.duty(node).restarts());
     if !done.is_empty() {
         crate::print(&format!("Nodes {done:?} have had their turn in this restart, and get no other.\n"))?;
     }
-    args.watching.watch(&mut operator, "Done: no node is left to restart.", |_, survey, status| {
-        let view = &survey.view;
-        let away: Vec<NodeId> =
-            restarting(view).filter(|&node| view.duty(node) != Duty::DueToRestart).collect();
-        let now = match away[..] {
-            [] => "waiting until all are caught up".into(),
-            [node] => format!("it is node {node}'s turn"),
-            [node, ..] => format!("it is the turn of node {node} and {} more", away.len() - 1),
-        };
-        let left = restarting(view).count();
-        Ok((left > 0 || !status.healthy).then(|| format!("{left} left: {now}{}", hindrance(status))))
+    let mut is_refused = false;
+    let watched =
+        args.watching.watch(&mut operator, "Done: no node is left to restart.", |_, survey, status| {
+            if let Some(why) = refusal(survey) {
+                is_refused = true;
+                bail!("{why}");
+            }
+            let view = &survey.view;
+            let away: Vec<NodeId> =
+                restarting(view).filter(|&node| view.duty(node) != Duty::DueToRestart).collect();
+            let now = match away[..] {
+                [] => "waiting until all are caught up".into(),
+                [node] => format!("it is node {node}'s turn"),
+                [node, ..] => format!("it is the turn of node {node} and {} more", away.len() - 1),
+            };
+            let left = restarting(view).count();
+            Ok((left > 0 || !status.healthy).then(|| format!("{left} left: {now}{}", hindrance(status))))
+        });
+    if is_refused {
+        match cancel(&mut operator) {
+            Ok(_) => holdfast_cli::say!(
+                "The restart is called off. The nodes that have not restarted run on as they are."
+            ),
+            Err(error) => holdfast_cli::say!("The restart could not be called off: {error}"),
+        }
+    }
+    watched
+}
+
+/// Why some nodes will not restart, if any says so.
+fn refusal(survey: &Survey) -> Option<String> {
+    let due = survey.statuses().filter(|status| survey.view.duty(status.node).restarts());
+    let mut refusals = due.filter_map(|status| Some((status.node, status.restart_refusal.as_ref()?)));
+    let (node, why) = refusals.next()?;
+    Some(match refusals.count() {
+        0 => format!("on node {node}, {why}"),
+        more => format!("on node {node}, {why}. {more} more refuse too"),
     })
 }
 
-fn order_once_healthy(operator: &mut Operator, args: &Args) -> Result<View, OrderError> {
-    let timeout = args.watching.timeout.map_or(HEALTH_TIMEOUT, Duration::from_secs);
-    let mut refused_at = None;
-    loop {
-        let mut are_members = true;
-        let result = operator.order(|view, status| {
-            are_members = args.ids.iter().all(|&node| view.staying().any(|it| it == node));
-            wish(&args.ids, view, status)
-        });
-        if !matches!(result, Err(OrderError::Refused(_))) || !are_members {
-            return result;
-        }
-        let since = refused_at.get_or_insert_with(|| {
-            holdfast_cli::say!("Waiting up to {timeout:?} for the cluster to be ready.");
-            Instant::now()
-        });
-        if since.elapsed() >= timeout {
-            return result;
-        }
-    }
+fn cancel(operator: &mut Operator) -> Result<View, OrderError> {
+    operator.countermand(|view| restarting(view).map(|node| Step::Assign(node, Duty::Serving)).collect())
 }
 
 fn named(ids: &[NodeId], view: &View) -> Vec<NodeId> {

@@ -14,6 +14,7 @@ mod marker;
 mod memory;
 mod metrics;
 mod note;
+mod rehearsal;
 mod replay;
 mod salvage;
 mod server;
@@ -21,10 +22,12 @@ mod snapshots;
 
 use std::path::PathBuf;
 
-use holdfast_transport::{ClusterFileError, EndpointError};
+use holdfast_transport::{ClusterFileError, EndpointError, Refusal};
 use holdfast_wire::NodeId;
+use holdfast_wire::levels::Mismatch;
 
 pub use metrics::{Counters, Metrics};
+pub use rehearsal::{READY, rehearse};
 pub use salvage::SalvageError;
 pub use server::Server;
 
@@ -118,6 +121,15 @@ pub enum Error {
          it up. If that was a mistake, stop the other one and start this one again"
     )]
     Replaced(NodeId),
+    /// The cluster's level has left this release behind.
+    #[error("this release {0}")]
+    Level(Mismatch),
+    /// In a rehearsal: the running node's directory would not open.
+    #[error("{} is not this node's directory by the cluster file, or has a format that this release does not read", .0.display())]
+    OtherDirectory(PathBuf),
+    /// In a rehearsal: the greeting with the running node failed, so that with its peers would.
+    #[error("cannot talk to the running node: {0}")]
+    Refused(Refusal),
     /// The system refused a thread or the like; the text says which.
     #[error("cannot {0}: {1}. Check this user's limits on processes, memory and open files")]
     System(&'static str, std::io::Error),

@@ -110,8 +110,8 @@ fn write_in(dir: &DirHandle, name: &Path, note: &Note) -> io::Result<()> {
 
 fn parse(bytes: &[u8]) -> Option<Note> {
     let (body, checksum) = bytes.split_last_chunk()?;
-    // A note of format 18 lacks the last field, which then reads as zero.
-    let padded = [body, &[0]].concat();
+    // An older note lacks the last fields, which then read as zeros. A newer one's further fields are ignored.
+    let padded = [body, &[0; 64]].concat();
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Some(message::decode(&padded).ok()?.0))?
 }
 

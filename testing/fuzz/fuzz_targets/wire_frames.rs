@@ -35,6 +35,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         process: Default::default(),
         registered_at: None,
         is_command: false,
+        levels: Default::default(),
+        level: Default::default(),
     };
     for body in whole.0 {
         if let Ok(theirs) = ours.read_other(&body) {

@@ -16,12 +16,19 @@ pub fn binary() -> &'static Path {
 
 /// Runs `cargo build` in the running test's profile, and returns the folder that holds the results.
 pub fn build(args: &[&str]) -> PathBuf {
+    build_apart("", args)
+}
+
+/// Likewise, but the results go to `target/PLACE`, and replace none that other tests run. Compiled dependencies are shared.
+pub fn build_apart(place: &str, args: &[&str]) -> PathBuf {
     let test = env::current_exe().unwrap();
     let folder = test.ancestors().nth(2).expect("a test runs from target/PROFILE/deps");
+    let target = folder.parent().unwrap();
     let profile = folder.file_name().and_then(|name| name.to_str()).filter(|&name| name != "debug");
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(env!("CARGO_MANIFEST_DIR")).args(["build", "--quiet"]).args(args);
-    cargo.args(["--profile", profile.unwrap_or("dev")]).arg("--target-dir").arg(folder.join(".."));
+    cargo.args(["--profile", profile.unwrap_or("dev")]).arg("--target-dir").arg(target.join(place));
+    cargo.env("CARGO_BUILD_BUILD_DIR", target);
     // Cargo sets these for the test. Some build scripts watch them, and would run again.
     for (name, _) in env::vars_os() {
         if ["CARGO_PKG_", "CARGO_MANIFEST_", "OUT_DIR"]
@@ -33,5 +40,5 @@ pub fn build(args: &[&str]) -> PathBuf {
     }
     let output = cargo.output().expect("cargo runs");
     assert!(output.status.success(), "cargo build failed:\n{}", String::from_utf8_lossy(&output.stderr));
-    folder.into()
+    target.join(place).join(folder.file_name().unwrap())
 }

@@ -19,7 +19,7 @@ use holdfast_transport::ClusterFile;
 use holdfast_wire::{HomeId, Layout, NodeId};
 use tempfile::TempDir;
 
-pub use build::{binary, build};
+pub use build::{binary, build, build_apart};
 pub use holdfast_known::skip;
 
 /// Generous, since it only bounds a test that is failing.
@@ -129,6 +129,13 @@ impl Cluster {
     pub fn start_node(&mut self, node: NodeId) {
         self.kill(node);
         self.nodes.start(node).unwrap();
+    }
+
+    /// Likewise, with another program than the `holdfast` command.
+    pub fn start_node_as(&mut self, node: NodeId, program: &Path) {
+        let usual = std::mem::replace(&mut self.nodes.program, program.into());
+        self.start_node(node);
+        self.nodes.program = usual;
     }
 
     /// Starts every node afresh, and does not wait for them.

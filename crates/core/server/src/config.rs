@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::layout::{Layout, NodeInfo};
+use holdfast_wire::levels::{LEVELS, Levels};
 use holdfast_wire::message::MAX_ECHO_AGE;
 use holdfast_wire::note::Note;
 use holdfast_wire::time::Now;
@@ -28,6 +29,8 @@ pub struct Config {
     pub may_found: bool,
     /// If this node founds the cluster, it orders that [disks are trusted](holdfast_wire::trust).
     pub founds_trusting_disks: bool,
+    /// What this release speaks. The simulator has its nodes pass for others.
+    pub levels: Levels,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
     /// Names the boot of the machine that the driver's clock counts from.
@@ -83,6 +86,7 @@ impl Config {
             note: Note::default(),
             may_found: true,
             founds_trusting_disks: false,
+            levels: LEVELS,
             seed,
             boot: 0,
             memory_limit_bytes: u64::MAX,

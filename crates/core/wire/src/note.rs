@@ -5,9 +5,12 @@ use serde::{Deserialize, Serialize};
 use crate::identity::{History, Kinship};
 use crate::ids::{NodeId, Position};
 use crate::layout::NodeInfo;
+use crate::levels::InForce;
 use crate::time::Time;
 
 /// What a node must remember of the cluster even if it holds no replica. The driver keeps it on the disk.
+///
+/// Every release must be able to read the level, so new fields go at the end. Those that a file lacks read as zeros.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     /// The history that this node's data belongs to.
@@ -27,6 +30,8 @@ pub struct Note {
     /// On a member of the root: the version of the view that last registered a process of any member. A twin's log lacks that of its
     /// successor. It matters only in the marker, since a directory has the log too, and nothing waits for it to be written.
     pub last_start: u64,
+    /// The cluster's [level](crate::levels). A release that does not speak the required one leaves the directory alone.
+    pub level: InForce,
 }
 
 impl Note {

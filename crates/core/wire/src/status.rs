@@ -9,6 +9,7 @@ use crate::comparison::Divergence;
 use crate::disk::{Members, Scrub};
 use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, Term};
+use crate::levels::{InForce, Level, Levels};
 use crate::links::Limp;
 use crate::note::RestoreMark;
 use crate::reach::Suspects;
@@ -40,6 +41,14 @@ pub struct NodeStatus {
     pub node: NodeId,
     /// Differs after each restart.
     pub process: ProcessId,
+    /// The release that it runs.
+    pub release: String,
+    /// The levels that this speaks.
+    pub levels: Levels,
+    /// The cluster's level, by its note.
+    pub level: InForce,
+    /// Why it does not restart, although that is ordered.
+    pub restart_refusal: Option<String>,
     /// It runs on a throwaway copy of its directory, for `holdfast force`.
     pub is_salvage: bool,
     /// The history that its data belongs to. Statuses of different histories must not be judged together.
@@ -83,6 +92,8 @@ pub struct NodeStatus {
     pub open_sections: Vec<(Epoch, u32)>,
     /// From the root's leader: the epochs whose processes say that they limp.
     pub limping_epochs: Vec<Epoch>,
+    /// From the root's leader: the newest level that each epoch's process speaks, once it has heard that.
+    pub epoch_levels: Vec<(Epoch, Level)>,
     /// From the root's leader: what the compute nodes have reported since it was elected.
     pub activity: Activity,
 }

@@ -441,6 +441,10 @@ impl Attachment {
                 ". This machine could not look up the host name of node {node}, or not in time"
             ));
         }
+        if let Some(level) = self.first_lane.refusals().values().find(|it| matches!(it, Refusal::OwnLevel(_)))
+        {
+            why = level.to_string();
+        }
         Error::Unavailable(why)
     }
 

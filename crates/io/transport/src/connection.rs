@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, ProcessId};
+use holdfast_wire::levels::Levels;
 use holdfast_wire::message::WIRE_VERSION;
 use holdfast_wire::{NodeId, Peer};
 use mio::net::TcpStream;
@@ -122,6 +123,8 @@ pub struct Connection {
     pub name: Mark,
     /// The other end's, once it has said hello.
     pub history: Option<History>,
+    /// Likewise.
+    pub levels: Option<Levels>,
     /// Likewise, if it is a node.
     pub process: Option<ProcessId>,
     /// Of a compute node's hedge: what its link had [heard](Connection::heard) once it was connected. Until that
@@ -156,6 +159,7 @@ impl Connection {
             stage,
             name: Mark::default(),
             history: None,
+            levels: None,
             process: None,
             link_heard: None,
             offsets: Offsets::default(),

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_wire::message::{self, MAX_MESSAGE_BYTES, Message};
+use holdfast_wire::trial;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -37,7 +38,10 @@ pub fn encode<T: Serialize>(value: &T, out: &mut Vec<u8>) -> Result<(), FrameErr
 /// Likewise for a message.
 #[inline]
 pub fn write(message: &Message, out: &mut Vec<u8>) -> Result<(), FrameError> {
-    frame(out, |out| message.write(out))
+    frame(out, |out| {
+        out.extend(trial::mark());
+        message.write(out)
+    })
 }
 
 #[inline]
@@ -65,6 +69,7 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, FrameError> {
 /// Likewise for a message. See [`Message::read`].
 #[inline]
 pub fn read(mut body: &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, FrameError> {
+    body = trial::unmarked(body);
     let message = Message::read(&mut body, share)?;
     if body.is_empty() { Ok(message) } else { Err(FrameError::Trailing) }
 }

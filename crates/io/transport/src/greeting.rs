@@ -1,13 +1,14 @@
 //! The first frames of a connection: the listener's wire version and its [`Hello`], the dialler's, and the listener's [`Verdict`].
 
 use holdfast_wire::identity::{History, ProcessId};
+use holdfast_wire::levels::{InForce, Levels, Mismatch};
 use holdfast_wire::message::{self, WIRE_VERSION};
 use holdfast_wire::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, frames};
+use crate::ClusterId;
 
-/// What each end of a new connection says of itself, before any message.
+/// What each end of a new connection says of itself, before any message. A later release may append fields, which this one ignores.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// Comes first in every version, so that any two can tell that they differ.
@@ -28,6 +29,10 @@ pub struct Hello {
     pub process: Option<ProcessId>,
     /// From the operator's command, for which a node keeps some places.
     pub is_command: bool,
+    /// What the sender's release speaks.
+    pub levels: Levels,
+    /// The cluster's level, as far as the sender knows.
+    pub level: InForce,
 }
 
 /// A moment in a process's life, by which to tell a new dial from one that its maker has given up.
@@ -66,9 +71,15 @@ pub enum Refusal {
     /// Its wire version is this one, and not ours.
     #[error(
         "it speaks wire version {0}, and this program speaks {WIRE_VERSION}. \
-         Run one release of Holdfast everywhere"
+         Release 0.1 works with no other, so upgrade everything from it at once"
     )]
     OtherVersion(u32),
+    /// Its release cannot take part at the cluster's level.
+    #[error("its release {0}")]
+    ItsLevel(Mismatch),
+    /// Ours cannot.
+    #[error("this program's release {0}")]
+    OwnLevel(Mismatch),
     /// It is this node, and not the one that was dialled.
     #[error("node {0} answers at its address. Check each node's --id against the cluster file")]
     OtherNode(NodeId),
@@ -93,8 +104,13 @@ impl Hello {
     /// Reads the other end's hello, and checks that it can talk to the sender of this one.
     pub fn read_other(&self, body: &[u8]) -> Result<Hello, Refusal> {
         let version = message::decode::<u32>(body).map_or(0, |(version, _)| version);
-        match frames::decode::<Hello>(body) {
-            Ok(other) if version == self.wire_version && other.cluster == self.cluster => Ok(other),
+        match message::decode::<Hello>(body) {
+            Ok((other, _)) if version == self.wire_version && other.cluster == self.cluster => {
+                let level = self.level.join(other.level);
+                self.levels.check_reads(other.levels, level).map_err(Refusal::OwnLevel)?;
+                other.levels.check_reads(self.levels, level).map_err(Refusal::ItsLevel)?;
+                Ok(other)
+            }
             Ok(_) if version == self.wire_version => Err(Refusal::OtherCluster),
             _ => Err(Refusal::OtherVersion(version)),
         }

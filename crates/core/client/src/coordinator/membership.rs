@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use holdfast_wire::copies::Voice;
 use holdfast_wire::ids::{Epoch, GroupId, NodeId};
+use holdfast_wire::levels::LEVELS;
 use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
 use holdfast_wire::time::{Now, Uptime};
 use holdfast_wire::view::View;
@@ -309,6 +310,7 @@ impl Membership {
                     open_sections: open_sections as u32,
                     delay,
                     limps: self.shared.limps(),
+                    newest_level: LEVELS.newest,
                     activity: self.shared.tally.take(),
                 })
             }

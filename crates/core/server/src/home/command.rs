@@ -7,6 +7,7 @@ use holdfast_wire::message::{
 use holdfast_wire::ops::Ops;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Time;
+use holdfast_wire::trial::unmarked;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -125,7 +126,7 @@ impl<'a> Command<Ops<&'a [u8]>> {
         std::iter::from_fn(move || {
             let command;
             (command, data) =
-                (!data.is_empty()).then(|| decode(data).expect("a logged entry is well formed"))?;
+                (!unmarked(data).is_empty()).then(|| decode(data).expect("a logged entry is well formed"))?;
             Some(command)
         })
     }

@@ -7,10 +7,41 @@ use holdfast_wire::view::orders::{Duty, Step};
 
 use super::Node;
 
+/// Whether the program that a restart would run can take this process's place, as far as the driver has found out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// It can, or the driver does not look.
+    Ready,
+    /// The node waits for the verdict.
+    Unknown,
+    /// It cannot, for this reason. The node serves on and keeps its turn, so no other restarts either.
+    Refused(String),
+}
+
 impl Node {
+    /// What the operator has ordered for this node.
+    pub fn duty(&self) -> Duty {
+        self.cx.view.duty(self.cx.me())
+    }
+
+    /// As the driver last set it.
+    pub fn readiness(&self) -> &Readiness {
+        &self.readiness
+    }
+
+    /// Holds an ordered restart back, or lets it go ahead.
+    pub fn set_readiness(&mut self, readiness: Readiness) {
+        self.readiness = readiness;
+    }
+
+    pub(super) fn restart_refusal(&self) -> Option<&str> {
+        if let Readiness::Refused(why) = &self.readiness { Some(why) } else { None }
+    }
+
     /// Whether the driver should now stop this node and start it again.
     pub fn wants_restart(&self) -> bool {
-        self.has_restarted() == Some(false) || self.should_reread_disk() || self.cx.alarms.must_reread_disk
+        let is_ordered = self.has_restarted() == Some(false) && self.readiness == Readiness::Ready;
+        is_ordered || self.should_reread_disk() || self.cx.alarms.must_reread_disk
     }
 
     /// None unless it is this node's turn. A salvage's node lets its turn pass: while it was away, `force` would advise leaving its disk out.
@@ -21,7 +52,8 @@ impl Node {
 
     /// Has its replicas hand over, as an unfit node's do.
     pub(super) fn is_resting(&self) -> bool {
-        self.wants_restart() || self.cx.view.duty(self.cx.me()) == Duty::Resting
+        let has_its_turn = self.duty() == Duty::Resting || self.has_restarted() == Some(false);
+        self.wants_restart() || has_its_turn && self.restart_refusal().is_none()
     }
 
     pub(super) fn report_restart(&mut self) {

@@ -6,6 +6,7 @@
 use holdfast_wire::identity::{History, Kinship, ProcessId};
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::levels::InForce;
 use holdfast_wire::note::{Leavers, Note};
 
 use super::{Ending, Node};
@@ -59,6 +60,11 @@ impl Node {
         }
     }
 
+    /// The cluster's level is at least this. The driver stops the node if its release does not speak that.
+    pub fn handle_level(&mut self, level: InForce) {
+        self.cx.inputs.identity.note.level = self.cx.identity.note.level.join(level);
+    }
+
     /// A history begins in the root's log, and nobody may hear of it before that is on a disk.
     pub(super) fn follow_own_root(&mut self) {
         if let Some(replica) = self.replicas.get(GroupId::Root).filter(|replica| replica.is_confirmed())
@@ -94,6 +100,7 @@ impl Node {
     pub(super) fn take_note_of_view(&mut self) {
         let history = self.cx.view.history.clone();
         self.handle_history(&history);
+        self.handle_level(self.cx.view.level);
         let cx = &mut self.cx;
         let added = &cx.view.nodes[cx.shared.config.layout.nodes.len()..];
         if !cx.identity.note.added.starts_with(added) {

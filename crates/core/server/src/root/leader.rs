@@ -23,7 +23,7 @@ use super::period::Period;
 use super::proposals::Proposals;
 use super::reach::Reach;
 use super::supervisor::Supervisor;
-use super::{Command, State};
+use super::{Command, State, levels};
 use crate::host::Host;
 
 #[derive(Debug)]
@@ -57,8 +57,12 @@ impl Leader {
         };
         if !state.view.history.is_founded() {
             leader.log.propose(Change::Founded { name: cx.random(), nodes: cx.view.nodes.clone() });
-            if cx.shared.config.founds_trusting_disks {
-                leader.log.propose(Change::Ordered(state.view.order(vec![Step::TrustDisks(true)])));
+            let config = &cx.shared.config;
+            let trust = config.founds_trusting_disks.then_some(Step::TrustDisks(true));
+            let level = Some(config.levels.newest).filter(|&newest| newest > state.view.level.required);
+            let steps = Vec::from_iter(trust.into_iter().chain(level.map(Step::Require)));
+            if !steps.is_empty() {
+                leader.log.propose(Change::Ordered(state.view.order(steps)));
             }
         }
         leader
@@ -99,6 +103,9 @@ impl Leader {
                 None
             }
             (_, RootRequest::Order(order)) if order.forces() && !cx.shared.is_salvage => None,
+            (_, RootRequest::Order(order)) if order.requires_more_than(cx.shared.config.levels.newest) => {
+                None
+            }
             (_, RootRequest::Order(order)) if state.view.accepts(&order) => {
                 self.log.propose(Change::Ordered(order));
                 None
@@ -297,7 +304,8 @@ impl Leader {
             self.supervisor.count_downtime(&state.view, cx);
             self.marks.sum_up_settled(state, cx);
             if self.log.is_idle()
-                && let Some(change) = self.supervisor.next_change(&state.view, cx)
+                && let Some(change) = levels::next_change(&state.view, &self.supervisor, cx)
+                    .or_else(|| self.supervisor.next_change(&state.view, cx))
             {
                 tracing::info!(?change, "tending the nodes");
                 self.log.propose(change);

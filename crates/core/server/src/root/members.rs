@@ -10,6 +10,7 @@ use holdfast_peers::lower_median;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, process_of};
 use holdfast_wire::ids::{Epoch, Peer};
+use holdfast_wire::levels::Level;
 use holdfast_wire::message::{Beat, Message, Readers};
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::view::restores::Purpose;
@@ -32,6 +33,7 @@ struct Member {
     open_sections: u32,
     delay: Option<Duration>,
     limps: bool,
+    newest_level: Option<Level>,
     /// Of its last beat.
     voice: Option<Voice>,
 }
@@ -120,6 +122,7 @@ impl Members {
             member.open_sections = beat.open_sections;
             member.delay = beat.delay;
             member.limps = beat.limps;
+            member.newest_level = Some(beat.newest_level);
             if beat.readers.horizon >= member.readers.horizon {
                 member.readers = beat.readers;
             }
@@ -182,6 +185,10 @@ impl Members {
 
     pub fn limping(&self) -> Vec<Epoch> {
         self.members.iter().filter(|(_, member)| member.limps).map(|(&epoch, _)| epoch).collect()
+    }
+
+    pub fn levels(&self) -> Vec<(Epoch, Level)> {
+        self.members.iter().filter_map(|(&epoch, member)| Some((epoch, member.newest_level?))).collect()
     }
 
     pub fn readers(&self) -> &Readers {

@@ -10,6 +10,7 @@ mod issuer;
 mod leader;
 mod leases;
 mod leavers;
+mod levels;
 mod marks;
 mod members;
 mod period;
@@ -27,6 +28,7 @@ use holdfast_wire::layout::Layout;
 use holdfast_wire::message::{Grant, Malformed, RootReply, RootRequest, decode, encode};
 use holdfast_wire::status::NodeStatus;
 use holdfast_wire::time::Time;
+use holdfast_wire::trial::unmarked;
 use holdfast_wire::view::forcing::{FORCED_LEAP, LEAP_OF_A_LOSS};
 use holdfast_wire::view::{Change, RecentChanges, View, ViewUpdate};
 use serde::{Deserialize, Serialize};
@@ -130,7 +132,7 @@ impl Root {
     }
 
     pub fn apply(&mut self, mut data: &[u8], cx: &mut Host) {
-        while !data.is_empty() {
+        while !unmarked(data).is_empty() {
             let command: Command;
             (command, data) = decode(data).expect("a logged entry is well formed");
             self.state.apply(&command);
@@ -168,7 +170,7 @@ impl Root {
     pub fn version_after<'a>(&self, entries: impl Iterator<Item = &'a [u8]>) -> u64 {
         let mut version = self.state.view.version;
         for mut data in entries {
-            while !data.is_empty() {
+            while !unmarked(data).is_empty() {
                 let command: Command;
                 (command, data) = decode(data).expect("a logged entry is well formed");
                 match command {
@@ -241,6 +243,7 @@ impl Root {
     pub fn describe(&self, status: &mut NodeStatus) {
         if let Some(leader) = &self.leader {
             status.limping_epochs = leader.members.limping();
+            status.epoch_levels = leader.members.levels();
             status.open_sections = leader.members.open_sections();
             status.activity = leader.activity.clone();
         }

@@ -177,7 +177,7 @@ impl Supervisor {
             && self.nodes.iter().all(|(&node, it)| !it.is_full_of_outcomes || self.is_silent(node, cx))
     }
 
-    fn has_noted(&self, node: NodeId, version: u64) -> bool {
+    pub fn has_noted(&self, node: NodeId, version: u64) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.noted_version >= version)
     }
 

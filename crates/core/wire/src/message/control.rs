@@ -11,6 +11,7 @@ use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
+use crate::levels::Level;
 use crate::reach::{Findings, Suspects};
 use crate::time::{Time, Uptime};
 use crate::view::census::Holdings;
@@ -166,6 +167,8 @@ pub struct Beat {
     pub delay: Option<Duration>,
     /// That is far longer than is usual. Only the operator looks at it.
     pub limps: bool,
+    /// The newest that its release speaks. Only the operator looks at it.
+    pub newest_level: Level,
     /// Since the last beat.
     pub activity: Activity,
 }

@@ -35,8 +35,8 @@ pub use section::*;
 
 pub use crate::ops::MAX_TRY_BYTES;
 
-/// Raised whenever the encoding of a message changes.
-pub const WIRE_VERSION: u32 = 40;
+/// Of the greeting, and never raised again: messages change by [levels](crate::levels).
+pub const WIRE_VERSION: u32 = 41;
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 

@@ -4,6 +4,7 @@
 //! and brings it up to date by applying the same changes, so a copy may be old but is never wrong.
 
 pub mod absentees;
+mod additions;
 pub mod census;
 pub mod forcing;
 pub mod orders;
@@ -20,6 +21,7 @@ use self::restores::Purpose;
 use crate::identity::{History, ProcessId, Registration, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
+use crate::levels::{InForce, Level};
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
 
@@ -112,9 +114,12 @@ pub struct Moved {
 
 /// The cluster as of one entry of the root's log: its nodes, where the replicas and the slots are, and the
 /// live epochs.
+// It is stored, so a new field is skipped here, and encoded by `additions`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct View {
     /// How many changes have been applied.
+    #[serde(skip)]
     pub version: u64,
     /// Versions can be compared only within one history.
     pub history: History,
@@ -156,6 +161,9 @@ pub struct View {
     pub computes: BTreeMap<Epoch, ComputeView>,
     /// The epoch that the next join gets. A lower one that is not in `computes` is fenced.
     pub next_epoch: Epoch,
+    /// The cluster's [level](crate::levels).
+    #[serde(skip)]
+    pub level: InForce,
 }
 
 /// One step of the root's log. Applying it raises the view's version by one, even if it changes nothing else.
@@ -238,6 +246,8 @@ pub enum Change {
         /// Above every time that a home knew of. Every later stamp is at least this.
         since: Time,
     },
+    /// Every node has noted that this level is [required](InForce::required), so it is written from now on.
+    Raised(Level),
 }
 
 /// Brings a copy of the view up to date.
@@ -324,6 +334,7 @@ impl View {
             moved: BTreeMap::new(),
             computes: BTreeMap::new(),
             next_epoch: 1,
+            level: InForce::default(),
         }
     }
 
@@ -458,6 +469,7 @@ impl View {
                     self.moves.entry(slot).or_insert(Move { number: self.version, from, home: to });
                 }
             }
+            &Change::Raised(level) => self.level.written = self.level.written.max(level),
             Change::Mapped { slots, since } => self.end_census(slots, *since),
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {

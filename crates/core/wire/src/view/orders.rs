@@ -12,6 +12,7 @@ use super::forcing::Survivor;
 use super::{Change, View};
 use crate::ids::{Epoch, HomeId, NodeId};
 use crate::layout::NodeInfo;
+use crate::levels::Level;
 
 /// What a node is there for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,9 +90,16 @@ pub enum Step {
     },
     /// Gives or withdraws the promise that [disks can be trusted](crate::trust).
     TrustDisks(bool),
+    /// Finishes an upgrade: the releases that do not speak this [level](crate::levels) are refused for good.
+    Require(Level),
 }
 
 impl Order {
+    /// Whether it would shut out a release whose newest level is this.
+    pub fn requires_more_than(&self, newest: Level) -> bool {
+        self.steps.iter().any(|step| matches!(*step, Step::Require(level) if level > newest))
+    }
+
     /// Whether it would force a home on, which only a salvage allows.
     pub fn forces(&self) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Force(..)))
@@ -197,6 +205,7 @@ impl View {
                 Step::Assign(node, _) | Step::GiveUp { node, .. } => node < nodes,
                 Step::Force(home, survivor) => (home as usize) < self.homes.len() && survivor.node < nodes,
                 Step::BeginRestore { .. } | Step::EndRestore { .. } | Step::TrustDisks(_) => true,
+                Step::Require(_) => true,
             })
     }
 
@@ -237,6 +246,7 @@ impl View {
                         group.trusts_disks = are_trusted;
                     }
                 }
+                Step::Require(level) => self.level.required = self.level.required.max(level),
                 Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
                     self.set_restoring(None);

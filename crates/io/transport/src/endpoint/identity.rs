@@ -21,14 +21,22 @@ impl Endpoint {
     /// Whether the node already runs on another machine. A second one there would take its place, and be out of everybody's
     /// reach. That is what a mistyped `--id` does, so it is looked for before the start.
     pub fn is_running_elsewhere(cluster: &ClusterFile, node: NodeId) -> bool {
-        if cluster.nodes().get(node as usize).is_none_or(|info| resolver::is_local(&info.address)) {
-            return false;
-        }
-        let Ok(mut endpoint) = Endpoint::for_command(cluster) else { return false };
+        cluster.nodes().get(node as usize).is_some_and(|info| !resolver::is_local(&info.address))
+            && Endpoint::greet(cluster, node) == Some(Ok(()))
+    }
+
+    /// Why this process could never talk to the node that runs, if that answers.
+    pub fn refusal_by(cluster: &ClusterFile, node: NodeId) -> Option<Refusal> {
+        Endpoint::greet(cluster, node)?.err().filter(|why| *why != Refusal::Full)
+    }
+
+    /// None if nothing answers at the node's address.
+    fn greet(cluster: &ClusterFile, node: NodeId) -> Option<Result<(), Refusal>> {
+        let mut endpoint = Endpoint::for_command(cluster).ok()?;
         let peer = Peer::Node(node);
         let mut began = Instant::now();
         endpoint.send(peer, &Message::AskStatus { with_view: false });
-        let mut is_absent = false;
+        let (mut is_absent, mut refusal) = (false, None);
         while !is_absent && !endpoint.is_linked(peer) {
             if endpoint.is_looking_up(node) {
                 began = Instant::now();
@@ -38,14 +46,18 @@ impl Endpoint {
             let Some(left) = limit.checked_sub(began.elapsed()) else { break };
             endpoint.poll(left.min(LOOK_FOR / 10), |event| {
                 is_absent |= matches!(event, Event::LinkDown(_) | Event::Denied(..));
+                if let Event::Denied(_, why) = event {
+                    refusal = Some(Err(why));
+                }
             });
         }
-        endpoint.is_linked(peer)
+        refusal.or(endpoint.is_linked(peer).then_some(Ok(())))
     }
 
     /// Takes the nodes' addresses from the view, and from now on refuses the processes that it knows to be replaced.
     pub fn follow_view(&mut self, view: &View) {
         self.set_nodes(&view.nodes);
+        self.raise_level(view.level);
         self.registrations.resize(view.nodes.len(), None);
         for node in 0..view.nodes.len() as NodeId {
             let registration = view.processes.get(&node);
@@ -109,6 +121,7 @@ impl Endpoint {
     pub(super) fn compare_histories(&mut self, key: Key, other: &Hello) -> Result<(), Failure> {
         self.connections[key].history = Some(other.history.clone());
         self.connections[key].process = other.process;
+        self.hear_levels(key, other);
         let is_dialler = self.connections[key].stage != Stage::Stranger;
         let is_unbound =
             |hello: &Hello| matches!(hello.from, Peer::Compute(_)) && !hello.history.is_founded();

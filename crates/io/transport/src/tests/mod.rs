@@ -3,6 +3,7 @@
 mod cluster_file;
 mod faults;
 mod identity;
+mod levels;
 mod links;
 mod narrow;
 mod records;

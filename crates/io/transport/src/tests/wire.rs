@@ -69,6 +69,8 @@ fn say_hello(
             registered_at: None,
             process: None,
             is_command: false,
+            levels: Default::default(),
+            level: Default::default(),
         },
     );
     Ok(stream)
