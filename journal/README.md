@@ -107,6 +107,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [stalled-logs](stalled-logs.md): no process waits for standard error
 - [containers-and-options](containers-and-options.md): cgroups, the first process, and values that were half understood
 - [new-addresses](new-addresses.md): why no command moves a majority to new addresses, and a salvage that does
+- [jobs](jobs.md): one command for a job, what Slurm does when a machine dies, and knowing where the newest state is
 - [output-links](output-links.md): writing through links, and where the systemd unit keeps the data
 
 ## Knowing that it is right

@@ -63,6 +63,14 @@ pub fn cluster_file_in(folder: &Path) -> PathBuf {
     folder.join("cluster.toml")
 }
 
+/// The last lines of a log, or nothing if it cannot be read.
+pub fn tail(log: &Path, lines: usize) -> String {
+    let log = fs::read(log).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let all: Vec<&str> = log.lines().collect();
+    all[all.len().saturating_sub(lines)..].join("\n")
+}
+
 /// Has the kernel kill the command's process when the thread that starts it ends.
 pub fn tie_to_starter(command: &mut Command) -> &mut Command {
     // In a group of its own, so that Ctrl-C goes to us alone and does not look like a crash.
@@ -133,10 +141,7 @@ impl LocalNodes {
 
     /// The last lines that the node printed.
     pub fn log_tail(&self, node: NodeId, lines: usize) -> String {
-        let log = fs::read(self.log(node)).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let all: Vec<&str> = log.lines().collect();
-        all[all.len().saturating_sub(lines)..].join("\n")
+        tail(&self.log(node), lines)
     }
 
     /// None if the node has not been started, or has been killed through this.

@@ -1,4 +1,4 @@
-//! `holdfast down`: stops what `holdfast up` started.
+//! `holdfast down`: stops what `holdfast up` or `holdfast run` started.
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use rustix::fs::{FlockOperation, flock};
 
+use crate::folder::{TICK, lock_path};
 use crate::options::LOCAL_FOLDER;
-use crate::up::{TICK, lock_path};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Stop the cluster that `holdfast up` started. Its data stays
+/// Stop the cluster that `holdfast up` or `holdfast run` started. Its data stays
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast down --dir /tmp/hf && rm -r /tmp/hf")]
 pub struct Args {
-    /// The folder that was given to `holdfast up`
+    /// The folder that was given to `holdfast up` or `holdfast run`
     #[arg(long, default_value = LOCAL_FOLDER)]
     dir: PathBuf,
 }
@@ -33,7 +33,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     while held(&file) {
         ensure!(
             Instant::now() < deadline,
-            "`holdfast up` has not stopped the cluster in {dir}. If it is suspended, it will once it is resumed"
+            "the cluster in {dir} has not stopped yet. It will once `holdfast run` has made its backup, or a suspended \
+             `holdfast up` is resumed"
         );
         // Each time, since one that is just starting has yet to write its number.
         File::create(&path).context("cannot stop the cluster; run this as the user who started it")?;

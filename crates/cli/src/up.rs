@@ -1,14 +1,12 @@
 //! `holdfast up`: runs a whole cluster on this machine.
 //!
-//! This process is the nodes' parent, and they die with it. For as long as it runs it holds a lock on
-//! `up.pid` in the cluster's folder, and it stops when `holdfast down` empties that file. With `--detach` it runs
+//! This process is the nodes' parent, and they die with it. With `--detach` it runs
 //! itself again in a session of its own, and returns when that one says that the cluster is up.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{self, Command, Stdio};
-use std::sync::Arc;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -18,12 +16,11 @@ use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
 use holdfast_admin::{NodeState, SurveyError, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::{Layout, NodeId};
-use rustix::fs::{FlockOperation, flock};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use crate::folder::{self, TICK};
 use crate::options::{LOCAL_FOLDER, parse_size};
 
-pub const TICK: Duration = Duration::from_millis(50);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const RESTART_AFTER: Duration = Duration::from_secs(2);
 const LOG_LINES_SHOWN: usize = 5;
@@ -79,8 +76,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return detach(&args.dir);
     }
     let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
-    let lock = Arc::new(lock(&args.dir)?);
-    stop_when_emptied(lock.clone(), stop.clone());
+    folder::hold(&args.dir, &stop)?;
+    ensure!(
+        !folder::record_path(&args.dir).exists(),
+        "{0} belongs to `holdfast run`. To look at its space, use `holdfast run --dir {0} -- bash`",
+        args.dir.display()
+    );
     let file = load_or_create(&args)?;
     // Their health would pass for that of ours, which would take over with older data once those have stopped.
     ensure!(
@@ -101,31 +102,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         path.display()
     ));
     supervise(&mut nodes, !args.no_restart, &stop)
-}
-
-pub fn lock_path(dir: &Path) -> PathBuf {
-    dir.join("up.pid")
-}
-
-fn lock(dir: &Path) -> anyhow::Result<File> {
-    let path = lock_path(dir);
-    let file = File::options().create(true).append(true).open(&path);
-    let mut file = file.with_context(|| format!("cannot write {}", path.display()))?;
-    if flock(&file, FlockOperation::NonBlockingLockExclusive).is_err() {
-        bail!("a cluster is already up in {0}. Stop it with `holdfast down --dir {0}`", dir.display());
-    }
-    file.set_len(0)?;
-    file.write_all(format!("{}\n", process::id()).as_bytes())?;
-    Ok(file)
-}
-
-fn stop_when_emptied(lock: Arc<File>, stop: Arc<AtomicBool>) {
-    thread::spawn(move || {
-        while !lock.metadata().is_ok_and(|it| it.len() == 0) {
-            thread::sleep(TICK);
-        }
-        stop.store(true, Ordering::Relaxed);
-    });
 }
 
 fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {

@@ -20,7 +20,13 @@ use holdfast::Space;
 #[derive(Parser)]
 struct Arguments {
     /// The cluster file
-    #[arg(long, global = true, value_name = "FILE", default_value = "cluster.toml")]
+    #[arg(
+        long,
+        global = true,
+        env = "HOLDFAST_CLUSTER",
+        value_name = "FILE",
+        default_value = "cluster.toml"
+    )]
     cluster: PathBuf,
     #[command(subcommand)]
     command: Command,

@@ -19,6 +19,7 @@ mod mistakes;
 mod moved;
 mod names;
 mod resize;
+mod run;
 mod section_names;
 mod show;
 mod status;
@@ -151,6 +152,7 @@ fn every_command_has_help_and_completes() {
         "node",
         "up",
         "down",
+        "run",
         "status",
         "watch",
         "force",

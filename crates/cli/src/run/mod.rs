@@ -1,0 +1,186 @@
+//! `holdfast run`: runs a program on a cluster that it brings up, here or on the machines of a Slurm job.
+//!
+//! One thread does it all, and every process that it starts dies with it.
+
+mod cluster;
+mod copies;
+mod record;
+mod site;
+mod slurm;
+mod start;
+
+use std::ffi::OsString;
+use std::num::{NonZeroU16, NonZeroU32};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, thread};
+
+use anyhow::{Context, ensure};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use self::cluster::Cluster;
+use self::copies::Copies;
+use self::record::Record;
+use self::site::Site;
+use crate::folder::{self, TICK};
+use crate::options::parse_size;
+
+/// `EX_TEMPFAIL`: the program was stopped early, and the next run goes on.
+const STOPPED_EARLY: u8 = 75;
+/// How often Slurm is asked for the time limit, which may change, and the cluster for its size.
+const LOOK_INTERVAL: Duration = Duration::from_secs(10);
+/// For the copies to stop and be fenced, and for a small backup.
+const LEAST_MARGIN: Duration = Duration::from_secs(90);
+/// A seventh of what a backup to a local disk has made, since shared file systems are often busy.
+const BACKUP_BYTES_PER_S: u64 = 100_000_000;
+const EXAMPLES: &str = "\
+Examples:
+  holdfast run --dir state -- ./solver
+  sbatch --nodes 8 --no-kill --wrap 'holdfast run --dir state --disks /scratch -- ./solver'
+
+Each copy gets HOLDFAST_CLUSTER (the file to attach to), HOLDFAST_RANK (from 0) and HOLDFAST_COPIES.
+Exits 0 if every copy did, 75 if they were stopped early and the space is saved, and otherwise as the first
+copy that failed. See docs/operations/jobs.md.";
+
+/// Run a program on a cluster of its own: on this machine, or on the machines of a Slurm job
+///
+/// It goes on with the space as the last run in DIR left it. When the program ends, or shortly before the job's time
+/// limit, it saves the space in DIR, so that the next job may have other machines.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The folder that carries the space from one run to the next. Every machine must see it
+    #[arg(long)]
+    dir: PathBuf,
+    // Off by default, since many sites empty their local disks after each job, and a job that is killed would then lose its
+    // commits. It makes each commit wait for local flushes instead of the file server's. Turn it on wherever the machines have
+    // disks. The gain depends on the server, and was not measured. See journal/jobs.md.
+    /// A folder on each machine's own disk for the nodes' data, which makes commits quicker [default: inside DIR]
+    #[arg(long, value_name = "FOLDER")]
+    disks: Option<PathBuf>,
+    /// How many copies of the program to run [default: the job's --ntasks, or one on each machine]
+    #[arg(long, value_name = "N")]
+    copies: Option<NonZeroU16>,
+    /// How often each copy is started again, if it is killed or loses its machine
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    restarts: u32,
+    /// Stop the program this long before the time limit [default: 90, and 10 for each GB of data; at most half the job]
+    #[arg(long, value_name = "SECONDS")]
+    margin: Option<u32>,
+    /// Start from this backup, and not from where the last run ended. What that run left is kept
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    // Off by default. It ends a refusal, so it has no figure. It is off because commits are lost if a remaining disk is an old
+    // copy. Give it once the missing machine is gone for good. See journal/jobs.md.
+    /// If the last run made no backup and some of its disks are missing, go on from the others, as `holdfast give-up`
+    /// does. With --from, take a salvaged backup
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    shape: Shape,
+    /// The program and its arguments
+    #[arg(last = true, required = true, value_name = "PROGRAM", help_heading = None)]
+    program: Vec<OsString>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The cluster (a change takes effect once the last run has made its backup)")]
+struct Shape {
+    /// The size of the space [default: as in the last run, or 8GiB]
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    space: Option<u64>,
+    /// Copies of each home. 3 survive one failure, 5 survive two [default: as in the last run, or 3]
+    #[arg(long)]
+    replicas: Option<NonZeroU32>,
+    /// Nodes on each machine [default: by --space, from 1 to 8]
+    #[arg(long, value_name = "N")]
+    nodes_per_machine: Option<NonZeroU16>,
+    /// The first node's port on each machine; the others follow in steps of 4 [default: chosen for the job]
+    #[arg(long)]
+    port: Option<NonZeroU16>,
+    // Off by default, for the reasons given at `init`'s. With it, a job goes on from a majority of the last one's disks with no
+    // --accept-loss. Turn it on where nobody restores snapshots of --disks. See journal/trusted-disks.md.
+    /// Promise that no node's disk is ever put back or cloned. See `holdfast trust-disks --help`
+    #[arg(long)]
+    trust_disks: bool,
+}
+
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    let site = Site::find()?;
+    let mut copies = Copies::new(&site, &args.program, args.copies, args.restarts)?;
+    fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
+    args.dir = std::path::absolute(&args.dir)?;
+    args.disks = args.disks.map(std::path::absolute).transpose()?;
+    let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
+    folder::hold(&args.dir, &stop)?;
+
+    let (mut cluster, mut record) = start::bring_up(&args, &site, &stop)?;
+    let outcome = supervise(&args, &site, &mut cluster, &mut copies, &stop);
+    copies.stop(&mut cluster);
+    save(&mut cluster, &mut record).context(
+        "the space was not saved. The nodes' disks have every commit, so the next run needs these machines",
+    )?;
+    let code = outcome?;
+    drop(cluster);
+    holdfast_transport::log::flush();
+    std::process::exit(code.into())
+}
+
+/// Returns the exit status, once the copies have ended or have to be stopped.
+fn supervise(
+    args: &Args,
+    site: &Site,
+    cluster: &mut Cluster,
+    copies: &mut Copies,
+    stop: &AtomicBool,
+) -> anyhow::Result<u8> {
+    let mut look_at = Instant::now();
+    let mut stop_at = None;
+    while !stop.load(Ordering::Relaxed) {
+        if Instant::now() >= look_at {
+            stop_at = time_to_stop(args, site, cluster);
+            look_at = Instant::now() + LOOK_INTERVAL;
+        }
+        if stop_at.is_some_and(|it| SystemTime::now() >= it) {
+            tracing::info!("the job's time limit is near");
+            break;
+        }
+        cluster.tend();
+        ensure!(!site.machines().is_empty(), "the job has ended");
+        if let Some(code) = copies.tend(cluster)? {
+            return Ok(code);
+        }
+        thread::sleep(TICK);
+    }
+    tracing::info!("stopping the program");
+    Ok(copies.failure().unwrap_or(STOPPED_EARLY))
+}
+
+fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<SystemTime> {
+    site.refresh();
+    let term = site.term()?;
+    let margin = match args.margin {
+        Some(seconds) => Duration::from_secs(seconds.into()),
+        None => {
+            let needed = LEAST_MARGIN + Duration::from_secs(cluster.used_bytes() / BACKUP_BYTES_PER_S);
+            needed.min(term.end.duration_since(term.start).ok()? / 2)
+        }
+    };
+    Some(term.end - margin)
+}
+
+fn save(cluster: &mut Cluster, record: &mut Record) -> anyhow::Result<()> {
+    let strangers = cluster.shut_programs_out()?;
+    let path = record.next_backup();
+    cluster.command(&["backup".as_ref(), "--out".as_ref(), path.as_ref()], &AtomicBool::new(false))?;
+    record.note_backup(strangers.is_empty())?;
+    ensure!(
+        strangers.is_empty(),
+        "{} may lack the last commits of {}, which had not stopped",
+        path.display(),
+        strangers.join(", ")
+    );
+    tracing::info!("saved the space in {}", path.display());
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! `run.json`: where the newest state of a folder's space is.
+//!
+//! Invariant: the cluster that it names has every commit on its disks, and if `is_saved`, so has the backup. So a cluster is named
+//! only once its restore has ended, `is_saved` is cleared before any program starts, and it is set only by a backup that began
+//! after the last had gone.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use holdfast_admin::local::cluster_file_in;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::record_path;
+
+const VERSION: u32 = 1;
+pub const CLUSTER_PREFIX: &str = "cluster-";
+
+/// Where a cluster's files are.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Location {
+    /// The folder, in the run's, that has its cluster file, markers and logs.
+    pub name: String,
+    /// As `--disks` gave it.
+    pub disks: Option<PathBuf>,
+}
+
+impl Location {
+    pub fn folder(&self, dir: &Path) -> PathBuf {
+        dir.join(&self.name)
+    }
+
+    /// The folder, on each machine, of the nodes' directories.
+    pub fn data(&self, dir: &Path) -> PathBuf {
+        match &self.disks {
+            Some(disks) => disks.join(format!("holdfast-{}", self.name)),
+            None => self.folder(dir),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    #[serde(skip)]
+    dir: PathBuf,
+    version: u32,
+    /// Counts the runs that got as far as starting their program.
+    run: u64,
+    pub cluster: Location,
+    /// The run that made the latest backup.
+    backup: Option<u64>,
+    pub is_saved: bool,
+}
+
+impl Record {
+    /// None only if no run has left anything in `dir`.
+    pub fn load(dir: &Path) -> anyhow::Result<Option<Record>> {
+        let path = record_path(dir);
+        let unreadable = || format!("cannot read {}", path.display());
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.with_context(unreadable)?,
+        };
+        let record: Record = serde_json::from_slice(&bytes).with_context(unreadable)?;
+        ensure!(record.version == VERSION, "{} is from a later release of Holdfast", path.display());
+        // That folder is deleted in the end.
+        let suffix = record.cluster.name.strip_prefix(CLUSTER_PREFIX);
+        ensure!(
+            suffix.is_some_and(|it| it.chars().all(char::is_alphanumeric)),
+            "{} was edited",
+            path.display()
+        );
+        Ok(Some(Record { dir: dir.into(), ..record }))
+    }
+
+    /// Says that programs are about to write to `cluster`. Unless it `continues` the last run, that one's backup is left alone.
+    pub fn begin(
+        dir: &Path,
+        last: Option<&Record>,
+        cluster: &Location,
+        continues: bool,
+    ) -> anyhow::Result<Record> {
+        // Some shared file systems keep their locks to one machine.
+        ensure!(Record::load(dir)?.as_ref() == last, "another run is using {}", dir.display());
+        let record = Record {
+            dir: dir.into(),
+            version: VERSION,
+            run: last.map_or(0, |it| it.run) + 1,
+            cluster: cluster.clone(),
+            backup: last.filter(|_| continues).and_then(|it| it.backup),
+            is_saved: false,
+        };
+        record.write()?;
+        let link = cluster_file_in(dir);
+        let _ = fs::remove_file(&link);
+        std::os::unix::fs::symlink(cluster_file_in(cluster.name.as_ref()), link)?;
+        Ok(record)
+    }
+
+    pub fn backup(&self) -> Option<PathBuf> {
+        self.backup.map(|run| self.backup_of(run))
+    }
+
+    pub fn next_backup(&self) -> PathBuf {
+        self.backup_of(self.run)
+    }
+
+    fn backup_of(&self, run: u64) -> PathBuf {
+        self.dir.join(format!("run-{run}.backup"))
+    }
+
+    /// Takes the [next backup](Record::next_backup) in place of the last.
+    pub fn note_backup(&mut self, has_every_commit: bool) -> anyhow::Result<()> {
+        let is_ours = Record::load(&self.dir)?.as_ref() == Some(self);
+        ensure!(is_ours, "another run has taken {} over", self.dir.display());
+        let former = self.backup();
+        self.backup = Some(self.run);
+        self.is_saved = has_every_commit;
+        self.write()?;
+        if let Some(former) = former {
+            let _ = fs::remove_file(former);
+        }
+        Ok(())
+    }
+
+    fn write(&self) -> anyhow::Result<()> {
+        let path = record_path(&self.dir);
+        let write = || -> io::Result<()> {
+            let mut draft = tempfile::NamedTempFile::new_in(&self.dir)?;
+            serde_json::to_writer_pretty(&mut draft, self)?;
+            draft.as_file().sync_all()?;
+            draft.persist(&path)?;
+            File::open(&self.dir)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// Refuses a folder that has no record, but signs of a space.
+pub fn check_unused(dir: &Path) -> anyhow::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let is_backup = name.starts_with("run-") && name.ends_with(".backup");
+        ensure!(
+            !is_backup && path != cluster_file_in(dir),
+            "{} has {name}, but no record of a `holdfast run`. Choose another --dir, and bring the data over with \
+             `holdfast backup` and --from",
+            dir.display()
+        );
+    }
+    Ok(())
+}

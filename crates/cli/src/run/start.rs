@@ -1,0 +1,225 @@
+//! Brings up a cluster that has the folder's newest state: the last run's own, or a new one filled from its backup.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use holdfast_admin::local::{self, PORTS_PER_NODE, cluster_file_in};
+use holdfast_transport::ClusterFile;
+use holdfast_wire::Layout;
+use holdfast_wire::layout::NodeInfo;
+
+use super::Args;
+use super::cluster::{Cluster, Start};
+use super::record::{self, CLUSTER_PREFIX, Location, Record};
+use super::site::{self, HERE, Site};
+use crate::sizing;
+
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
+/// A node is silent while it reads its disk.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(1_800);
+const DELETE_TIMEOUT: Duration = Duration::from_secs(20);
+const DEFAULT_SPACE_BYTES: u64 = 8 << 30;
+/// Below the ports that the kernel hands out. Jobs that share a machine have near numbers, and so get different blocks.
+const PORTS: std::ops::Range<usize> = 10_000..30_000;
+const PORTS_PER_JOB: usize = 40;
+
+/// Also records that the cluster is about to be written to.
+pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::Result<(Cluster<'a>, Record)> {
+    let dir = &args.dir;
+    let Some(last) = Record::load(dir)? else {
+        record::check_unused(dir)?;
+        let cluster = found(args, site, None, args.from.as_deref(), stop)?;
+        let record = Record::begin(dir, None, &cluster.location, false)?;
+        return Ok((cluster, record));
+    };
+    let file = ClusterFile::load(cluster_file_in(&last.cluster.folder(dir)))?;
+    let cluster = match (&args.from, last.backup().filter(|_| last.is_saved)) {
+        (Some(chosen), _) => found(args, site, Some(&file.layout), Some(chosen), stop)?,
+        (None, Some(backup)) => {
+            let resumed = match suits(args, site, &last.cluster, &file) {
+                true => resume(args, site, &last.cluster, false, stop)?.ok(),
+                false => None,
+            };
+            resumed.map_or_else(|| found(args, site, Some(&file.layout), Some(&backup), stop), Ok)?
+        }
+        (None, None) => match resume(args, site, &last.cluster, args.accept_loss, stop)? {
+            Ok(cluster) => cluster,
+            Err(lack) => bail!(refusal(site, &last, &file, &lack)),
+        },
+    };
+    let continues = args.from.is_none();
+    let record = Record::begin(dir, Some(&last), &cluster.location, continues)?;
+    if continues && cluster.location != last.cluster {
+        delete(site, dir, &last.cluster, &machines_of(&file));
+    }
+    Ok((cluster, record))
+}
+
+fn machines_of(file: &ClusterFile) -> BTreeSet<String> {
+    file.nodes().iter().map(|node| node.machine().to_owned()).collect()
+}
+
+/// Whether the last cluster is on just these machines, and as the options ask.
+fn suits(args: &Args, site: &Site, location: &Location, file: &ClusterFile) -> bool {
+    let (shape, layout, machines) = (&args.shape, &file.layout, machines_of(file));
+    machines == BTreeSet::from_iter(site.machines())
+        && location.disks == args.disks
+        && shape.space.is_none_or(|it| it == layout.space_bytes)
+        && shape.replicas.is_none_or(|it| it.get() == layout.replicas)
+        && shape
+            .nodes_per_machine
+            .is_none_or(|it| usize::from(it.get()) * machines.len() == layout.nodes.len())
+        && shape.port.is_none_or(|it| layout.nodes[0].address.ends_with(&format!(":{it}")))
+        && shape.trust_disks == file.founds_trusting_disks()
+}
+
+/// Why the last run's disks do not serve.
+struct Lack {
+    verdict: String,
+    /// They would if the missing ones were given up.
+    is_majority: bool,
+}
+
+fn resume<'a>(
+    args: &Args,
+    site: &'a Site,
+    location: &Location,
+    accept_loss: bool,
+    stop: &AtomicBool,
+) -> anyhow::Result<Result<Cluster<'a>, Lack>> {
+    let mut cluster = Cluster::start(site, &args.dir, location)?;
+    let mut given_up = BTreeSet::new();
+    while let Start::Lacking(status) = cluster.wait(false, REPLAY_TIMEOUT, stop)? {
+        let is_majority = !status.emptied && status.missing.is_empty() && !status.awaited.is_empty();
+        if !accept_loss || !is_majority || status.awaited.iter().all(|it| given_up.contains(it)) {
+            return Ok(Err(Lack { verdict: status.verdict(), is_majority: is_majority && !accept_loss }));
+        }
+        given_up.extend(status.awaited);
+        let ids = Vec::from_iter(given_up.iter().map(ToString::to_string)).join(",");
+        tracing::warn!("giving up the former disks of nodes {ids}");
+        cluster.command(&["give-up", "--id", &ids, "--accept-loss"].map(OsStr::new), stop)?;
+    }
+    tracing::info!("going on from the last run's disks");
+    Ok(Ok(cluster))
+}
+
+fn refusal(site: &Site, last: &Record, file: &ClusterFile, lack: &Lack) -> String {
+    let machines = Vec::from_iter(machines_of(file));
+    let absent = Vec::from_iter(machines.iter().filter(|it| !site.has(it)).cloned());
+    let mut text =
+        "the last run made no backup at its end, so only its nodes' disks have every commit".to_owned();
+    text += &match &absent[..] {
+        [] => {
+            format!(", and those do not serve:\n{}\n  Put the disks back, and run this again.", lack.verdict)
+        }
+        [only] if only == HERE => {
+            ", and it was not in a job.\n  Run `true` in the same way, to save its space.".into()
+        }
+        _ => format!(
+            ", and this run lacks {}.\n  To lose nothing, ask Slurm for --nodelist={}",
+            absent.join(","),
+            machines.join(",")
+        ),
+    };
+    if lack.is_majority {
+        text += "\n  To go on from the disks that are here, add --accept-loss. That loses commits only if one is an old copy.";
+    }
+    if let Some(backup) = last.backup() {
+        text += &format!("\n  To go back to an earlier run's end, add --from {}", backup.display());
+    }
+    text + "\n  To start empty, choose another --dir."
+}
+
+/// A new cluster, which holds the `backup` if there is one. It leaves out the machines that fail meanwhile, while enough remain.
+fn found<'a>(
+    args: &Args,
+    site: &'a Site,
+    last: Option<&Layout>,
+    backup: Option<&Path>,
+    stop: &AtomicBool,
+) -> anyhow::Result<Cluster<'a>> {
+    if let Some(backup) = backup {
+        fs::metadata(backup).with_context(|| format!("cannot read the backup {}", backup.display()))?;
+    }
+    let mut machines = site.machines();
+    loop {
+        let file = ClusterFile::create(lay_out(args, site, &machines, last)?)?;
+        let file = if args.shape.trust_disks { file.trusting_disks() } else { file };
+        let private = fs::Permissions::from_mode(0o700);
+        let folder =
+            tempfile::Builder::new().prefix(CLUSTER_PREFIX).permissions(private).tempdir_in(&args.dir)?;
+        file.save(cluster_file_in(folder.path()))?;
+        let name = folder.keep().file_name().expect("it has a prefix").display().to_string();
+        let location = Location { name, disks: args.disks.clone() };
+        let mut cluster = Cluster::start(site, &args.dir, &location)?;
+        let Err(error) = fill(&mut cluster, backup, args.accept_loss, stop) else { return Ok(cluster) };
+        let failed = cluster.silent_machines();
+        drop(cluster);
+        machines.retain(|it| !failed.contains(it));
+        delete(site, &args.dir, &location, &machines_of(&file));
+        if failed.is_empty() || machines.len() < file.layout.replicas as usize || stop.load(Ordering::Relaxed)
+        {
+            return Err(error);
+        }
+        tracing::warn!("starting again without {}: {error:#}", Vec::from_iter(failed).join(","));
+    }
+}
+
+fn fill(
+    cluster: &mut Cluster,
+    backup: Option<&Path>,
+    accept_loss: bool,
+    stop: &AtomicBool,
+) -> anyhow::Result<()> {
+    let start = cluster.wait(true, FOUNDING_TIMEOUT, stop)?;
+    ensure!(
+        matches!(start, Start::Serving),
+        "not every node has started. Each machine must see --dir and this program at the same paths, may write to \
+         --disks, and needs its ports free (see --port)"
+    );
+    let Some(backup) = backup else {
+        tracing::info!("starting with an empty space");
+        return Ok(());
+    };
+    tracing::info!("going on from {}", backup.display());
+    let mut words = vec!["restore".as_ref(), "--from".as_ref(), backup.as_os_str()];
+    words.extend(accept_loss.then_some(OsStr::new("--accept-loss")));
+    cluster.command(&words, stop)
+}
+
+fn lay_out(args: &Args, site: &Site, machines: &[String], last: Option<&Layout>) -> anyhow::Result<Layout> {
+    let shape = &args.shape;
+    let replicas = shape.replicas.map(u32::from).or(last.map(|it| it.replicas)).unwrap_or(3);
+    let space_bytes = shape.space.or(last.map(|it| it.space_bytes)).unwrap_or(DEFAULT_SPACE_BYTES);
+    let suitable = sizing::nodes_per_machine(machines.len(), replicas, space_bytes);
+    let each = usize::from(shape.nodes_per_machine.map_or(suitable, u16::from));
+    let of_job = site.job.as_ref().map(|job| PORTS.start + job.id as usize * PORTS_PER_JOB % PORTS.len());
+    let nodes = match shape.port.map(|it| it.get().into()).or(of_job) {
+        Some(first) => {
+            let ports = (first..=u16::MAX.into()).step_by(PORTS_PER_NODE.into()).take(each);
+            ensure!(ports.clone().count() == each, "port {first} leaves no room for {each} nodes");
+            let addresses =
+                machines.iter().flat_map(|host| ports.clone().map(move |port| format!("{host}:{port}")));
+            addresses.map(|address| NodeInfo { address, domain: String::new() }).collect()
+        }
+        None => local::free_addresses(each)?,
+    };
+    let layout = Layout::new(nodes, 1, replicas, space_bytes);
+    Ok(Layout { homes: sizing::homes(&layout), ..layout })
+}
+
+/// Deletes a cluster that nothing needs any more, as far as the site has its machines.
+fn delete(site: &Site, dir: &Path, location: &Location, machines: &BTreeSet<String>) {
+    let with_data = machines.iter().filter(|it| location.disks.is_some() && site.has(it));
+    let tasks = with_data.filter_map(|machine| {
+        site.spawn(site.command(machine, "delete", "rm").args(["-rf", "--"]).arg(location.data(dir))).ok()
+    });
+    site::finish(tasks.collect(), DELETE_TIMEOUT, || {});
+    let _ = fs::remove_dir_all(location.folder(dir));
+}

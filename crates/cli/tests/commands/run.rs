@@ -1,0 +1,103 @@
+//! `holdfast run` on one machine. The freight solver's tests have it under Slurm.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::*;
+
+fn run(folder: &Path, options: &str, script: &str) -> Command {
+    let mut command = command(folder, &format!("run --dir state {options} -- sh -c"));
+    command.arg(script).env_remove("SLURM_JOB_ID");
+    command
+}
+
+/// A run whose program waits for the end of its input, and the file that the program was given.
+fn start(folder: &Path, options: &str) -> (Background, String) {
+    let mut command = run(folder, options, "echo $HOLDFAST_CLUSTER; exec cat");
+    let mut run = Background(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    let file = BufReader::new(run.0.stdout.as_mut().unwrap()).lines().next().expect("it starts").unwrap();
+    (run, file)
+}
+
+/// Adds to the counter in a whole run.
+fn count_in_run(folder: &Path, options: &str, more: u64) -> u64 {
+    let (mut run, file) = start(folder, options);
+    let total = count(&Space::attach(file).unwrap(), more);
+    assert!(run.0.wait().unwrap().success());
+    total
+}
+
+/// The same, in a run that is killed before it can make a backup.
+fn count_and_kill(folder: &Path, more: u64) -> u64 {
+    let (run, file) = start(folder, "--disks disks");
+    let total = count(&Space::attach(file).unwrap(), more);
+    drop(run);
+    let answers =
+        || command(folder, "status --cluster state/cluster.toml").output().unwrap().status.success();
+    eventually("the nodes are gone", || !answers());
+    total
+}
+
+#[track_caller]
+fn assert_refused(folder: &Path, options: &str, advice: &str) {
+    let output = run(folder, options, "echo started").output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stderr), advice);
+    assert_eq!((output.status.code(), &output.stdout[..]), (Some(1), &b""[..]));
+}
+
+#[test]
+fn each_run_goes_on_from_the_last_and_never_from_an_older_state_unasked() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    assert_eq!(count_in_run(folder, "", 1), 1);
+    assert_eq!(count_and_kill(folder, 10), 11, "from the backup, since the disks are others");
+    assert_eq!(count_and_kill(folder, 100), 111, "from the disks");
+
+    fs::rename(folder.join("disks"), folder.join("unmounted")).unwrap();
+    assert_refused(folder, "--disks disks --accept-loss", "state/run-1.backup");
+    fs::remove_dir_all(folder.join("disks")).unwrap();
+    fs::rename(folder.join("unmounted"), folder.join("disks")).unwrap();
+    assert_eq!(count_and_kill(folder, 0), 111);
+
+    assert_refused(folder, "--from state/run.json", "not a whole backup");
+    assert_eq!(count_in_run(folder, "--from state/run-1.backup --space 16GiB", 0), 1);
+    assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the later disks are kept");
+    fs::remove_file(folder.join("state/run-5.backup")).unwrap();
+    assert_refused(folder, "--disks others", "cannot read the backup");
+    fails(folder, "up --dir state", "belongs to `holdfast run`");
+    fs::remove_file(folder.join("state/run.json")).unwrap();
+    assert_refused(folder, "", "no record");
+}
+
+#[test]
+fn only_a_killed_copy_is_started_again_and_only_so_often() {
+    let folder = tempfile::tempdir().unwrap();
+    let starts = |options, ending: &str| {
+        let script = format!("echo $HOLDFAST_RANK/$HOLDFAST_COPIES; [ $HOLDFAST_RANK = 0 ] || {ending}");
+        let output = run(folder.path(), options, &script).output().unwrap();
+        let mut lines = Vec::from_iter(output.stdout.lines().map(Result::unwrap));
+        lines.sort();
+        (output.status.code().unwrap(), lines.join(" "))
+    };
+    assert_eq!(starts("--copies 2 --restarts 2", "kill -9 $$"), (137, "0/2 1/2 1/2 1/2".into()));
+    assert_eq!(starts("--copies 2", "! mkdir once || kill -9 $$"), (0, "0/2 1/2 1/2".into()));
+    assert_eq!(starts("--copies 2", "exit 7"), (7, "0/2 1/2".into()));
+    fails(folder.path(), "run --dir other -- ./no-such-solver", "no program ./no-such-solver");
+    assert!(!folder.path().join("other").exists());
+}
+
+#[test]
+fn a_signal_stops_the_program_and_saves_the_space() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, file) = start(folder, "--disks disks");
+    count(&Space::attach(file).unwrap(), 5);
+    assert_refused(folder, "", "already up");
+    kill_process(Pid::from_child(&run.0), Signal::TERM).unwrap();
+    assert_eq!(run.exit_code(), Some(75));
+    assert_eq!(count_in_run(folder, "--disks others", 0), 5);
+    assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 0, "the former cluster is deleted");
+    assert!(!folder.join("state/run-1.backup").exists());
+}

@@ -1,0 +1,35 @@
+# One command for a job, here or under Slurm
+
+## The problem
+The solver's users get their machines from Slurm, for some hours, and other machines next time. A new user's report found a systemd unit and nothing else. By hand, a job needs `init`, a node on each machine, a wait, the program, and a backup before the limit; and the next needs to know whether that backup is the newest state. A cluster's addresses are sealed, so its disks are of no use on other machines.
+
+## What Slurm does
+Seen on 22.05, in `scripts/slurm-lab`, before the design was fixed:
+
+| trial | result | so |
+|---|---|---|
+| A step's machine is cut off. | After `SlurmdTimeout`, **`srun` exits with 0**, with or without `--no-kill`. | No exit is believed until `squeue` has shown that the job still has the machine. |
+| A step is started on a machine that was lost. | `srun` exits with 1, as a program might. | A failure on a machine whose nodes are silent counts as the machine's. |
+| `srun` gets SIGTERM. | The task gets SIGKILL. | Copies are asked to stop through `scancel --signal`. |
+| The batch script is killed. | Every step gets SIGTERM, the nodes too. | No backup can be made then. The disks must do. |
+| `--cpu-bind=none` | A warning for each step, where the site has no binding. | `--whole` alone. |
+
+## Choices
+**A step for each machine's nodes, and one for each copy.** One step for all would need a wrapper on each machine to restart a copy, and a channel to tell it of a lost machine's ranks: a daemon of our own. The price is two `srun` processes for each machine, all on the first.
+
+**One record, with one bit.** `run.json` names a cluster, and says whether the backup has all its commits. The bit is cleared before any program starts. Comparing files' times would rest on clocks, and on disks that the next job cannot see.
+
+**Backup only after the programs have gone.** Backups at intervals would give a killed job something to fall back on, but only something stale, which must never be taken unasked.
+
+**The disks are inside `--dir` unless `--disks` is given.** A local `$TMPDIR` is quicker, but many sites empty it after each job, and a cancelled job would lose every commit since its start.
+
+**A local run saves too.** The first sketch spared it that. Then a look at the results on the login machine would have left the newest state there, and the next job would have refused.
+
+**Disks are not trusted by default,** as everywhere. So a job that lacks one of its killed predecessor's machines needs `--accept-loss`.
+
+**A lost machine's copy moves** to the machine with the fewest. That may crowd it. But a program that divides its work by rank would otherwise end with a part undone.
+
+## Not built
+- Surviving the batch script's own machine. Slurm ends the job then; `salloc` from a login machine avoids that.
+- Using disks in `--dir` from other machines with no backup. That is a salvage, since a moved disk looks like a copy.
+- Giving nodes to a job's further machines when it goes on from disks. They get some in the run after.
