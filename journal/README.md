@@ -55,6 +55,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [leaders-path](leaders-path.md): flat messages, decisions that ride, and a budget that waiting for memory broke
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [rounds](rounds.md): what shapes a node's rounds, and a second thread for its links that gained little
+- [timeline](timeline.md): where a section's time goes, and a disk that slows down
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [interrupt-core](interrupt-core.md): the core that busy threads must leave to the disk
 - [nonce](nonce.md): the cipher's library

@@ -50,7 +50,7 @@ pub struct Options {
     pub memory_limit_bytes: Option<u64>,
     /// What the node may use beyond its data. `None`: the protocol's default.
     pub memory_budget_bytes: Option<u64>,
-    /// What the log aims to stay under. `None`: four times the data, at least 256 MiB. Either yields to the
+    /// What the log aims to stay under. `None`: 2 or 4 times the data, at least 256 MiB. Either yields to the
     /// disk's size.
     pub log_limit_bytes: Option<u64>,
     /// The system has refused the node memory. So its start keeps no page, and fails with [`Error::Memory`].

@@ -15,6 +15,8 @@ use crate::ledger::Ledger;
 use crate::neighbours::Note;
 
 const LOG_PERCENT_OF_DATA: u64 = 400;
+/// Several long logs together outgrow a disk's write cache, which costs more than the extra checkpoints: see `journal/timeline.md`.
+const SHARED_LOG_PERCENT_OF_DATA: u64 = 200;
 /// Segments are small next to the limit, since the log is trimmed in whole segments.
 const SEGMENTS_PER_LIMIT: u64 = 32;
 /// How many are kept ready.
@@ -160,7 +162,8 @@ impl Budget {
 
         let Forecast { data_bytes, growth_bytes, next_checkpoint_bytes, footprint } =
             Forecast::new(ledger, slack_bytes, streaming);
-        let usual_log_bytes = data_bytes * LOG_PERCENT_OF_DATA / 100;
+        let percent = if neighbours.is_empty() { LOG_PERCENT_OF_DATA } else { SHARED_LOG_PERCENT_OF_DATA };
+        let usual_log_bytes = data_bytes * percent / 100;
         let following = usual_log_bytes.max(config.least_limit_bytes);
         let wished_log_bytes = config.log_limit_bytes.unwrap_or(following).clamp(1, capacity.max(1));
         let note = Note {

@@ -23,7 +23,7 @@ use crate::machine::{StateMachine, Streamed};
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 /// The pace of a checkpoint that is not urgent, for each byte that one group logs: a slower one gathers too many patches.
 const BYTES_PER_GROUPS_BYTE: f64 = 4.0;
-/// Its bounds, for each byte that the node logs. About 0.4 would just keep up with the log.
+/// Its bounds, for each byte that the node logs. About 0.7 would just keep up with the log of a shared disk.
 const LEAST_BYTES_PER_NODES_BYTE: f64 = 0.9;
 const MOST_BYTES_PER_NODES_BYTE: f64 = 1.5;
 const MOST_SLOWDOWN: u64 = 8;
