@@ -41,7 +41,7 @@ typedef enum hf_status {
   HF_UNKNOWN = 4,     /* a commit's answer was lost: all or nothing happened; ask hf_outcome */
   HF_INVALID = 5,     /* bad argument, address outside the space, double free, section too large */
   HF_NO_SPACE = 6,    /* the space is full, or a home's memory or disk */
-  HF_DENIED = 7,      /* the cluster file's secret is not this cluster's */
+  HF_DENIED = 7,      /* the cluster file's key is refused, or does not allow this */
   HF_FORGOTTEN = 8,   /* from hf_outcome: too old to know; never a guess */
   HF_CANCELLED = 9,   /* for a body to return from hf_run: drop the writes, and do not retry */
   HF_EXPIRED = 10     /* a snapshot is too old, or a home has dropped its state: take another */

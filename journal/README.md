@@ -95,6 +95,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [dispatch](dispatch.md): the solver's sections
 
 ## Operating
+- [keys](keys.md): roles in a connection's name, and revocations that need no log, which ends [one-key-no-roles](bug-one-key-no-roles.md)
 - [status](status.md): telling the truth when the root is down
 - [absentees](absentees.md): going on without a dead voter: dismissals, and the operator's word
 - [planner](planner.md): repair that always ends, and joint consensus for moves
@@ -157,7 +158,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
-[narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-key-no-roles](bug-one-key-no-roles.md),
+[narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [reader-forges-time](bug-reader-forges-time.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),

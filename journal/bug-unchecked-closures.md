@@ -11,4 +11,4 @@
 **What was done.** The guide to calls, the guarantees and the header now say so. With plain pointers the executor [declines any access to its own memory](bug-executor-undo.md), but for those of pure functions.
 Searching the captures again in the executor would not close it: an index, a length or a number that the body turns into a pointer does as well, and C's inputs have no types at all.
 
-**Test.** None of its own. It is a part of [one-key-no-roles](bug-one-key-no-roles.md), whose test is expected to fail.
+**Test.** None of its own. Since [keys have roles](keys.md), it takes a key that may write.

@@ -10,6 +10,7 @@ from .processes import say, sleep_until
 
 OUTAGE_S = 10
 FAULT_PERIOD_S = 60
+ROTATION_PERIOD_S = 3
 
 
 class Faults:
@@ -79,6 +80,15 @@ class Faults:
         """The busiest executor's process, and nothing else."""
         sleep_until(self.start + 0.4 * self.seconds)
         self.kill([self.compute_node()], min(OUTAGE_S, 0.3 * self.seconds))
+
+    def rotations(self) -> None:
+        """Every process shares the operator's file, so each takes a new key and replaces all its links."""
+        for second in range(ROTATION_PERIOD_S, int(self.seconds) - ROTATION_PERIOD_S, ROTATION_PERIOD_S):
+            sleep_until(self.start + second)
+            for step in [], ["--finish"]:
+                subprocess.run([self.cluster.binary, "rotate", *step, "--cluster", self.cluster.file],
+                               check=True, stdout=subprocess.DEVNULL)
+            self.note("rotate the keys")
 
     def faulty(self):
         """A leader a minute: killed, cut off and paused in turn. Every other time a compute node goes with it."""

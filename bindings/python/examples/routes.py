@@ -1,6 +1,6 @@
 """Plots the freight solver's routes while it runs. It declares no types: they all come from the stored layout.
 
-python routes.py holdfast-local/cluster.toml [--out routes.png]
+python routes.py holdfast-local/program.toml [--out routes.png]
 """
 
 import argparse

@@ -33,7 +33,7 @@ class NoSpace(Error, MemoryError):
 
 
 class Denied(Error, PermissionError):
-    """The cluster refuses this process: its secret, its release or its history is another."""
+    """The cluster refuses this process: its key does not allow this, or its release or history is another."""
 
 
 class Forgotten(Error):

@@ -6,6 +6,7 @@
 
 #![deny(missing_docs)]
 
+mod keys;
 pub mod local;
 mod operator;
 mod peek;
@@ -16,6 +17,7 @@ mod surveyor;
 mod tests;
 mod text;
 
+pub use keys::KeySurvey;
 pub use operator::{Operator, OrderError};
 pub use status::{Behind, Compute, Digest, Group, GroupState, Holdup, Home, Node, NodeState, Status};
 pub use survey::{Answer, Survey};

@@ -15,8 +15,9 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{Sender, channel};
 use std::{io, thread};
 
-use holdfast_wire::NodeId;
+use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::{NodeId, Role};
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, getpid, getppid, kill_process, set_parent_process_death_signal};
@@ -69,6 +70,17 @@ pub fn tail(log: &Path, lines: usize) -> String {
     let log = String::from_utf8_lossy(&log);
     let all: Vec<&str> = log.lines().collect();
     all[all.len().saturating_sub(lines)..].join("\n")
+}
+
+/// Sees to it that the folder has a current file for the cluster's programs, and returns its path.
+pub fn grant_program_in(folder: &Path, cluster: &ClusterFile) -> io::Result<PathBuf> {
+    let path = folder.join("program.toml");
+    let is_current = |file: ClusterFile| file.keys()[0].authority == cluster.keys()[0].authority;
+    if !ClusterFile::load(&path).is_ok_and(is_current) {
+        let granted = cluster.grant(&[Role::Program]).map_err(io::Error::other)?;
+        granted.save(&path).map_err(io::Error::other)?;
+    }
+    Ok(path)
 }
 
 /// Has the kernel kill the command's process when the thread that starts it ends.

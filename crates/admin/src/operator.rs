@@ -94,6 +94,7 @@ pub(crate) fn earlier_tickets(survey: &Survey, first_logs: &[(NodeId, Vec<u64>)]
 impl Operator {
     /// Sets up networking only. No node is dialled until the first survey.
     pub fn new(cluster: &ClusterFile) -> Result<Operator, EndpointError> {
+        cluster.require(holdfast_wire::Role::Operator)?;
         Ok(Operator {
             surveyor: Surveyor::new(cluster)?,
             layout: cluster.layout.clone(),

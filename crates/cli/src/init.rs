@@ -121,8 +121,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let advice = sizing::advice(&file.layout).unwrap_or_default();
     crate::print(&format!(
         "Wrote {out}: {nodes} nodes, {homes} homes of {replicas} replicas, {space} of space.\n\
-         It holds the cluster's secret. Copy it to each machine, and start node N there with\n  \
-         holdfast node --cluster {out} --id N --dir DIR\n{advice}"
+         It holds the cluster's secret, which allows everything. Give each machine and program a file of its own:\n  \
+         holdfast grant node --cluster {out} --machine HOST --out HOST.toml\n  \
+         holdfast grant program --cluster {out} --out program.toml\n\
+         Then start each machine's nodes there with\n  \
+         holdfast node --cluster HOST.toml --dir DIR\n{advice}"
     ))
 }
 

@@ -150,7 +150,8 @@ fn resize(
         let address = &view.nodes[node as usize].address;
         let path = path.display();
         crate::print(&format!(
-            "Node {node} is {address}. Copy {path} there, and run: holdfast node --cluster {path} --id {node} --dir DIR\n"
+            "Node {node} is {address}. Run: holdfast grant node --cluster {path} --id {node} --out node{node}.toml\n\
+             Copy that file there, and run: holdfast node --cluster node{node}.toml --id {node} --dir DIR\n"
         ))?;
     }
     let done = match leaving {
@@ -181,7 +182,7 @@ fn check_replaceable(path: &Path) -> anyhow::Result<()> {
 }
 
 /// Keeps other commands from replacing the file, until the result is dropped.
-fn lock(path: &Path) -> io::Result<File> {
+pub fn lock(path: &Path) -> io::Result<File> {
     loop {
         // NFS locks only a file that is open for writing. But a read-only file can be replaced too.
         let file = File::options().read(true).write(true).open(path).or_else(|_| File::open(path))?;

@@ -88,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Surveyor::new(&file)?.reach().is_err(),
         "this cluster's nodes are already running from another folder, or were started by hand. Stop them first"
     );
+    let for_programs = local::grant_program_in(&args.dir, &file)?;
     let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
     for node in 0..file.nodes().len() as NodeId {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
@@ -98,8 +99,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let how = if args.detached { "" } else { "Ctrl-C or " };
     // The empty line tells the process that detached us that it may return.
     crate::announce(format!(
-        "{verdict}\nThe cluster file is {}. Stop it with {how}`holdfast down --dir {dir}`.\n\n",
-        path.display()
+        "{verdict}\nThe cluster file is {}, and programs attach with {}.\nStop it with {how}`holdfast down --dir {dir}`.\n\n",
+        path.display(),
+        for_programs.display()
     ));
     supervise(&mut nodes, !args.no_restart, &stop)
 }

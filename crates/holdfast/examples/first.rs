@@ -8,7 +8,7 @@ holdfast::plain! {
 }
 
 fn main() -> Result<()> {
-    let space = Space::attach("holdfast-local/cluster.toml")?;
+    let space = Space::attach("holdfast-local/program.toml")?;
     // A section: it commits exactly once, and is run again if it meets a conflict or a failure.
     let bob = space.run(|section| {
         let accounts = section.root_or_create("accounts", |_| Ok(Accounts { alice: 100, bob: 0 }))?;

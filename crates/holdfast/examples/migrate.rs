@@ -75,7 +75,7 @@ fn report(section: &mut Section) -> Result<String> {
 }
 
 fn main() -> Result<()> {
-    let space = Space::attach("holdfast-local/cluster.toml")?;
+    let space = Space::attach("holdfast-local/program.toml")?;
     match std::env::args().nth(1).as_deref() {
         Some("fill") => space.run(fill)?,
         Some("report") => println!("{}", space.run_read_only(report)?),

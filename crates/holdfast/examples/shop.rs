@@ -56,7 +56,7 @@ fn report(space: &Space, shop: Ptr<Shop>) -> Result<()> {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let space = Space::attach("holdfast-local/cluster.toml")?;
+    let space = Space::attach("holdfast-local/program.toml")?;
     let shop = open(&space)?;
     let words: Vec<String> = std::env::args().skip(1).collect();
     match words.iter().map(String::as_str).collect::<Vec<_>>()[..] {

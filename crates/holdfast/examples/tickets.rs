@@ -9,7 +9,7 @@ fn take_ticket(section: &mut Section, &counter: &Ptr<u64>) -> Result<u64> {
 }
 
 fn main() -> Result<()> {
-    let space = Space::attach("holdfast-local/cluster.toml")?;
+    let space = Space::attach("holdfast-local/program.toml")?;
     let counter = space.run(|section| section.root_or_create("tickets", |_| Ok(0)))?;
     let procedure = space.define_shared("take_ticket", (), take_ticket)?;
     let take_tickets = || -> Result<()> {

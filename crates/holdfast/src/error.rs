@@ -26,7 +26,7 @@ pub enum Error {
     /// The heap is full, or a home's memory or disk, or a limit on size was reached. The text says which.
     #[error("{0}")]
     NoSpace(String),
-    /// The cluster will not have this process: its secret, its release or its history is another.
+    /// The cluster will not have this process: its key is refused or does not allow this, or its release or history is another.
     #[error("{0}")]
     Denied(String),
     /// The cluster can no longer tell whether the try committed.

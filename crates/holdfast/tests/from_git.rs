@@ -34,6 +34,7 @@ fn the_first_program_builds_from_a_git_url_and_commits() {
     run(shop, cargo, &["build", "--config=profile.dev.debug=false", "--target-dir", target]);
 
     let cluster = Cluster::start(1, 2);
+    cluster.grant_program();
     std::os::unix::fs::symlink(cluster.folder(), shop.join("holdfast-local")).unwrap();
     assert_eq!(run(shop, &format!("{target}/debug/shop"), &[]), "Bob has 10\n");
 }

@@ -142,6 +142,7 @@ fn a_layout_that_was_written_over_is_reported_and_can_be_recorded_again() -> Res
 #[test]
 fn the_guides_migration_loses_and_repeats_nothing_however_often_it_is_killed() {
     let cluster = Cluster::start(3, 3);
+    cluster.grant_program();
     std::os::unix::fs::symlink(".", cluster.folder().join("holdfast-local")).unwrap();
     let binary =
         holdfast_testbed::build(&["--package", "holdfast", "--example", "migrate"]).join("examples/migrate");

@@ -16,6 +16,7 @@ mod metrics;
 mod note;
 mod rehearsal;
 mod replay;
+mod revoked;
 mod salvage;
 mod server;
 mod snapshots;

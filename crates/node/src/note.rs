@@ -96,9 +96,9 @@ pub fn write(path: &Path, note: &Note) -> io::Result<()> {
     write_in(&DirHandle::open(&path.with_file_name("."))?, Path::new(name), note)
 }
 
-fn write_in(dir: &DirHandle, name: &Path, note: &Note) -> io::Result<()> {
+pub fn write_in(dir: &DirHandle, name: &Path, value: &impl serde::Serialize) -> io::Result<()> {
     let mut bytes = Vec::new();
-    message::encode(note, &mut bytes);
+    message::encode(value, &mut bytes);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     let new = name.with_extension("new");
     let mut file = dir.create_file(&new, OFlags::WRONLY | OFlags::TRUNC, 0o666)?;
@@ -108,11 +108,16 @@ fn write_in(dir: &DirHandle, name: &Path, note: &Note) -> io::Result<()> {
     dir.flush_names()
 }
 
-fn parse(bytes: &[u8]) -> Option<Note> {
+/// What [`write_in`] encoded, if the checksum is right.
+pub fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk()?;
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
+}
+
+fn parse(bytes: &[u8]) -> Option<Note> {
     // An older note lacks the last fields, which then read as zeros. A newer one's further fields are ignored.
-    let padded = [body, &[0; 64]].concat();
-    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Some(message::decode(&padded).ok()?.0))?
+    let padded = [checked_body(bytes)?, &[0; 64]].concat();
+    Some(message::decode(&padded).ok()?.0)
 }
 
 #[cfg(test)]

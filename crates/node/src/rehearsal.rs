@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use holdfast_server::node::{Node, Readiness};
 use holdfast_storage::Identity;
-use holdfast_transport::{ClusterFile, Endpoint};
+use holdfast_transport::{ClusterFile, Endpoint, EndpointError};
+use holdfast_wire::Role;
 use holdfast_wire::levels::LEVELS;
 use holdfast_wire::view::orders::Duty;
 
@@ -33,6 +34,7 @@ const MAX_REASON_CHARS: usize = 400;
 /// The installed program's side: whether it could start in place of the node that runs. It changes nothing.
 pub fn rehearse(options: &Options) -> Result<(), Error> {
     let mut cluster = ClusterFile::load(&options.cluster_file)?;
+    cluster.require(Role::Node(options.id)).map_err(EndpointError::from)?;
     let note = NoteFile::peek(&options.dir);
     LEVELS.check_required(note.level).map_err(Error::Level)?;
     if !(Identity { cluster: u128::from_be_bytes(cluster.id.0), node: options.id }).has_claimed(&options.dir)

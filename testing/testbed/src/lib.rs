@@ -90,6 +90,11 @@ impl Cluster {
         &self.path
     }
 
+    /// Writes `program.toml` beside the cluster file, as `holdfast up` does.
+    pub fn grant_program(&self) {
+        local::grant_program_in(self.folder(), &self.file).unwrap();
+    }
+
     /// As the cluster was created.
     pub fn layout(&self) -> &Layout {
         &self.file.layout

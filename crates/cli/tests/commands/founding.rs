@@ -176,7 +176,7 @@ fn a_founding_that_could_not_be_recorded_takes_the_operators_word() {
     assert_eq!(count(&attach(cluster.folder()), 0), 7);
 }
 
-/// The unit gives the node a copy of the cluster file in a folder that is read-only, and gone after each stop.
+/// Under the unit, nothing that the node writes beside its cluster file lasts.
 #[test]
 fn the_systemd_unit_keeps_the_marker_where_it_lasts() {
     let unit = include_str!("../../../../packaging/holdfast@.service");
@@ -184,7 +184,7 @@ fn the_systemd_unit_keeps_the_marker_where_it_lasts() {
     let mut cluster = Cluster::create(1, 1, |_| {});
     let folder = &cluster.folder().to_owned();
     let line = value_of("ExecStart=/usr/local/bin/holdfast ");
-    let line = line.replace("${CREDENTIALS_DIRECTORY}", "credentials").replace("%S/", "").replace("%i", "0");
+    let line = line.replace("/etc/holdfast", "credentials").replace("%S/", "").replace("%i", "0");
     let start = || {
         let states = value_of("StateDirectory=").replace("%i", "0");
         let _ = fs::remove_dir_all(folder.join("credentials"));

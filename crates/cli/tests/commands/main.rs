@@ -11,6 +11,7 @@ mod give_up;
 mod halts;
 mod identity;
 mod init;
+mod keys;
 mod links;
 mod load;
 mod logs;
@@ -164,6 +165,10 @@ fn every_command_has_help_and_completes() {
         "restore",
         "give-up",
         "trust-disks",
+        "grant",
+        "keys",
+        "revoke",
+        "rotate",
     ] {
         assert_contains(&succeeds(here, &format!("{name} --help")), "Example");
         assert_contains(&script, &format!("holdfast,{name})"));

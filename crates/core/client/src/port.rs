@@ -95,6 +95,11 @@ pub enum Failure {
     Forgotten,
 }
 
+impl Failure {
+    /// Of a read-only try that writes.
+    pub const READ_ONLY: Failure = Failure::Invalid("a read-only section cannot write");
+}
+
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Failure {
         match refusal {

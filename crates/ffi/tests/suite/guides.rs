@@ -15,6 +15,7 @@ fn follow(guide: &str, examples: &[&str]) {
     let mut examples = examples.iter().copied();
     let cluster = Cluster::start(3, 3);
     // The guides use the cluster that `holdfast up` makes.
+    cluster.grant_program();
     symlink(".", cluster.folder().join("holdfast-local")).unwrap();
     let text = fs::read_to_string(in_repository(guide)).unwrap();
     let (mut file, mut code, mut commands_run) = (None, String::new(), 0);

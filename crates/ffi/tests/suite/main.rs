@@ -11,6 +11,7 @@ mod cpp;
 mod guides;
 #[cfg(target_arch = "x86_64")]
 mod inside;
+mod keys;
 mod layouts;
 #[cfg(target_arch = "x86_64")]
 mod linked;

@@ -113,7 +113,7 @@ impl AsyncSection {
 impl AsyncSection {
     pub(crate) fn new(space: Space, port: LanePort, mode: Mode) -> AsyncSection {
         let shared = port.shared().clone();
-        let mut attempt = Try::begin(port, shared, mode);
+        let mut attempt = Try::begin(port, shared, space.0.allowed_mode(mode));
         if space.0.is_inherited() {
             attempt.fail(FORKED);
         }

@@ -254,7 +254,7 @@ impl AsyncSection {
     }
 
     pub(crate) fn check_may_set_root(&mut self) -> Result<()> {
-        self.require(!self.is_read_only(), || "a read-only section cannot set a root".into())
+        self.require_writing("set a root")
     }
 
     /// An address on the home of a root's name.
@@ -297,7 +297,7 @@ impl AsyncSection {
 
     /// The caller puts it back. If a dropped future does not, only hints are lost.
     fn take_allocator(&mut self) -> Result<Box<Allocator>> {
-        self.require(!self.is_read_only(), || "a read-only section cannot allocate or free".into())?;
+        self.require_writing("allocate or free")?;
         Ok(self.heap.0.take().unwrap_or_else(|| Box::new(Allocator::new(self.shared_heap().clone()))))
     }
 
@@ -310,6 +310,10 @@ impl AsyncSection {
         self.require((1..=MAX_NAME_BYTES).contains(&name.len()), || {
             format!("a root's name must have 1 to {MAX_NAME_BYTES} bytes, and this one has {}", name.len())
         })
+    }
+
+    fn require_writing(&mut self, what: &str) -> Result<()> {
+        if self.is_read_only() { Err(self.fail(self.space().0.cannot_change(what))) } else { self.check() }
     }
 
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) -> Result<()> {

@@ -8,6 +8,7 @@ mod async_section;
 mod calls;
 mod checks;
 mod heap;
+mod key;
 mod load;
 mod long_reads;
 mod section;
@@ -103,6 +104,8 @@ pub(crate) struct Attachment {
     lanes_begun: AtomicUsize,
     /// When the next lane last failed to start.
     lane_failed_at: Mutex<Option<Instant>>,
+    /// Its key is read-only.
+    only_reads: bool,
 }
 
 impl Space {
@@ -128,6 +131,7 @@ impl Space {
                     .into(),
             ));
         }
+        let options = Options { purpose: key::purpose_for(&cluster, options.purpose)?, ..options };
         let cache = Arc::new(Cache::new(
             cluster.layout.homes,
             cluster.layout.border(),
@@ -151,6 +155,7 @@ impl Space {
             more_lanes: (1..options.lanes).map(|_| OnceLock::new()).collect(),
             lanes_begun: AtomicUsize::new(0),
             lane_failed_at: Mutex::default(),
+            only_reads: key::only_reads(&cluster),
             cluster,
             options,
             cache,
@@ -230,6 +235,7 @@ impl Space {
             )
         })?;
         self.refuse_if_inherited()?;
+        self.0.require_writing_key("ask for an outcome")?;
         let owner = self.0.lanes().find(|lane| lane.shared.has_had_epoch(name.id.epoch));
         let mut port = owner.map_or_else(|| self.0.port(), LanePort::new);
         match client::outcome_of(&mut port, name).await.map_err(|failure| self.describe(failure))? {
@@ -335,6 +341,9 @@ impl Space {
     }
 
     pub(crate) fn describe(&self, failure: Failure) -> Error {
+        if let Some(error) = self.0.blame_key(failure) {
+            return error;
+        }
         match failure {
             // A line above the space belongs to the heap or the roots, and has no address.
             Failure::Conflict(offset) => {
@@ -413,7 +422,7 @@ impl Attachment {
                      again if it was cut short"
                         .into(),
                 ));
-            } else if let Some(refusal) = self.refusal(is_late) {
+            } else if let Some(refusal) = self.key_refusal().or_else(|| self.refusal(is_late)) {
                 return Err(refusal);
             } else if is_late {
                 return Err(self.unavailable(GroupId::Root));

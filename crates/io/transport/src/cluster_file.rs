@@ -1,4 +1,6 @@
-//! The cluster file: the layout that `holdfast init` fixed, and the secret that admits a process.
+//! The cluster file: the layout that `holdfast init` fixed, and the key that admits a process.
+
+mod keys;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
@@ -14,15 +16,18 @@ use holdfast_wire::{Layout, NodeId, message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::keys::KeyError;
+use crate::certificates::{Grant, Secret};
+
 /// Raised whenever an older program could misread the file.
-const FILE_VERSION: u32 = 3;
+const FILE_VERSION: u32 = 4;
+/// Of a file with one secret and no grant.
+const PLAIN_VERSION: u32 = 3;
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const MAX_HOMES: u32 = 16_384;
 const MAX_REPLICAS: u32 = 9;
 /// Shorter than this, the beats and reports that each timeout listens for could not arrive in time.
 const MIN_TIMEOUT_MS: u64 = 100;
-const HEADING: &str = "# A Holdfast cluster, written by `holdfast init`. Give every machine an exact copy.\n\
-                       # Keep it private: whoever can read the secret can read and write the space.\n\n";
 
 /// Eight bytes that `holdfast init` draws at random, and eight that tie them to the layout. Not secret.
 ///
@@ -53,24 +58,17 @@ impl fmt::Display for ClusterId {
     }
 }
 
-/// The seed of the Ed25519 key with which every process of the cluster signs its TLS handshakes.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Secret(#[serde(with = "hex")] pub [u8; 32]);
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("<secret>")
-    }
-}
-
-/// All that a process needs to find a cluster and be let in. It holds the secret, so keep it from strangers.
+/// All that a process needs to find a cluster and be let in. It holds a key, so keep it from strangers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     version: u32,
     /// Drawn at `init`. Directories and greetings carry it, so that two clusters never mix.
     pub id: ClusterId,
-    pub(crate) secret: Secret,
+    /// In the operator's file: the authority's.
+    secret: Option<Secret>,
+    /// The authority that a rotation is about to retire.
+    former_secret: Option<Secret>,
     /// A checksum of `added`, which the id cannot cover. It is made anew whenever the file is written.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     added_seal: String,
@@ -91,6 +89,11 @@ pub struct ClusterFile {
     /// Only in a salvage's file: the nodes that are no longer at the addresses which their directories remember.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) moved: Vec<(NodeId, String)>,
+    /// In place of the secret, in a file from `holdfast grant`.
+    grant: Option<Grant>,
+    /// Where it was read, if it can be read there again.
+    #[serde(skip)]
+    pub(crate) path: Option<PathBuf>,
 }
 
 /// Why a cluster file cannot be used. Each variant names the file, and each message says what to do.
@@ -118,7 +121,7 @@ pub enum ClusterFileError {
     Edited(PathBuf),
     /// It has this version, which is not this release's.
     #[error(
-        "the cluster file {0} has version {1}, and this program reads version {FILE_VERSION}. \
+        "the cluster file {0} has version {1}, and this program reads versions {PLAIN_VERSION} and {FILE_VERSION}. \
          Use the release of Holdfast that the cluster runs. To carry the data over, take a backup with that release, \
          make a new cluster with this one's `holdfast init`, and restore the backup into it"
     )]
@@ -135,11 +138,11 @@ impl ClusterFile {
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
         let id = ClusterId::seal(rand::random(), &layout);
-        let secret = Secret(rand::random());
         Ok(ClusterFile {
-            version: FILE_VERSION,
+            version: PLAIN_VERSION,
             id,
-            secret,
+            secret: Some(Secret::random()),
+            former_secret: None,
             added_seal: String::new(),
             salvage: false,
             disks_trusted_at_founding: String::new(),
@@ -147,6 +150,8 @@ impl ClusterFile {
             added: Vec::new(),
             removed: Vec::new(),
             moved: Vec::new(),
+            grant: None,
+            path: None,
         })
     }
 
@@ -181,7 +186,8 @@ impl ClusterFile {
     /// The file for a new salvage of this cluster. It has a secret of its own, so none of its processes ever meets one of
     /// the cluster, or of another salvage.
     pub fn for_salvage(&self) -> ClusterFile {
-        ClusterFile { secret: Secret(rand::random()), salvage: true, ..self.clone() }
+        let secret = Some(Secret::random());
+        ClusterFile { secret, former_secret: None, grant: None, salvage: true, ..self.clone() }
     }
 
     /// The same, for a salvage in which these nodes have new addresses. The cluster itself cannot be given any, since moved disks
@@ -206,13 +212,8 @@ impl ClusterFile {
 
     /// Tells one salvage from another, and gives nothing of its secret away. None if the file is the cluster's own.
     pub fn salvage_name(&self) -> Option<String> {
-        self.salvage.then(|| format!("salvage-{:08x}", xxh3_64(&self.secret.0) as u32))
-    }
-
-    /// What its processes prove that they know. The mark is part of it, so a file from which that was deleted, or to which it
-    /// was added, is no way in.
-    pub(crate) fn key(&self) -> Secret {
-        Secret(self.secret.0.map(|byte| if self.salvage { !byte } else { byte }))
+        let secret = self.secret.as_ref().filter(|_| self.salvage)?;
+        Some(format!("salvage-{:08x}", xxh3_64(&secret.0) as u32))
     }
 
     /// Indexed by node number.
@@ -248,7 +249,7 @@ impl ClusterFile {
             broken(format!("line {line}: {}", error.message().trim_end()))
         };
         let Versioned { version } = toml::from_str(text).map_err(unparsed)?;
-        if version != FILE_VERSION {
+        if !(PLAIN_VERSION..=FILE_VERSION).contains(&version) {
             return Err(ClusterFileError::Version(path.into(), version));
         }
         let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
@@ -263,7 +264,9 @@ impl ClusterFile {
         for node in &file.added {
             split_address(&node.address).map_err(|why| broken(why.0))?;
         }
-        Ok(file)
+        file.check_keys().map_err(broken)?;
+        // A pipe cannot be read twice.
+        Ok(ClusterFile { path: std::path::absolute(path).ok().filter(|path| path.is_file()), ..file })
     }
 
     /// Replaces `path` in one step with a file that only its owner can read.
@@ -291,11 +294,12 @@ impl ClusterFile {
     ) -> Result<(), ClusterFileError> {
         let mut draft = path.as_os_str().to_owned();
         draft.push(format!(".{}.tmp", process::id()));
-        let sealed = ClusterFile { added_seal: self.seal_of_added(), ..self.clone() };
+        let version = if self.grant.is_some() || self.is_rotating() { FILE_VERSION } else { PLAIN_VERSION };
+        let sealed = ClusterFile { version, added_seal: self.seal_of_added(), ..self.clone() };
         let write = || {
             let text = toml::to_string(&sealed).map_err(io::Error::other)?;
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-            file.write_all(format!("{HEADING}{text}").as_bytes())?;
+            file.write_all((self.heading() + &text).as_bytes())?;
             set_readers(&file)?;
             file.sync_all()?;
             fs::rename(&draft, path)?;

@@ -8,17 +8,19 @@ use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, ProcessId};
+use holdfast_wire::keys::Key;
 use holdfast_wire::levels::Levels;
 use holdfast_wire::message::WIRE_VERSION;
 use holdfast_wire::{NodeId, Peer};
 use mio::net::TcpStream;
 use serde::Serialize;
 
+use crate::credentials::Credentials;
 use crate::frames::{self, FrameError, Splitter};
 use crate::greeting::Mark;
 use crate::losses::{Haste, Losses};
 use crate::records::Records;
-use crate::tls::{self, Credentials, Handshake};
+use crate::tls::{self, Handshake};
 use crate::{Counters, Refusal, socket};
 
 /// No network that a cluster can work on is this slow.
@@ -121,6 +123,10 @@ pub struct Connection {
     pub stage: Stage,
     /// Of a link: its dialler's mark, by which both ends know it.
     pub name: Mark,
+    /// The other end's, once the handshake is over.
+    pub peer_key: Option<Key>,
+    /// One end has a newer key than it was made with.
+    pub is_outdated: bool,
     /// The other end's, once it has said hello.
     pub history: Option<History>,
     /// Likewise.
@@ -158,6 +164,8 @@ impl Connection {
             stream,
             stage,
             name: Mark::default(),
+            peer_key: None,
+            is_outdated: false,
             history: None,
             levels: None,
             process: None,
@@ -180,6 +188,10 @@ impl Connection {
 
     pub fn is_silent(&self) -> bool {
         matches!(self.tls, Tls::Silent)
+    }
+
+    pub fn proved_key(&self) -> Key {
+        self.peer_key.expect("the greeting follows the handshake")
     }
 
     pub fn is_lossy(&self) -> bool {
@@ -247,6 +259,7 @@ impl Connection {
             _ => Handshake::accept(credentials)?,
         };
         if handshake.advance(&buffer[..end], &mut self.unsent)? {
+            self.peer_key = Some(handshake.peer_key(credentials)?);
             self.tls = Tls::Secure(Box::new(handshake.finish()?));
             return Ok(Received::Secured);
         }

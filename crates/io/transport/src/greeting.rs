@@ -1,9 +1,10 @@
 //! The first frames of a connection: the listener's wire version and its [`Hello`], the dialler's, and the listener's [`Verdict`].
 
 use holdfast_wire::identity::{History, ProcessId};
+use holdfast_wire::keys::Bar;
 use holdfast_wire::levels::{InForce, Levels, Mismatch};
 use holdfast_wire::message::{self, WIRE_VERSION};
-use holdfast_wire::{NodeId, Peer};
+use holdfast_wire::{NodeId, Peer, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterId;
@@ -57,6 +58,8 @@ pub enum Verdict {
     Full,
     /// The listener knows of a later process of the dialler's node.
     Replaced,
+    /// The dialler's key no longer counts.
+    Barred(Bar),
 }
 
 /// Why the process at a node's address will not do, as opposed to not answering.
@@ -65,7 +68,7 @@ pub enum Refusal {
     /// Its secret or its cluster's id is not ours.
     #[error(
         "it belongs to another cluster: the cluster file's secret is not its secret. \
-         Use the file that it was started with"
+         Or a rotation has retired this file's key. Use a current file of its cluster"
     )]
     OtherCluster,
     /// Its wire version is this one, and not ours.
@@ -98,6 +101,15 @@ pub enum Refusal {
     /// A later process has been registered as that node.
     #[error("a process answers at its address that a later start of that node has replaced. Switch it off")]
     Replaced,
+    /// It refuses the key in our cluster file.
+    #[error("this cluster file's {0}. The operator makes another with `holdfast grant`")]
+    OurKey(Bar),
+    /// We refuse its key.
+    #[error("its {0}. Stop it, or give it a new file from `holdfast grant`")]
+    ItsKey(Bar),
+    /// It claims to be a node, and its key has this other role.
+    #[error("what answers at its address has the key of {0}")]
+    OtherRole(Role),
 }
 
 impl Hello {

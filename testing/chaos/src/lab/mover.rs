@@ -32,7 +32,7 @@ impl Mover {
         let view = surveyor.survey().view;
         let offsets = (start..start + load.shape().bytes()).step_by(PAGE_BYTES);
         let slots = offsets.map(|offset| slot_of(offset / PAGE_BYTES as u64, view.slots.len())).collect();
-        Ok(Mover { surveyor, endpoint: Endpoint::dial_only(&cluster)?, view, slots })
+        Ok(Mover { surveyor, endpoint: Endpoint::for_command(&cluster)?, view, slots })
     }
 
     pub fn order(&mut self, moves: usize, rng: &mut impl Rng) {

@@ -118,6 +118,12 @@ impl World {
         self.attach_for(Purpose::Program)
     }
 
+    /// As [`World::attach`], with a key of this role. The program does not know of its limits.
+    pub fn attach_with_key(&mut self, role: holdfast_wire::Role) -> Peer {
+        self.names.roles.insert(self.computes.len() as u64, role);
+        self.attach_for(Purpose::Backup)
+    }
+
     /// As [`World::attach`], for a compute node that may join to restore a backup.
     pub fn attach_for(&mut self, purpose: Purpose) -> Peer {
         let number = self.computes.len() as u64;

@@ -4,13 +4,15 @@
 
 use holdfast_wire::copies::{connection_name, process_of};
 use holdfast_wire::message::HomeReply;
-use holdfast_wire::{Message, NodeId, Peer};
+use holdfast_wire::{Message, NodeId, Peer, Role};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub(super) struct Names {
     /// How many of each compute node's connections to each node have closed.
     closed: FxHashMap<(u64, NodeId), u64>,
+    /// The role of each compute node that does not have the operator's key.
+    pub roles: FxHashMap<u64, Role>,
 }
 
 /// The process behind a name.
@@ -25,7 +27,8 @@ impl Names {
     pub fn at(&self, node: NodeId, peer: Peer) -> Peer {
         let Peer::Compute(number) = peer else { return peer };
         let closed = self.closed.get(&(number, node)).copied().unwrap_or(0);
-        Peer::Compute(connection_name(number, closed << 16 | u64::from(node)))
+        let name = connection_name(number, closed << 16 | u64::from(node));
+        Peer::Compute(self.roles.get(&number).map_or(name, |role| role.mark(name)))
     }
 
     /// Returns the name that has ended.

@@ -464,7 +464,7 @@ impl<P: Port> Try<P> {
     fn check_write(&mut self, offset: u64, len: u64) -> Result<(), Failure> {
         self.check_range(offset, len)?;
         if self.mode() == Mode::ReadOnly {
-            Err(self.fail(Failure::Invalid("a read-only section cannot write")))
+            Err(self.fail(Failure::READ_ONLY))
         } else if self.this.writes.held_bytes() > MAX_BUFFER_BYTES
             && self.this.writes.written_bytes() > PROMISED_WRITE_BYTES
         {

@@ -28,11 +28,20 @@ pub struct Clock {
     /// At most [`SWEEP_EVERY`] after the last sweep.
     next_sweep: Now,
     pub timeouts: Timeouts,
+    /// The cluster refuses this process's key, so every deadline counts as passed.
+    pub is_hopeless: bool,
 }
 
 impl Clock {
     pub fn new(timers: Timers, now: Now) -> Clock {
-        Clock { now, awake: Now::ZERO, woke_at: None, next_sweep: now, timeouts: Timeouts::new(timers) }
+        Clock {
+            now,
+            awake: Now::ZERO,
+            woke_at: None,
+            next_sweep: now,
+            timeouts: Timeouts::new(timers),
+            is_hopeless: false,
+        }
     }
 
     #[inline]
@@ -68,7 +77,7 @@ impl Clock {
 
     #[inline]
     pub fn has_passed(&self, deadline: Now) -> bool {
-        deadline <= self.now
+        deadline <= self.now || self.is_hopeless
     }
 
     /// Time that the process slept through says nothing of the cluster, which gets as long to answer as after a failover.

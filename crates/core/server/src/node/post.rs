@@ -69,12 +69,18 @@ impl Node {
         let heard = corrected.as_ref().unwrap_or(message_batch);
         self.post.iter_mut().for_each(|post| post.router.hear(sender, heard, now));
         for (label, body) in message_batch.envelopes() {
+            // Programs hear from nodes alone.
+            if matches!(sender, Peer::Compute(_)) && label.to.is_some_and(|to| to.compute.is_some()) {
+                continue;
+            }
             let Some(post) = &mut self.post else {
                 self.handle_bypassing(sender, label, body);
                 continue;
             };
             let Some(Label { from, to, .. }) = post.router.sort(sender, label, body, now) else { continue };
             match (Contents::open(body), to) {
+                (Some(Contents::Message(message)), None)
+                    if !from.peer().may_send(&message, &self.cx.view) => {}
                 (Some(Contents::Message(Message::ToRoot(request))), None) => post.relay.gather(from, request),
                 (Some(Contents::Message(message)), Some(_)) => self.dispatch(from.peer(), message),
                 (Some(Contents::LinkDown), Some(_)) => self.suspect(from.peer()),

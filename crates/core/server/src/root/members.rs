@@ -90,8 +90,8 @@ impl Members {
 
     /// Only an epoch's own process may end it.
     pub fn handle_leave(&mut self, peer: u64, epoch: Epoch, state: &State, cx: &Host) {
-        if state.view.computes.get(&epoch).is_some_and(|compute| process_of(compute.peer) == process_of(peer))
-        {
+        let who = |name: u64| (process_of(name), Peer::Compute(name).role());
+        if state.view.computes.get(&epoch).is_some_and(|compute| who(compute.peer) == who(peer)) {
             self.leavers.add(epoch, cx.clock.now + cx.shared.config.fence_notice);
         }
     }

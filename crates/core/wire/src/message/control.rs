@@ -149,7 +149,7 @@ pub struct Grant {
 }
 
 /// A compute node's sign of life.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     /// The membership that the beat keeps alive.
     pub epoch: Epoch,

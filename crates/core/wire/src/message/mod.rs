@@ -91,6 +91,8 @@ pub enum Message {
     ExpectSilence(Duration),
     /// The bytes of a [test dial](crate::reach). A node sends them back.
     TestBytes(bytes::Bytes),
+    /// Between endpoints, which act on it themselves.
+    Keys(Box<crate::keys::KeyMessage>),
 }
 
 impl Message {

@@ -31,7 +31,7 @@ pub enum Purpose {
         /// The join is refused if another restore has joined since, or this one already has.
         after: Epoch,
     },
-    /// As a program that only reads. It leaves no outcomes, so it needs no room for them.
+    /// As a backup, or another program that only reads. It leaves no outcomes, so it needs no room for them.
     Backup,
 }
 

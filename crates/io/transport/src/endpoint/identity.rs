@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, Kinship, ProcessId};
+use holdfast_wire::keys::Revocations;
 use holdfast_wire::{Message, NodeId, Peer, View};
 
 use super::{Endpoint, Event, Key};
@@ -32,7 +33,7 @@ impl Endpoint {
 
     /// None if nothing answers at the node's address.
     fn greet(cluster: &ClusterFile, node: NodeId) -> Option<Result<(), Refusal>> {
-        let mut endpoint = Endpoint::for_command(cluster).ok()?;
+        let mut endpoint = Endpoint::for_command_of(cluster, node).ok()?;
         let peer = Peer::Node(node);
         let mut began = Instant::now();
         endpoint.send(peer, &Message::AskStatus { with_view: false });
@@ -54,10 +55,11 @@ impl Endpoint {
         refusal.or(endpoint.is_linked(peer).then_some(Ok(())))
     }
 
-    /// Takes the nodes' addresses from the view, and from now on refuses the processes that it knows to be replaced.
+    /// Takes the nodes' addresses from the view, and from now on refuses the processes that it knows to be replaced or removed.
     pub fn follow_view(&mut self, view: &View) {
         self.set_nodes(&view.nodes);
         self.raise_level(view.level);
+        self.revoke(&Revocations::of_view(view));
         self.registrations.resize(view.nodes.len(), None);
         for node in 0..view.nodes.len() as NodeId {
             let registration = view.processes.get(&node);

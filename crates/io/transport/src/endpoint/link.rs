@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use holdfast_wire::copies::{connection_name, process_of};
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::message::{HomeReply, WIRE_VERSION};
-use holdfast_wire::{Message, NodeId, Peer};
+use holdfast_wire::{Message, NodeId, Peer, Role};
 
 use super::{Endpoint, Event, Key, hedges, unique_number};
 use crate::connection::{Connection, Failure, Hedge, Stage};
@@ -46,6 +46,7 @@ impl Endpoint {
                     Peer::Node(other) => return Err(Refusal::OtherNode(other).into()),
                     Peer::Compute(_) => return Err(Refusal::OtherCluster.into()),
                 }
+                self.check_key(key, hello.from)?;
                 self.compare_histories(key, &hello)?;
                 if self.is_replaced(&hello) {
                     return Err(Refusal::Replaced.into());
@@ -75,12 +76,18 @@ impl Endpoint {
                         Mark::default()
                     }
                     Verdict::Full => return Err(Refusal::Full.into()),
+                    Verdict::Barred(bar) => return Err(self.explain_verdict(key, bar)),
                 };
                 self.dial_succeeded(node);
                 self.begin_link(key, Peer::Node(node), mark, Receipts::default());
             }
             Stage::Stranger => {
-                let hello = self.hello.read_other(body)?;
+                let mut hello = self.hello.read_other(body)?;
+                self.check_key(key, hello.from)?;
+                // So it can neither end nor join the link of another role.
+                if let Peer::Compute(name) = &mut hello.from {
+                    *name = self.connections[key].proved_key().role.mark(*name);
+                }
                 if let Some(name) = hello.hedge_for {
                     return self.accept_hedge(key, hello.from, name);
                 }
@@ -97,7 +104,7 @@ impl Endpoint {
                     self.connections[key].say(&Verdict::Crossed);
                     return Err(Failure::Redundant);
                 }
-                let (peer, verdict) = self.welcome(hello.from);
+                let (peer, verdict) = self.welcome(hello.from, self.connections[key].proved_key().role);
                 self.connections[key].say(&verdict);
                 self.connections[key].name = hello.mark;
                 self.forget_stranger(key);
@@ -110,11 +117,13 @@ impl Endpoint {
     }
 
     /// A compute node's word for who it is may be a copy's, so it only says which link the new one replaces.
-    fn welcome(&mut self, claimed: Peer) -> (Peer, Verdict) {
+    fn welcome(&mut self, claimed: Peer, role: Role) -> (Peer, Verdict) {
         let Peer::Compute(old_name) = claimed else { return (claimed, Verdict::Welcome(self.hello.mark)) };
         self.end_link(claimed);
-        let name = connection_name(old_name, unique_number());
-        self.newest_links.insert(process_of(name), name);
+        let name = role.mark(connection_name(old_name, unique_number()));
+        if role.as_client() != Role::ReadOnly {
+            self.newest_links.insert(process_of(name), name);
+        }
         (Peer::Compute(name), Verdict::Named(name))
     }
 
@@ -171,6 +180,7 @@ impl Endpoint {
         let route = self.routes.entry(peer).or_default();
         route.link = Some(key);
         route.receipts = receipts;
+        self.note_keys_accepted(peer);
         self.flush_soon(peer);
     }
 
@@ -251,6 +261,7 @@ impl Endpoint {
     fn stop_dialling_around(&mut self, peer: Peer) {
         if let Peer::Node(node) = peer
             && !self.awaits_verdict(peer)
+            && !self.routes[&peer].link.is_some_and(|link| self.connections[link].is_outdated)
         {
             self.end_dial(node);
         }

@@ -4,6 +4,7 @@
 //! disturb none of the process's links.
 
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_wire::layout::NodeInfo;
@@ -27,7 +28,10 @@ pub struct TestDialler {
 impl TestDialler {
     /// Opens nothing yet.
     pub fn new(cluster: &ClusterFile) -> TestDialler {
-        TestDialler { cluster: cluster.clone(), endpoint: None, dialled: Vec::new() }
+        let mut cluster = cluster.clone();
+        // Its key is whichever the main endpoint has.
+        cluster.path = None;
+        TestDialler { cluster, endpoint: None, dialled: Vec::new() }
     }
 
     /// Call in each round. Takes `dials` as far as it can without waiting, and drops those that are no longer listed.
@@ -42,6 +46,9 @@ impl TestDialler {
             self.endpoint = self.open_beside(main).ok();
         }
         let Some(endpoint) = &mut self.endpoint else { return };
+        if !Arc::ptr_eq(&endpoint.credentials.grant, &main.credentials.grant) {
+            endpoint.credentials = main.credentials.clone();
+        }
         let goes_on = |node| {
             dials.iter().any(|it| {
                 it.node == node && !matches!(it.progress, DialProgress::Wanted | DialProgress::Answered)

@@ -51,7 +51,7 @@ fn a_broken_file_says_what_to_do_and_keeps_the_secret() {
         (text.replace(secret, &secret[..62]), "line 6"),
         (text.replace("homes = 1", "homes = 0"), "homes must be"),
         (text.replace("127.0.0.1:", "127.0.0.1/"), "HOST:PORT"),
-        (text.replace("version = 3", "version = 4\nnovelty = true"), "version 4"),
+        (text.replace("version = 3", "version = 5\nnovelty = true"), "version 5"),
     ] {
         fs::write(&path, broken).unwrap();
         let error = ClusterFile::load(&path).unwrap_err().to_string();

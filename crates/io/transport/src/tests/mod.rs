@@ -3,6 +3,7 @@
 mod cluster_file;
 mod faults;
 mod identity;
+mod keys;
 mod levels;
 mod links;
 mod narrow;

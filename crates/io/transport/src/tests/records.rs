@@ -1,11 +1,11 @@
 //! What a stranger on the path can do with the records of two copies of a process, which have the same keys.
 
 use crate::records::Records;
-use crate::tls::{Credentials, Handshake};
+use crate::tls::Handshake;
 
 /// The dialler's and the listener's.
 fn shake_hands() -> (Records, Records) {
-    let credentials = Credentials::new(&super::cluster(1).secret);
+    let credentials = super::cluster(1).credentials(holdfast_wire::Role::Node(0)).unwrap();
     let mut ends = [Handshake::dial(&credentials).unwrap(), Handshake::accept(&credentials).unwrap()];
     let mut flight = Vec::new();
     for turn in 0..4 {

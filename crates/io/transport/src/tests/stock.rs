@@ -77,7 +77,8 @@ impl Stream {
         let secrets = Arc::new(Secrets::default());
         let mut config = config.clone();
         config.key_log = secrets.clone();
-        let mut tls = ClientConnection::new(Arc::new(config), "holdfast".try_into().unwrap()).unwrap();
+        let mut tls =
+            ClientConnection::new(Arc::new(config), "any.node.holdfast".try_into().unwrap()).unwrap();
         tls.complete_io(&mut socket).unwrap();
         let [sending, receiving] = ["CLIENT_TRAFFIC_SECRET_0", "SERVER_TRAFFIC_SECRET_0"].map(|label| {
             Direction { secret: secrets.0.lock().unwrap()[label].clone(), last_tag: vec![0; 16], records: 0 }

@@ -1,10 +1,9 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
-use holdfast_wire::Peer;
+use holdfast_wire::{Peer, Role};
 
 use super::{Process, cluster, deliver, numbered, run};
-use crate::tls::Credentials;
 use crate::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
 
 fn connect(cluster: &ClusterFile) -> TcpStream {
@@ -109,7 +108,7 @@ fn a_strangers_first_message_is_not_answered_however_often_it_comes() {
     const HANDSHAKE_RECORD: u8 = 22;
     let ours = cluster(1);
     let mut node = Process::node(&ours, 0);
-    let config = Credentials::new(&ClusterFile::create(ours.layout.clone()).unwrap().secret).client;
+    let config = ClusterFile::create(ours.layout.clone()).unwrap().credentials(Role::Program).unwrap().client;
     let mut first_message = Vec::new();
     let mut tls = rustls::ClientConnection::new(config, "holdfast".try_into().unwrap()).unwrap();
     tls.write_tls(&mut first_message).unwrap();

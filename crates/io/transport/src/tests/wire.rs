@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 
 use holdfast_wire::message::{MAX_MESSAGE_BYTES, WIRE_VERSION};
-use holdfast_wire::{Message, Peer};
+use holdfast_wire::{Message, Peer, Role};
 use proptest::prelude::*;
 use rustls::{ClientConfig, ServerConnection, StreamOwned};
 use serde::Serialize;
@@ -17,7 +17,6 @@ use super::{Process, TIMEOUT, cluster, deliver, numbered, run};
 use crate::excerpts::Excerpt;
 use crate::frames::{self, FrameError, Splitter};
 use crate::greeting::{Hello, Mark, Verdict};
-use crate::tls::Credentials;
 use crate::{ClusterFile, Event, Refusal};
 
 const PEER: Peer = Peer::Compute(77);
@@ -42,6 +41,10 @@ fn connect_with(cluster: &ClusterFile, config: Arc<ClientConfig>) -> Stream {
     Stream::new(socket, &config)
 }
 
+fn client_config(cluster: &ClusterFile) -> Arc<ClientConfig> {
+    cluster.credentials(cluster.role()).unwrap().client
+}
+
 fn hear_hello(stream: &mut Stream) -> io::Result<Hello> {
     assert_eq!(receive::<u32>(stream)?, WIRE_VERSION);
     receive(stream)
@@ -55,7 +58,7 @@ fn say_hello(
     from: Peer,
     hedge_for: Option<Mark>,
 ) -> io::Result<Stream> {
-    let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
+    let mut stream = connect_with(cluster, client_config(cluster));
     assert_eq!(hear_hello(&mut stream)?.from, Peer::Node(0));
     send(
         &mut stream,
@@ -128,7 +131,7 @@ fn copies_of_a_process_get_names_of_their_own_and_keep_their_links() {
         let (mut original, name) = greet_as(cluster, WIRE_VERSION, PEER).unwrap();
         // A later dial than the original's, or the node would take it for one that was given up.
         let dial = || {
-            let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
+            let mut stream = connect_with(cluster, client_config(cluster));
             let hello =
                 Hello { from: name, mark: Mark { dials: 2, ..MARK }, ..hear_hello(&mut stream).unwrap() };
             send(&mut stream, &hello);
@@ -175,13 +178,13 @@ fn a_hedge_brings_only_what_is_next_and_only_for_its_own_link() {
 #[test]
 fn a_dialler_that_trusts_us_but_lacks_the_secret_is_told_nothing() {
     against_node(|cluster| {
-        let mut config = (*Credentials::new(&cluster.secret).client).clone();
+        let mut config = (*client_config(cluster)).clone();
         let ours = config.client_auth_cert_resolver.resolve(&[], &[]).unwrap();
-        let theirs = Credentials::new(&super::cluster(1).secret).client.client_auth_cert_resolver.clone();
-        // The public key is no secret: any dialler is shown it.
+        let theirs = client_config(&super::cluster(1)).client_auth_cert_resolver.clone();
+        // A certificate is no secret: any peer is shown it.
         let mut forged = (*theirs.resolve(&[], &[]).unwrap()).clone();
         forged.cert = ours.cert.clone();
-        let forged = Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(Arc::new(forged)));
+        let forged = Arc::new(rustls::sign::SingleCertAndKey::from(forged));
         for identity in [theirs, forged] {
             config.client_auth_cert_resolver = identity;
             assert_hung_up(receive::<u32>(&mut connect_with(cluster, Arc::new(config.clone()))));
@@ -189,20 +192,20 @@ fn a_dialler_that_trusts_us_but_lacks_the_secret_is_told_nothing() {
     });
 }
 
-/// There is one key, so a node cannot tell a program that holds the cluster file from a node.
 #[test]
 fn a_program_cannot_pass_for_a_node() {
-    let cluster = cluster(2);
-    let mut node = Process::node(&cluster, 0);
-    let verdict = thread::scope(|scope| {
-        let program =
-            scope.spawn(|| receive::<Verdict>(&mut say_hello(&cluster, WIRE_VERSION, Peer::Node(1), None)?));
-        run([&mut node], |_| program.is_finished());
-        program.join().unwrap()
-    });
-    holdfast_known::known_issue("one-key-no-roles", "it was taken for node 1", || {
-        assert!(!matches!(verdict, Ok(Verdict::Welcome(_))), "it was taken for node 1");
-    });
+    let cluster = cluster(3);
+    for role in [Role::Program, Role::ReadOnly, Role::Node(2), Role::Node(1)] {
+        let mut node = Process::node(&cluster, 0);
+        let file = cluster.grant(&[role]).unwrap();
+        let verdict = thread::scope(|scope| {
+            let program =
+                scope.spawn(|| receive::<Verdict>(&mut say_hello(&file, WIRE_VERSION, Peer::Node(1), None)?));
+            run([&mut node], |_| program.is_finished());
+            program.join().unwrap()
+        });
+        assert_eq!(matches!(verdict, Ok(Verdict::Welcome(_))), role == Role::Node(1), "{role}");
+    }
 }
 
 #[test]
@@ -216,8 +219,8 @@ fn a_dialler_with_stock_tls_learns_our_version() {
     against_node(|cluster| {
         let socket = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-        let name = "holdfast".try_into().unwrap();
-        let mut tls = rustls::ClientConnection::new(Credentials::new(&cluster.secret).client, name).unwrap();
+        let name = "any.node.holdfast".try_into().unwrap();
+        let mut tls = rustls::ClientConnection::new(client_config(cluster), name).unwrap();
         tls.complete_io(&mut &socket).unwrap();
         // A byte at a time, since it cannot open the second record.
         while tls.process_new_packets().unwrap().plaintext_bytes_to_read() == 0 {
@@ -231,7 +234,7 @@ fn a_dialler_with_stock_tls_learns_our_version() {
 fn a_listener_of_another_version_is_reported() {
     let cluster = cluster(1);
     let listener = TcpListener::bind(&cluster.layout.nodes[0].address).unwrap();
-    let tls = ServerConnection::new(Credentials::new(&cluster.secret).server).unwrap();
+    let tls = ServerConnection::new(cluster.credentials(Role::Node(0)).unwrap().server).unwrap();
     let future = thread::spawn(move || {
         let mut stream = StreamOwned::new(tls, listener.accept().unwrap().0);
         send(&mut stream, &(WIRE_VERSION + 1, "a hello of a shape that we do not know"));

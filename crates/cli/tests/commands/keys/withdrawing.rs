@@ -1,0 +1,130 @@
+//! Revoking and rotating keys while a load runs.
+
+use std::fs;
+use std::time::Duration;
+
+use holdfast::{Error, Space};
+use holdfast_admin::{Answer, Surveyor};
+use holdfast_transport::{ClusterFile, Refusal};
+
+use super::{Granted, assert_denied};
+use crate::load::{audit, under_load};
+use crate::{assert_contains, count, eventually};
+
+/// A wait of this length would outlast the test, so a refusal that comes at all has come before the timeout.
+const AN_HOUR: Duration = Duration::from_secs(3600);
+
+fn look(space: &Space) -> Result<(), Error> {
+    space.run_read_only(|section| section.root_get("bank").map(drop))
+}
+
+fn answer_to(file: &ClusterFile, node: u32) -> Answer {
+    let mut survey = Surveyor::new(file).unwrap().survey_some(|asked| asked == node);
+    survey.answers.swap_remove(node as usize)
+}
+
+/// Panics if the node lets the file in.
+fn assert_refused_by(file: &ClusterFile, node: u32) {
+    eventually("the node refuses the key", || match answer_to(file, node) {
+        Answer::Status(_) => panic!("node {node} accepts the key"),
+        answer => matches!(answer, Answer::Denied(Refusal::OurKey(_))),
+    });
+}
+
+#[test]
+fn a_revoked_key_is_refused_at_once_and_by_nodes_that_return_with_old_or_empty_disks() {
+    let mut granted = Granted::start(3, 4);
+    let ids = [granted.grant("program", "leaked"), granted.grant("program", "solver")];
+    let node_key = granted.file("node0").keys()[0].id;
+    let [thief, solver] = ["leaked", "solver"].map(|name| granted.attach(name).unwrap());
+    thief.set_timeout(AN_HOUR);
+    let leaked = granted.file("leaked");
+    let ((), made) = under_load(&solver, || {
+        look(&thief).unwrap();
+        assert_contains(&granted.run("keys"), &ids[0]);
+        granted.nodes.remove(&2);
+        // These two go on with new keys, and are not restarted.
+        granted.grant("program", "solver");
+        granted.grant_node(0);
+        granted.run(&format!("revoke {} {} {node_key}", ids[0], ids[1]));
+        assert_denied(look(&thief), &format!("key {} was revoked", ids[0]));
+        assert_denied(granted.attach("leaked"), "was revoked");
+
+        granted.start_node(2);
+        granted.wait_healthy();
+        granted.nodes.remove(&1);
+        fs::remove_dir_all(granted.cluster.dir(1)).unwrap();
+        granted.start_node(1);
+        granted.wait_healthy();
+    });
+    // Each by itself, so that it has only its disk to go by.
+    for node in 0..3 {
+        granted.nodes.clear();
+        granted.start_node(node);
+        assert_refused_by(&leaked, node);
+    }
+    (0..3).for_each(|node| granted.start_node(node));
+    granted.grant("program", "leaked");
+    eventually("a new file lets the running program in again", || look(&thief).is_ok());
+    assert_eq!(audit(&thief), made);
+}
+
+#[test]
+fn a_rotation_under_load_retires_every_old_key_and_restarts_nothing() {
+    let mut granted = Granted::start(3, 4);
+    // As before there were roles: a node and the program have copies of the operator's file.
+    for name in ["node2", "solver", "first"] {
+        fs::copy(granted.path("cluster"), granted.path(name)).unwrap();
+    }
+    granted.start_node(2);
+    granted.wait_healthy();
+    granted.grant("read-only", "forgotten");
+    let [solver, forgotten] = ["solver", "forgotten"].map(|name| granted.attach(name).unwrap());
+    forgotten.set_timeout(AN_HOUR);
+    let grant_all = || {
+        (0..3).for_each(|node| drop(granted.grant_node(node)));
+        granted.grant("program", "solver");
+    };
+    let ((), made) = under_load(&solver, || {
+        granted.run("rotate");
+        granted.grant_node(0);
+        granted.refuses("rotate --finish --force", "would stop the cluster");
+        look(&granted.attach("first").unwrap()).unwrap();
+        grant_all();
+        granted.refuses("rotate --finish", "a read-only program");
+        look(&forgotten).unwrap();
+        granted.run("rotate --finish --force");
+        assert_denied(look(&forgotten), "retired by a rotation");
+        assert_denied(granted.attach("first"), "retired by a rotation");
+
+        fs::copy(granted.path("solver"), granted.path("second")).unwrap();
+        granted.run("rotate");
+        grant_all();
+        granted.run("rotate --finish");
+        assert_denied(granted.attach("second"), "retired by a rotation");
+        assert_denied(granted.attach("first"), "a rotation has retired");
+    });
+    assert!(granted.nodes.values_mut().all(|node| node.0.try_wait().unwrap().is_none()));
+    granted.nodes.clear();
+    (0..3).for_each(|node| granted.start_node(node));
+    assert_eq!(audit(&granted.attach("cluster").unwrap()), made);
+    (0..3).for_each(|node| assert_refused_by(&granted.file("second"), node));
+}
+
+#[test]
+fn a_removed_node_loses_its_key_until_it_is_added_again() {
+    let granted = Granted::start(4, 2);
+    assert_eq!(count(&granted.attach("cluster").unwrap(), 1), 1);
+    look(&granted.attach("node3").unwrap()).unwrap();
+    granted.run("remove --id 3");
+    let file = granted.file("node3");
+    for node in 0..3 {
+        let removed = Refusal::OurKey(holdfast_wire::keys::Bar::Removed(3));
+        eventually(
+            "its key is refused",
+            || matches!(answer_to(&file, node), Answer::Denied(why) if why == removed),
+        );
+    }
+    granted.run(&format!("add --nodes {}", file.nodes()[3].address));
+    assert_eq!(count(&granted.attach("cluster").unwrap(), 1), 2);
+}

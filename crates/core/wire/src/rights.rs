@@ -1,0 +1,93 @@
+//! What each [role](crate::role) may say to a node.
+
+use crate::ids::Peer;
+use crate::message::{HomeRequest, Message, RootRequest, When};
+use crate::role::Role;
+use crate::view::View;
+use crate::view::restores::Purpose;
+
+/// The least that a message's sender must be. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    ReadOnly,
+    Program,
+    Operator,
+    Node,
+}
+
+impl Peer {
+    /// Whether a node with this `view` acts on the message. Every message passes here, however it has travelled.
+    #[inline]
+    pub fn may_send(self, message: &Message, view: &View) -> bool {
+        match self.role() {
+            Role::Node(_) => true,
+            Role::Operator => rank_of(message) <= Rank::Operator,
+            Role::Program => rank_of(message) <= Rank::Program,
+            Role::ReadOnly => rank_of(message) == Rank::ReadOnly && !may_speak_for_writer(message, view),
+        }
+    }
+}
+
+/// A beat in a writer's name would have that fenced.
+#[cold]
+fn may_speak_for_writer(message: &Message, view: &View) -> bool {
+    let epoch = match message {
+        Message::ToRoot(RootRequest::Beat(beat)) => beat.epoch,
+        _ => return false,
+    };
+    let holder = view.computes.get(&epoch).map(|compute| Peer::Compute(compute.peer));
+    epoch >= view.next_epoch || holder.is_some_and(|holder| holder.role() != Role::ReadOnly)
+}
+
+// No wildcards in these three, so that a new kind of message does not compile until it has a rank.
+#[inline]
+#[deny(clippy::wildcard_enum_match_arm)]
+fn rank_of(message: &Message) -> Rank {
+    use Message::*;
+    match message {
+        ToHome(_, request, _) => rank_at_home(request),
+        ToRoot(request) => rank_at_root(request),
+        WhoLeads(_) | AskStatus { .. } | TestBytes(_) => Rank::ReadOnly,
+        // What these hold is checked once it is unpacked.
+        MessageBatch(_) | Piece(_) => Rank::ReadOnly,
+        ForceRoot(..) | GiveUp(_) | Keys(_) => Rank::Operator,
+        FromHome(..) | FromRoot(_) | Leads(..) | NotLeader(..) | Status(_) | PieceReceipt(_) => Rank::Node,
+        Replica(_) | PassOn(..) | Probe(_) | Nodes(_) | ExpectSilence(_) => Rank::Node,
+    }
+}
+
+#[inline]
+#[deny(clippy::wildcard_enum_match_arm)]
+fn rank_at_home(request: &HomeRequest) -> Rank {
+    use HomeRequest::*;
+    match request {
+        Read(_, read) => match read.when {
+            When::Snapshot(_) | When::Peek => Rank::ReadOnly,
+            // It may claim lines, and so hold writers up.
+            When::Latest { .. } => Rank::Program,
+        },
+        Confirm { .. } | Watch { .. } | AskChanges { .. } | FetchAhead(_) => Rank::ReadOnly,
+        List(..) | Scan { .. } => Rank::ReadOnly,
+        Prepare(_) | Decide(..) | Release(_) | Renew(_) | Echo(..) | Barrier(_) => Rank::Program,
+        // Asking for an outcome aborts a try that is still open.
+        AskOutcome(..) | Acknowledge(_) | Executor(_) | Caller(_) => Rank::Program,
+        Inquire { .. } | Testimony { .. } | AskMark { .. } | Mark(..) | Load(_) | Loaded { .. } => Rank::Node,
+    }
+}
+
+#[deny(clippy::wildcard_enum_match_arm)]
+fn rank_at_root(request: &RootRequest) -> Rank {
+    use RootRequest::*;
+    match request {
+        Join { purpose, .. } => match purpose {
+            Purpose::Backup => Rank::ReadOnly,
+            Purpose::Program => Rank::Program,
+            Purpose::Restore { .. } => Rank::Operator,
+        },
+        AskStamp { .. } | Beat(_) | Leave(_) => Rank::ReadOnly,
+        // They move leaders.
+        Findings(_) => Rank::Program,
+        MoveSlot { .. } | Order(_) => Rank::Operator,
+        Report(_) | Gathered(_) => Rank::Node,
+    }
+}
