@@ -65,6 +65,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [hung-threads](hung-threads.md): claims that lapse and double, sections that starved, and timeouts that were not kept
 - [large-homes](large-homes.md): no step of a node grows with its data
 - [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale
+- [congestion](congestion.md): how overload fed itself, and the window that ends it
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
 - [runs-box](runs-box.md), [runs-contention](runs-contention.md), [runs-scale](runs-scale.md): the story of the runs in [bench/results](../bench/results)
 

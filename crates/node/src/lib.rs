@@ -8,6 +8,7 @@
 
 #![deny(missing_docs)]
 
+mod core_gauge;
 mod disk_threads;
 mod helpers;
 mod marker;

@@ -27,6 +27,8 @@ pub struct Receipts {
     sent_at: Now,
     unkept_at: Now,
     echoed: Now,
+    /// When an echo last showed that some had arrived.
+    moved_at: Now,
     /// When envelopes were last sent without asking for a prompt echo.
     unhurried_at: Now,
     mean_gap: Duration,
@@ -43,6 +45,7 @@ impl Default for Receipts {
             sent_at: Now::ZERO,
             unkept_at: Now::ZERO,
             echoed: Now::ZERO,
+            moved_at: Now::ZERO,
             unhurried_at: Now::ZERO,
             mean_gap: ECHO_DELAY * 2,
             mean_wait: Duration::ZERO,
@@ -79,6 +82,7 @@ impl Receipts {
         self.echoed = self.echoed.max(echo);
         if let Some(&(sent_at, _)) = self.kept.front().filter(|(sent_at, _)| *sent_at <= echo) {
             self.mean_wait = (self.mean_wait * 31 + (now - sent_at)) / 32;
+            self.moved_at = now;
         }
         let arrived = self.kept.partition_point(|(sent_at, _)| *sent_at <= echo);
         self.kept_bytes -= self.kept.drain(..arrived).map(|(_, envelopes)| envelopes.len()).sum::<usize>();
@@ -105,7 +109,9 @@ impl Receipts {
         let timeout =
             (self.mean_wait * TIMEOUT_IN_WAITS).max(echo_delay * TIMEOUT_IN_WAITS).min(timers.link_silence());
         let least = if sent_at <= self.unhurried_at { timers.heartbeat * 3 } else { Duration::ZERO };
-        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < sent_at + timeout.max(least) {
+        // A link that still moves is only full, and copies would fill the others too.
+        let due_at = sent_at.max(self.moved_at) + timeout.max(least);
+        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < due_at {
             return None;
         }
         // In case the link is only slower than it was, the next time takes twice as long.

@@ -7,6 +7,7 @@
 //! - `delay`: a link's last round trips, and when they stand out
 //! - `estimate`: all that a node knows of one other
 //! - `estimates`: the probes that feed those, how long a silence must last to count, and whether this node is to blame
+//! - `load`: when a late node is only busy, like its peers
 //! - `record`: how long it is distrusted afterwards
 //! - `tester`: the test dials, which show whether a node that runs can be reached
 
@@ -15,6 +16,7 @@
 mod delay;
 mod estimate;
 mod estimates;
+mod load;
 mod record;
 mod tester;
 

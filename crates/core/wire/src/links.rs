@@ -34,6 +34,8 @@ pub struct Probe {
     pub usual: Option<Duration>,
     /// This link has just been gravely slower than those.
     pub lags: bool,
+    /// How busy the sender has lately been.
+    pub core_use: CoreUse,
     /// If the sender is late, homes that it leads in another's place may explain that.
     pub is_excused: bool,
     /// It has those from a node that had the same excuse, so they are to move no further, however late it is.
@@ -42,6 +44,23 @@ pub struct Probe {
     pub bad_samples: u8,
     /// The receiver is the one peer that is to [test](crate::reach) the sender regularly.
     pub asks_for_tests: bool,
+}
+
+/// How busy a node's loop is, in percent of the time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoreUse {
+    /// It had work, whether or not it had a core.
+    pub wanted: u8,
+    /// It worked on a core.
+    pub got: u8,
+}
+
+impl CoreUse {
+    /// Of a loop that wanted and got a core for so much of a `period`.
+    pub fn new(wanted: Duration, got: Duration, period: Duration) -> CoreUse {
+        let percent = |part: Duration| (part.div_duration_f32(period) * 100.0).min(100.0) as u8;
+        CoreUse { wanted: percent(wanted), got: percent(got) }
+    }
 }
 
 /// How a machine that works is worse than its peers.

@@ -11,6 +11,7 @@ mod call;
 mod clock;
 mod compute;
 mod copies;
+mod cores;
 mod drive;
 mod faults;
 mod health;
@@ -52,6 +53,8 @@ use self::clock::Clock;
 use self::compute::Compute;
 pub use self::compute::Job;
 pub use self::copies::Snapshot;
+pub use self::cores::Costs;
+use self::cores::{Cores, Work};
 use self::drive::Chore;
 pub use self::drive::Drive;
 pub use self::faults::Death;
@@ -123,6 +126,7 @@ pub struct World {
     /// Indexed by the number in [`Peer::Compute`]. One that died stays dead.
     computes: Vec<(Process, Option<Compute>)>,
     names: names::Names,
+    cores: Cores,
     walls: Walls,
     wiretap: Wiretap,
     /// Takes the messages that it likes off the wire, into `intercepted`.
@@ -187,6 +191,12 @@ enum Input {
     History(History),
 }
 
+impl Input {
+    fn packet(&self) -> Option<&Vec<u8>> {
+        if let Input::Packet(_, packet) = self { Some(packet) } else { None }
+    }
+}
+
 enum Event {
     Arrive(Peer, Input),
     Round(Peer),
@@ -239,6 +249,7 @@ impl World {
             histories: Vec::new(),
             computes: Vec::new(),
             names: names::Names::default(),
+            cores: Cores::default(),
             walls: Walls::default(),
             wiretap: Wiretap::default(),
             interceptor: None,
@@ -377,6 +388,7 @@ impl World {
         }
         let (clock, inbox) = (process.clock, std::mem::take(&mut process.inbox));
         let busy = !inbox.is_empty();
+        let taken = Work::of(inbox.iter().filter_map(Input::packet));
         let (messages, wake_at) = match peer {
             Peer::Node(node) => self.node_round(node, clock, inbox),
             Peer::Compute(compute) => {
@@ -391,6 +403,7 @@ impl World {
         let process = self.process(peer);
         process.idle_rounds = if busy || wake_at > now { 0 } else { process.idle_rounds + 1 };
         assert!(process.idle_rounds < MAX_IDLE_ROUNDS, "{} spins", Brief(peer));
+        self.cores.charge(peer, taken, now);
         self.send(peer, messages);
         self.advance_test_dials(peer);
         self.wake(peer, wake_at);
@@ -410,6 +423,9 @@ impl World {
             .packet_interval
             .into_iter()
             .for_each(|it| node.note_packet_interval(std::time::Duration::from_micros(it)));
+        if let Some(sample) = self.cores.sample(Peer::Node(id), self.now) {
+            node.note_core_use(sample);
+        }
         let mut later_history = None;
         for input in inbox {
             match input {
@@ -442,9 +458,10 @@ impl World {
         assert!(node.drain_messages().next().is_none(), "a message would wait for the next round");
         node.take_demand().into_iter().for_each(|demand| meter.expect(demand));
         self.oracle.iter_mut().for_each(|oracle| oracle.look_at_node(node.view()));
-        // Rounds take no time here, so the nodes take turns at saying that they lag a little, and envelopes change their ways.
+        // Where rounds take no time, the nodes take turns at saying that they lag a little, so that envelopes change their ways.
         let lags = (u64::from(id) + now.as_secs() / 3).is_multiple_of(16);
-        node.note_round(std::time::Duration::from_millis(lags.into()));
+        let took = self.cores.last_round(Peer::Node(id)).unwrap_or(Micros::from(lags) * crate::MILLI);
+        node.note_round(std::time::Duration::from_micros(took));
         if note != node.note() && !*note_is_stuck {
             note.clone_from(node.note());
         }
@@ -504,8 +521,10 @@ impl World {
             true => LONGEST_PAUSE.min((sent.packet_interval * sent.packets).as_micros() as Micros),
             false => self.process(from).pace.pause_after(sent, now).rest.as_micros() as Micros,
         };
-        self.process(from).rests_until =
-            self.now + pause + self.network.limps.wait_for_core(from, &mut self.rng);
+        self.cores.charge(from, Work::of(packets.iter().map(|(_, packet)| packet)), self.now);
+        self.process(from).rests_until = self.cores.round_ends(from, self.now)
+            + pause
+            + self.network.limps.wait_for_core(from, &mut self.rng);
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
     }
 
@@ -533,8 +552,9 @@ impl World {
         }
         self.traffic.iter_mut().for_each(|traffic| traffic.count_packet(from, to, packet.len() - 1));
         self.trace.absorb((self.now, from, to, &packet));
+        let leaves_at = self.cores.round_ends(from, self.now);
         let [first, second] =
-            self.network.arrivals((from, to), packet.len(), self.now, &mut self.rng, &mut self.coverage);
+            self.network.arrivals((from, to), packet.len(), leaves_at, &mut self.rng, &mut self.coverage);
         let input = Input::Packet(from, packet);
         if let Some(at) = second {
             self.schedule(at, Event::Arrive(to, input.clone()));

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use holdfast_checker::{self as checker, Rules, Shape};
-use holdfast_client::Mode;
+use holdfast_client::{Failure, Mode};
 use holdfast_sim::load::{self, Load};
 use holdfast_sim::world::{Death, Program, Traffic};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
@@ -19,7 +19,7 @@ use crate::stage::{await_removal, await_whole, resize, run};
 const RECORD_BYTES: usize = 256;
 
 /// With the settings of a real node, and the delays measured between real machines.
-fn large(machines: u32, nodes_each: u32, homes: u32) -> Setup {
+pub fn large(machines: u32, nodes_each: u32, homes: u32) -> Setup {
     let mut setup = Setup::new(machines * nodes_each, homes, 3).on_machines(machines as usize);
     setup.layout.cells = Grid::cells_for(&setup.layout);
     setup.pause_per_packet = SECOND / 12_000;
@@ -37,7 +37,7 @@ fn large(machines: u32, nodes_each: u32, homes: u32) -> Setup {
 }
 
 /// One section of the main job: a record on each of 3 to 20 pages, on 4 to 12 homes.
-async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) {
+pub async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) -> Result<(), Failure> {
     let count = rng.random_range(3..=20);
     let spread = count.min(rng.random_range(4..=12)).min(homes as usize);
     let picked = rand::seq::index::sample(rng, homes as usize, spread);
@@ -53,7 +53,7 @@ async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) {
         attempt.prefetch(&records).await?;
         records.iter().try_for_each(|&(at, _)| attempt.write(at, &[1; RECORD_BYTES]))
     });
-    outcome.await.expect("nothing fails");
+    outcome.await
 }
 
 struct Measured {
@@ -78,7 +78,7 @@ fn start(setup: Setup, computes: u64, threads: u64, per_s: u64) -> (World, Rc<Re
             program.sleep(rng.random_range(0..period)).await;
             loop {
                 let began = program.true_time();
-                rewrite(&program, homes, &mut rng).await;
+                rewrite(&program, homes, &mut rng).await.expect("nothing fails");
                 latencies.borrow_mut().push(program.true_time() - began);
                 program.sleep((began + period).saturating_sub(program.true_time())).await;
             }

@@ -100,6 +100,9 @@ impl<T> Rounds<T> {
                 }
             }
             send(question, request, clock, router);
+            if matches!(question.query, Query::Read(_)) {
+                router.note_read(question.home, clock);
+            }
         }
         if let Some(caller) = round.caller
             && round.asked.questions.iter().any(|it| !it.optional && router.seems_lost(it.home, clock))
@@ -298,7 +301,11 @@ impl<T> Round<T> {
         if !expired {
             self.renew_watches(first, clock, router);
         }
-        let late_by = clock.since(self.due_at);
+        // While a home is still answering earlier questions, this one only queues. A copy would lengthen that queue.
+        let open = self.asked.questions.iter().filter(|question| question.answer.is_none());
+        let due_at =
+            open.filter_map(|it| router.approached_at(it.home, it.sent_after)).fold(self.due_at, Now::max);
+        let late_by = clock.since(due_at);
         let longest_resend = clock.timeouts.longest_resend();
         let needed =
             || self.asked.questions.iter().filter(|question| question.answer.is_none() && !question.optional);
@@ -322,7 +329,7 @@ impl<T> Round<T> {
         let is_behind_bulk = last_bulk.is_some_and(|bulk| {
             bulk.asked_at <= self.due_at && clock.since(bulk.came_at) < clock.timeouts.first_resend()
         });
-        let is_due = self.resend_at.unwrap_or(self.due_at + clock.timeouts.first_resend()) <= clock.now();
+        let is_due = self.resend_at.unwrap_or(due_at + clock.timeouts.first_resend()) <= clock.now();
         let resend = is_due && !is_behind_bulk;
         if resend {
             // Gaps grow only once a lost copy can no longer decide whether the section freezes.

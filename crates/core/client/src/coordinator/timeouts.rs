@@ -24,11 +24,19 @@ pub struct Timeouts {
     lag: Duration,
     cap: Duration,
     cap_until: Now,
+    /// At the home where [that](super::congestion) is worst. One home among many hardly shows in the lag.
+    pub queueing: Duration,
 }
 
 impl Timeouts {
     pub fn new(timers: Timers) -> Timeouts {
-        Timeouts { timers, lag: Duration::ZERO, cap: Duration::ZERO, cap_until: Now::ZERO }
+        Timeouts {
+            timers,
+            lag: Duration::ZERO,
+            cap: Duration::ZERO,
+            cap_until: Now::ZERO,
+            queueing: Duration::ZERO,
+        }
     }
 
     #[inline]
@@ -42,6 +50,14 @@ impl Timeouts {
             self.cap_until = now + self.timers.stall / 2;
         }
         self.lag = (self.lag * (COMMITS_IN_MEAN - 1) + took.min(self.cap)) / COMMITS_IN_MEAN;
+    }
+
+    /// A commit would have taken no less. Without this, a cluster so swamped that no try gets through its reads would seem quick.
+    #[inline]
+    pub fn note_read(&mut self, took: Duration, now: Now) {
+        if took > self.lag {
+            self.note_commit(took, now);
+        }
     }
 
     pub fn lag(&self) -> Duration {
@@ -72,7 +88,7 @@ impl Timeouts {
     }
 
     pub fn first_resend(&self) -> Duration {
-        self.lags(4, self.timers.failover * 2)
+        self.lags(4, self.timers.failover.max(self.queueing) * 2)
     }
 
     /// Long enough for a failover at the slowest, and for finding the new leader.
@@ -82,7 +98,7 @@ impl Timeouts {
 
     /// How long optional questions may keep their caller waiting.
     pub fn for_optional(&self) -> Duration {
-        self.lags(3, self.timers.late_heartbeat())
+        self.lags(3, self.timers.late_heartbeat() + self.queueing * 2)
     }
 
     pub fn ask_for_stamp_again(&self) -> Duration {
@@ -95,12 +111,13 @@ impl Timeouts {
 
     /// A try counts as in flight for this long at most.
     pub fn turn(&self) -> Duration {
-        self.lags(8, self.timers.retry)
+        self.lags(8, self.timers.retry + self.queueing * 4)
     }
 
     /// How many [`SETTLE_DELAY_STEP`]s later than `usual` a try is to be settled.
     pub fn steps_before_settling(&self, usual: Duration) -> u8 {
-        let extra = (self.lag * 6).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
+        let extra =
+            (self.lag * 6).max(self.queueing * 3).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
         extra.div_duration_f32(SETTLE_DELAY_STEP) as u8
     }
 }

@@ -1,4 +1,4 @@
-//! Counting the writing tries in flight against the [`Limit`].
+//! Counting the writing tries in flight against the [`Limit`], which contention sets, and the [`Window`], which congestion does.
 //!
 //! A try that is let in has a *turn*. It stops counting when it ends, stands aside or its turn lapses, so slow, stuck,
 //! queued and idle tries hold nobody up for long.
@@ -9,6 +9,7 @@ use std::time::Duration;
 use holdfast_wire::time::Now;
 
 use super::clock::Clock;
+use super::congestion::Window;
 use super::limit::Limit;
 use crate::port::{Caller, Role, TryNo};
 
@@ -17,14 +18,24 @@ pub struct Turns {
     in_flight: usize,
     /// Those among them that are first tries.
     first_in_flight: usize,
-    pub limit: Limit,
+    limit: Limit,
+    pub window: Window,
+    /// Since the window last adapted.
+    pub ended_tries: usize,
     /// The turns that have not lapsed, oldest first. Some may have ended.
     begun: VecDeque<(TryNo, Now)>,
 }
 
 impl Turns {
     pub fn new(fixed_limit: Option<usize>) -> Turns {
-        Turns { in_flight: 0, first_in_flight: 0, limit: Limit::new(fixed_limit), begun: VecDeque::new() }
+        Turns {
+            in_flight: 0,
+            first_in_flight: 0,
+            limit: Limit::new(fixed_limit),
+            window: Window::new(),
+            ended_tries: 0,
+            begun: VecDeque::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,13 +45,14 @@ impl Turns {
     /// One first try may always run, or a stream of retries could shut them out for ever. More would feed convoys.
     #[inline]
     pub fn has_room(&self) -> bool {
-        self.in_flight < self.limit.tries || self.first_in_flight == 0
+        self.in_flight < self.limit.tries.min(self.window.tries()) || self.first_in_flight == 0
     }
 
     /// `longest_wait` is that of the first try in the queue, if there is one.
     pub fn begin(&mut self, caller: Caller, longest_wait: Option<Duration>, clock: &Clock) {
         self.first_in_flight += usize::from(caller.role == Role::FirstTry);
         self.in_flight += 1;
+        self.window.wait = longest_wait.unwrap_or_default();
         self.limit.note_try(caller.was_beaten, self.in_flight, longest_wait, clock.timeouts.lag());
         self.begun.push_back((caller.number, clock.now()));
     }
@@ -48,6 +60,16 @@ impl Turns {
     pub fn end(&mut self, role: Role) {
         self.in_flight = self.in_flight.checked_sub(1).expect("a turn ends only once");
         self.first_in_flight -= usize::from(role == Role::FirstTry);
+    }
+
+    pub fn adapt_window(&mut self, clock: &Clock) {
+        let ended = std::mem::take(&mut self.ended_tries);
+        self.window.adapt(ended, self.in_flight, clock.timeouts.queueing, clock.timers());
+    }
+
+    /// A try has long waited for a home that is silent.
+    pub fn note_stall(&mut self) {
+        self.limit.note_stall();
     }
 
     /// The next try whose turn began at least `lapse` ago.

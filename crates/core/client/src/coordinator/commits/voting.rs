@@ -298,7 +298,7 @@ impl<T> Voting<T> {
         let sent = self.sent.get_mut(&key)?;
         sent.ballot(home)?.yes = true;
         sent.time = sent.time.max(proposal);
-        router.note_yes(home, sent.sent_at);
+        router.note_yes(home, sent.sent_at, clock);
         if !sent.is_unanimous() {
             let last = sent.id.witness;
             if sent.ballots.iter().all(|ballot| ballot.yes || ballot.home == last)

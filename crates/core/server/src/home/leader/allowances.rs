@@ -8,11 +8,15 @@ use std::time::Duration;
 
 use holdfast_peers::lower_median;
 use holdfast_wire::ids::Epoch;
-use holdfast_wire::message::Prepare;
+use holdfast_wire::message::{Prepare, SETTLE_DELAY_STEP};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
+use super::tries::Open;
 use crate::host::Host;
+
+/// The other homes' replication, their votes and the decision. Through cells each of the last two takes two hops or more.
+const ROUND_TRIPS_TO_DECIDE: u32 = 4;
 
 pub(super) struct Allowances {
     /// The [`Prepare::lag_steps`] that each coordinator last asked for, and when.
@@ -38,6 +42,20 @@ impl Allowances {
         self.asked.insert(prepare.key.epoch, (prepare.lag_steps, now));
         let excess = self.usual.map_or(0, |usual| prepare.lag_steps.saturating_sub(usual));
         prepare.settle_delay.saturating_sub(excess)
+    }
+
+    /// What the queues add to a try's wait, as they are now. Settling a try takes several times the messages that committing it does,
+    /// so a cluster that settled the tries which are only queued would never get out of that.
+    #[inline]
+    pub fn for_queues(&self, open: &Open, cx: &Host) -> Duration {
+        let of_links = cx.estimates.present_round_trip() * ROUND_TRIPS_TO_DECIDE;
+        match (&open.settling, open.coordinator) {
+            (Some(_), _) => {
+                of_links.max(SETTLE_DELAY_STEP * self.usual.unwrap_or(0).into()).min(cx.timers.outage)
+            }
+            (None, Some(_)) => of_links.min(cx.timers.stall),
+            (None, None) => Duration::ZERO,
+        }
     }
 
     /// Coordinators that wait for the slow one's locks send no prepares, so their last word counts for a good while.

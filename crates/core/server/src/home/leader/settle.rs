@@ -14,6 +14,7 @@ use holdfast_wire::ids::{GroupId, HomeId, Peer, Term, TryKey};
 use holdfast_wire::message::{Decision, HomeRequest, Message, Participant, Testimony, Way};
 use holdfast_wire::time::Time;
 
+use super::allowances::Allowances;
 use super::orders::Orders;
 use super::tries::{Open, Settling, Tries};
 use super::unapplied::Unapplied;
@@ -44,11 +45,12 @@ pub(super) fn awaiting(home: HomeId, tries: &Tries) -> Vec<TryKey> {
     waiting.map(|(&key, _)| key).collect()
 }
 
-/// The tries whose coordinator has had its time, or is fenced.
-pub(super) fn overdue(tries: &Tries, cx: &Host) -> Vec<TryKey> {
+/// The tries whose coordinator has had its time, or is fenced, and those whose inquiries are to be repeated.
+pub(super) fn overdue(tries: &Tries, allowances: &Allowances, cx: &Host) -> Vec<TryKey> {
     let overdue = tries.iter().filter(|(key, open)| {
         !open.decided
-            && (cx.clock.now >= open.settle_at || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
+            && (cx.clock.now >= open.settle_at + allowances.for_queues(open, cx)
+                || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
     });
     overdue.map(|(&key, _)| key).collect()
 }

@@ -1,0 +1,112 @@
+//! Congestion control: how much work a coordinator may have in the cluster at once.
+//!
+//! Work that the cluster cannot do yet should wait in the program, where it costs nothing. At a node it would lengthen the rounds, hold
+//! locks, be asked for again, and at last make a sound leader look dead.
+//!
+//! So the coordinator measures how long its requests *queue* on the way to each home, and its *window* halves for each step by which the
+//! longest of those queues grows. All who use that home see the same queue, so they come to the same window without a word between them,
+//! and twice as many of them make the queue only one step longer. A delay that is no queue, such as a late link's, costs a fixed share of the
+//! window, and does not wear it away.
+
+use std::time::Duration;
+
+use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
+
+/// In small tries, while nothing queues.
+const WIDEST: f32 = 1024.0;
+/// A thousand programs with so many make a queue that is still shorter than a stall.
+const NARROWEST: f32 = 4.0;
+/// What may be sent after a lull, before any answer has shown that the cluster has room.
+const FIRST: f32 = 32.0;
+/// Each so many bytes count as another try.
+const BYTES_PER_TRY: f32 = (16 << 10) as f32;
+const HALVINGS_PER_FAILOVER: f32 = 6.0;
+/// How many commits the mean of their sizes remembers, roughly.
+const COMMITS_IN_MEAN: f32 = 16.0;
+
+/// The round trips to one leader.
+#[derive(Default)]
+pub struct Trips {
+    /// The read that is being timed, by the outbox's count, and when it left.
+    timed: Option<(u64, Now)>,
+    /// The last of each kind, and when it ended.
+    read: Option<(Duration, Now)>,
+    vote: Option<(Duration, Now)>,
+    least: Option<Duration>,
+}
+
+impl Trips {
+    /// Only for a read's first copy, since an answer does not say which it is to.
+    #[inline]
+    pub fn note_read(&mut self, count: u64, now: Now) {
+        self.timed.get_or_insert((count, now));
+    }
+
+    /// Returns the round trip, if this answers the timed read. One that is overtaken has met a lock, or is lost.
+    #[inline]
+    pub fn note_answer(&mut self, count: u64, now: Now) -> Option<Duration> {
+        let (timed, sent_at) = self.timed.take_if(|timed| timed.0 <= count)?;
+        let took = (timed == count).then(|| self.measure(sent_at, now))?;
+        self.read = Some((took, now));
+        Some(took)
+    }
+
+    #[inline]
+    pub fn note_vote(&mut self, sent_at: Now, now: Now) {
+        self.vote = Some((self.measure(sent_at, now), now));
+    }
+
+    #[inline]
+    fn measure(&mut self, sent_at: Now, now: Now) -> Duration {
+        let took = now.saturating_sub(sent_at);
+        self.least = Some(self.least.map_or(took, |least| least.min(took)));
+        took
+    }
+
+    /// A read may also wait for a lock, and a vote for a disk. Only a queue holds up both.
+    pub fn queueing(&self, timers: &Timers, now: Now) -> Option<Duration> {
+        let lately = |trip: Option<(Duration, Now)>| Some(trip.filter(|it| now < it.1 + timers.outage)?.0);
+        let vote = lately(self.vote)?;
+        Some(lately(self.read).map_or(vote, |read| read.min(vote)) - self.least?)
+    }
+}
+
+/// The tries that the cluster has room for.
+pub struct Window {
+    tries: f32,
+    mean_bytes: f32,
+    /// How long the last section to be let in had waited for that.
+    pub wait: Duration,
+}
+
+impl Window {
+    pub fn new() -> Window {
+        Window { tries: FIRST, mean_bytes: 0.0, wait: Duration::ZERO }
+    }
+
+    #[inline]
+    pub fn tries(&self) -> usize {
+        self.tries as usize
+    }
+
+    fn goal(&self, queueing: Duration, timers: &Timers) -> f32 {
+        let halvings = queueing.div_duration_f32(timers.failover) * HALVINGS_PER_FAILOVER;
+        // A program behind a busy gateway meets one queue more than the others, and would starve.
+        let share = 1.0 + self.wait.div_duration_f32(timers.stall);
+        (WIDEST * share / halvings.exp2() / (1.0 + self.mean_bytes / BYTES_PER_TRY)).max(NARROWEST)
+    }
+
+    #[inline]
+    pub fn note_commit(&mut self, bytes: usize) {
+        self.mean_bytes += (bytes as f32 - self.mean_bytes) / COMMITS_IN_MEAN;
+    }
+
+    /// Moves towards the goal, as far as the tries that have `ended` since the last call have put it to the test. A whole window of
+    /// them takes it a third of the way, in halvings, since the queues follow late. It does not stay far above the tries `in_flight`.
+    pub fn adapt(&mut self, ended: usize, in_flight: usize, queueing: Duration, timers: &Timers) {
+        let factor = (self.goal(queueing, timers) / self.tries).cbrt().min(2.0);
+        let tested = (ended as f32 / self.tries).min(1.0);
+        self.tries = (self.tries * factor.powf(tested)).min(FIRST + 2.0 * (in_flight + ended) as f32);
+    }
+}

@@ -1,0 +1,48 @@
+//! Measuring how busy the node's loop is.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use holdfast_wire::Now;
+use holdfast_wire::links::CoreUse;
+
+thread_local! {
+    /// None if the kernel keeps no such counts.
+    static SCHEDULER_COUNTS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+}
+
+/// How long this thread has run, and has waited for a core.
+fn thread_times() -> Option<[Duration; 2]> {
+    let mut line = [0; 64];
+    let len = SCHEDULER_COUNTS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
+    let mut words = str::from_utf8(&line[..len]).ok()?.split(' ');
+    let mut next = || words.next()?.parse().ok().map(Duration::from_nanos);
+    Some([next()?, next()?])
+}
+
+/// For the loop's own thread to use.
+#[derive(Default)]
+pub(crate) struct CoreGauge {
+    sampled_at: Now,
+    thread_times: [Duration; 2],
+    /// Since the last sample. It leaves out polling, and includes what a hypervisor takes.
+    in_rounds: Duration,
+}
+
+impl CoreGauge {
+    pub fn note_round(&mut self, took: Duration) {
+        self.in_rounds += took;
+    }
+
+    /// Since the last call.
+    pub fn sample(&mut self, now: Now) -> CoreUse {
+        let [ran_before, waited_before] = self.thread_times;
+        let [ran, waited] = thread_times().unwrap_or([ran_before + self.in_rounds, waited_before]);
+        let got = ran.saturating_sub(ran_before).min(self.in_rounds);
+        let wanted = self.in_rounds.max(got + waited.saturating_sub(waited_before));
+        let sample = CoreUse::new(wanted, got, now - self.sampled_at);
+        *self = CoreGauge { sampled_at: now, thread_times: [ran, waited], in_rounds: Duration::ZERO };
+        sample
+    }
+}
