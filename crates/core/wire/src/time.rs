@@ -10,7 +10,7 @@ pub type Now = std::time::Duration;
 /// What a node's [`Now`] was, pauses included, for others to echo. It means nothing to any other process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reading {
-    millis: u64,
+    pub(crate) millis: u64,
 }
 
 impl Reading {

@@ -26,7 +26,7 @@ pub struct Vouched(pub u64);
 
 /// A [`Vouched`] as it travels, less the count of the time in its message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Voucher(u64);
+pub struct Voucher(pub(crate) u64);
 
 #[inline]
 fn unchecked(time: Time) -> u64 {

@@ -17,7 +17,7 @@ impl Outbox {
     }
 
     /// A message to this node itself never reaches the network.
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, to: Peer, message: Message) {
         if to == self.me {
             self.loopback.push(message);

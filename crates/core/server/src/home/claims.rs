@@ -129,6 +129,11 @@ impl Claims {
         self.queues.is_empty()
     }
 
+    #[inline]
+    pub fn has_queue(&self, page: PageNo) -> bool {
+        self.queues.contains_key(&page)
+    }
+
     fn overlapping(&self, lines: Lines) -> impl Iterator<Item = &Place> {
         self.places(lines.page).iter().filter(move |place| place.mask & lines.mask != 0)
     }

@@ -9,7 +9,7 @@ use holdfast_wire::message::Decision;
 use holdfast_wire::space::Extent;
 use smallvec::SmallVec;
 
-use super::command::Command;
+use super::logged::Logged;
 use super::state::State;
 
 /// Enough to overlap their misses.
@@ -36,21 +36,25 @@ impl Due {
 
 pub fn apply_entry(state: &mut State, entry: &Bytes) {
     let mut due = Due::default();
-    for command in Command::decode_all(entry) {
+    let mut rest = &entry[..];
+    while let Some(command) = Logged::take(&mut rest) {
         match command {
-            Command::Prepare(yes) if !due.keys.contains(&yes.key) => {
-                state.keep(yes.map_ops(|ops| ops.within(entry)))
+            Logged::Yes(yes) => {
+                if due.keys.contains(&yes.key) {
+                    due.apply(state);
+                }
+                state.keep(yes.within(entry));
             }
-            Command::Decide(key, decision) => {
+            Logged::Decide(key, decision) => {
                 due.keys.push(key);
                 due.decisions.push(decision);
                 if due.keys.len() == MAX_DUE {
                     due.apply(state);
                 }
             }
-            other => {
+            Logged::Other(other) => {
                 due.apply(state);
-                state.apply(other);
+                state.apply(*other);
             }
         }
     }
@@ -65,7 +69,7 @@ mod tests {
     use holdfast_wire::time::Time;
 
     use super::*;
-    use crate::home::command::Yes;
+    use crate::home::command::{Command, Yes};
 
     /// Every tenth try is left undecided.
     fn entry() -> Bytes {

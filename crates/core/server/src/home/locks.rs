@@ -14,6 +14,8 @@ use super::wide_locks::WideLocks;
 
 /// Each costs every look-up a search.
 const MAX_WIDE_TRIES: usize = 8;
+/// Few pages have more locks than this.
+const USUAL_SHARERS: usize = 3;
 const HELD: &str = "a try unlocks only what it locked";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,13 +39,24 @@ pub enum Access {
 /// The zeroes come last.
 #[inline]
 pub fn accesses<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Access> {
-    let mut ops = ops.iter();
-    let mut zeroed = Vec::new();
-    std::iter::from_fn(move || {
+    Accesses { ops: ops.iter(), zeroed: Vec::new() }
+}
+
+/// A type of its own, because a closure cannot be made to inline.
+struct Accesses<I> {
+    ops: I,
+    zeroed: Vec<Range<PageNo>>,
+}
+
+impl<'a, I: Iterator<Item = Op<'a>>> Iterator for Accesses<I> {
+    type Item = Access;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Access> {
+        let Accesses { ops, zeroed } = self;
         loop {
             let Some(op) = ops.next() else {
-                return (!zeroed.is_empty())
-                    .then(|| Access::Zero(PageRanges::new(std::mem::take(&mut zeroed))));
+                return (!zeroed.is_empty()).then(|| Access::Zero(PageRanges::new(std::mem::take(zeroed))));
             };
             let (lines, mode, validate) = match op {
                 Op::Read(lines) => (lines, Mode::Read, true),
@@ -59,7 +72,7 @@ pub fn accesses<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Access> {
             };
             return Some(Access::Lines { lines, mode, validate });
         }
-    })
+    }
 }
 
 /// The tries that hold the same lines in the same mode, so that hundreds of adders cost one entry.
@@ -102,7 +115,9 @@ impl Holds {
         match self {
             Holds::Several(several) => several,
             Holds::Sole(lock) => {
-                *self = Holds::Several(vec![SharedLock::new(*lock)]);
+                let mut several = Vec::with_capacity(USUAL_SHARERS);
+                several.push(SharedLock::new(*lock));
+                *self = Holds::Several(several);
                 self.several()
             }
         }
@@ -160,8 +175,18 @@ impl Locks {
 
     #[inline]
     pub fn blocks(&self, lines: Lines, mode: Mode) -> bool {
-        self.may_cover(lines.page)
-            && self.overlapping(lines).any(|(held, _)| held != mode || mode == Mode::Write)
+        let clashes = |held: Mode| held != mode || mode == Mode::Write;
+        match self.holds.get(lines.page) {
+            _ if !(self.zeroes.is_empty() && self.wide.is_empty()) => self.any_overlaps(lines, clashes),
+            None => false,
+            Some(&Holds::Sole((mask, held, _))) => mask & lines.mask != 0 && clashes(held),
+            Some(Holds::Several(all)) => all.iter().any(|it| it.mask & lines.mask != 0 && clashes(it.mode)),
+        }
+    }
+
+    #[cold]
+    fn any_overlaps(&self, lines: Lines, clashes: impl Fn(Mode) -> bool) -> bool {
+        self.overlapping(lines).any(|(held, _)| clashes(held))
     }
 
     /// A locked page in the ranges, if there is one.
@@ -256,7 +281,7 @@ impl Locks {
         self.wide.retain(|wide| wide.key != key);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn lock(&mut self, access: Access, proposal: Time) {
         match access {
             Access::Zero(ranges) => self.zeroes.push((ranges, proposal)),
@@ -270,7 +295,7 @@ impl Locks {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn unlock(&mut self, access: &Access, proposal: Time) {
         match access {
             Access::Zero(ranges) => {

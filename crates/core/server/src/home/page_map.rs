@@ -12,6 +12,8 @@ use holdfast_wire::space::{LINE_BYTES, PageNo};
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 /// A roomy map with more entries is as dense as any other.
 const MAX_ROOMY_LEN: usize = 1 << 11;
+/// A large map with more shrinks. Otherwise one bulk load would spread the few locks of later tries over cold memory.
+const MOST_PLACES_PER_ENTRY: usize = 64;
 
 /// At most two thirds of the places are taken.
 #[derive(Debug)]
@@ -98,6 +100,9 @@ impl<V> PageMap<V> {
             }
             at = self.after(at);
         }
+        if self.places.len() > MAX_ROOMY_LEN.max(MOST_PLACES_PER_ENTRY * self.len) {
+            self.resize();
+        }
         Some(value)
     }
 
@@ -145,13 +150,18 @@ impl<V> PageMap<V> {
     /// Returns a place for the key, which is missing.
     #[cold]
     fn grow_for(&mut self, key: Key) -> usize {
-        let larger = std::iter::repeat_with(|| None).take(self.least_places() * 3 / 2).collect();
-        for entry in std::mem::replace(&mut self.places, larger).into_iter().flatten() {
+        self.resize();
+        let (Ok(at) | Err(at)) = self.find(key);
+        at
+    }
+
+    #[cold]
+    fn resize(&mut self) {
+        let places = std::iter::repeat_with(|| None).take(self.least_places() * 3 / 2).collect();
+        for entry in std::mem::replace(&mut self.places, places).into_iter().flatten() {
             let (Ok(at) | Err(at)) = self.find(entry.0);
             self.places[at] = Some(entry);
         }
-        let (Ok(at) | Err(at)) = self.find(key);
-        at
     }
 }
 

@@ -1,32 +1,19 @@
 //! The tries that a home has logged a yes for, and no decision.
 
-use std::hash::BuildHasher;
-
 use holdfast_wire::checksum;
-use holdfast_wire::ids::TryKey;
 use holdfast_wire::message::Decision;
 use holdfast_wire::ops::Ops;
 use holdfast_wire::time::Time;
-use indexmap::IndexMap;
-use indexmap::map::RawEntryApiV1;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
+use super::by_try::ByTry;
 use super::command::Yes;
 
 const SUMMED_BLOCK_BYTES: usize = 16 << 10;
 /// Longer ops are most of the buffer that they lie in.
 const MAX_COPIED_BYTES: usize = 1 << 20;
 
-/// The records lie close together, and a new one takes the memory of one that has just gone, which is still in the processor's cache.
-pub type ByTry<T> = IndexMap<TryKey, T, FxBuildHasher>;
 pub type PreparedTries = ByTry<Prepared>;
-
-/// The record that is most likely the try's. It is found without a look at any record, and so without waiting for one.
-#[inline]
-pub fn likely_record<'a, T>(tries: &'a ByTry<T>, key: &TryKey) -> Option<(&'a TryKey, &'a T)> {
-    tries.raw_entry_v1().from_hash(FxBuildHasher.hash_one(key), |_| true)
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepared {
@@ -41,7 +28,7 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    #[inline]
+    #[inline(always)]
     pub fn new(mut yes: Yes) -> Prepared {
         yes.checksum.get_or_insert_with(|| yes.ops.checksum());
         Prepared { yes, enacted: Enacted::No, block_sums: Vec::new(), lingered: 0 }
@@ -60,7 +47,8 @@ impl Prepared {
     pub fn check(&self) {
         assert_unchanged(self.yes.checksum.is_none_or(|sum| sum == self.yes.ops.checksum()));
         assert_unchanged(
-            block_sums(self.yes.ops.packed()).zip(&self.block_sums).all(|(now, &then)| now == then),
+            self.block_sums.is_empty()
+                || block_sums(self.yes.ops.packed()).zip(&self.block_sums).all(|(now, &then)| now == then),
         );
     }
 

@@ -29,7 +29,7 @@ impl State {
     }
 
     fn enact_like(&mut self, other: &State) {
-        for (key, theirs) in &other.prepared {
+        for (key, theirs) in other.prepared.iter() {
             let ours = self.prepared.get_mut(key).expect("the same entries prepare the same tries");
             let (None, Some(decision)) = (ours.enacted.early(), theirs.enacted.early()) else { continue };
             ours.enacted = theirs.enacted;

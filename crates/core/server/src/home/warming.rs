@@ -10,7 +10,6 @@ use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::prefetch::{prefetch, prefetch_to_write};
 use holdfast_wire::space::{Extent, LINE_BYTES};
 
-use super::prepared::likely_record;
 use super::state::State;
 
 /// Beyond this, the processor sees the pattern by itself.
@@ -53,16 +52,16 @@ impl State {
     /// Starts to fetch a prepared try's record.
     #[inline]
     pub fn warm_try(&self, key: &TryKey) {
-        if let Some((key, prepared)) = likely_record(&self.prepared, key) {
-            warm(prepared);
-            warm(key);
+        if let Some(place) = self.prepared.likely_place(key) {
+            warm(place);
         }
     }
 
     /// Fetches these tries' records and ops, and adds what they write to `extents`.
     pub fn warm_tries(&self, keys: &[TryKey], extents: &mut impl Extend<Extent>) {
         keys.iter().for_each(|key| self.warm_try(key));
-        let all_ops = keys.iter().filter_map(|key| Some(&likely_record(&self.prepared, key)?.1.yes.ops));
+        let all_ops =
+            keys.iter().filter_map(|key| Some(&self.prepared.likely_place(key)?.as_ref()?.1.yes.ops));
         all_ops.clone().for_each(|ops| warm(ops.packed()));
         all_ops.for_each(|ops| extents.extend(written(ops)));
     }

@@ -23,10 +23,11 @@ use super::{
     Claim, Decision, HomeReply, HomeRequest, Malformed, Message, Participants, Prepare, Read, RequestId,
     Vote, When, decode, encode,
 };
+use crate::fields::{Fields, put_varint};
 use crate::ids::{Age, HomeId, TryKey};
 use crate::ops::Ops;
 use crate::space::Extent;
-use crate::time::{Span, Time};
+use crate::time::{Reading, Span, Time};
 use crate::voucher::Voucher;
 
 const READ: u8 = 128;
@@ -35,13 +36,11 @@ const PREPARE: u8 = 130;
 const YES: u8 = 131;
 const COMMIT: u8 = 132;
 
-const EXTENT_BYTES: usize = 12;
+const EXTENT_BYTES: u64 = 12;
 /// The manners of a read of the newest bytes, by their numbers. The other two follow.
 const CLAIMS: [Claim; 4] = [Claim::IfContended, Claim::Shared, Claim::Exclusive, Claim::Never];
 const SNAPSHOT: u8 = 4;
 const PEEK: u8 = 5;
-
-const CUT_SHORT: Malformed = Malformed(postcard::Error::DeserializeUnexpectedEnd);
 
 /// Appends the numbers. Their size is known to the compiler, so this is one check for room and a few stores.
 macro_rules! put {
@@ -97,31 +96,55 @@ impl Message {
     #[inline]
     pub fn read(rest: &mut &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, Malformed> {
         let mut fields = Fields(rest);
-        let [kind @ READ..=COMMIT, ..] = **fields.0 else { return fields.encoded() };
-        let (_, home, voucher): (u8, HomeId, Voucher) = fields.encoded()?;
-        Ok(match kind {
-            READ => Message::ToHome(home, HomeRequest::Read(fields.request()?, fields.read()?), voucher),
-            DATA => Message::FromHome(home, fields.data(share)?, voucher),
-            PREPARE => Message::ToHome(home, HomeRequest::Prepare(fields.prepare(share)?), voucher),
-            YES => {
-                Message::FromHome(home, HomeReply::Vote(fields.key()?, Vote::Yes(fields.time()?)), voucher)
+        let [kind @ READ..=COMMIT, ref head @ ..] = **rest else { return read_encoded(rest) };
+        fields.0 = head;
+        let (home, voucher) = (fields.small_varint()?, Voucher(fields.varint()?));
+        // Each arm ends by building its message, which the compiler then does in the caller's place for it.
+        match kind {
+            READ => {
+                let (request, read) = (fields.request()?, fields.read()?);
+                *rest = fields.0;
+                Ok(Message::ToHome(home, HomeRequest::Read(request, read), voucher))
+            }
+            DATA => {
+                let data = fields.data(share)?;
+                *rest = fields.0;
+                Ok(Message::FromHome(home, data, voucher))
+            }
+            PREPARE => {
+                let prepare = fields.prepare(share)?;
+                *rest = fields.0;
+                Ok(Message::ToHome(home, HomeRequest::Prepare(prepare), voucher))
             }
             _ => {
-                let decide = HomeRequest::Decide(fields.key()?, Decision::Commit(fields.time()?));
-                Message::ToHome(home, decide, voucher)
+                let (key, time) = (fields.key()?, fields.time()?);
+                *rest = fields.0;
+                match kind {
+                    YES => Ok(Message::FromHome(home, HomeReply::Vote(key, Vote::Yes(time)), voucher)),
+                    _ => Ok(Message::ToHome(home, HomeRequest::Decide(key, Decision::Commit(time)), voucher)),
+                }
             }
-        })
+        }
     }
+}
+
+#[inline(never)]
+fn read_encoded(rest: &mut &[u8]) -> Result<Message, Malformed> {
+    let message;
+    (message, *rest) = decode(rest)?;
+    Ok(message)
 }
 
 #[inline]
 fn put_head(kind: u8, home: &HomeId, voucher: &Voucher, out: &mut Vec<u8>) {
-    encode(&(kind, home, voucher), out);
+    out.push(kind);
+    put_varint((*home).into(), out);
+    put_varint(voucher.0, out);
 }
 
 #[inline]
 fn put_key(key: &TryKey, out: &mut Vec<u8>) {
-    encode(&key.epoch, out);
+    put_varint(key.epoch, out);
     put!(out, key.order, key.tag);
 }
 
@@ -149,11 +172,13 @@ fn put_prepare(prepare: &Prepare, out: &mut Vec<u8>) {
     put_key(key, out);
     put!(out, flags, prepare.after.0, prepare.lease.0, prepare.read_at.0);
     put!(out, age.born.0, age.tie_break, prepare.settle_delay, prepare.lag_steps);
-    encode(&prepare.map_version, out);
+    put_varint(prepare.map_version, out);
     put!(out, prepare.checksum);
-    put_bytes(&prepare.participants.0, out);
+    put_bytes(prepare.participants.packed(), out);
     put_bytes(prepare.ops.packed(), out);
-    put_optional(echo, out);
+    if let Some(echo) = echo {
+        put_varint(echo.millis, out);
+    }
     put_optional(witness, out);
     put_optional(batch, out);
     put_optional(kept, out);
@@ -178,10 +203,7 @@ fn put_optional(field: &Option<impl Serialize>, out: &mut Vec<u8>) {
     }
 }
 
-/// What is left of a packet. Its methods are all inlined, so that a message is built in its place and never moved.
-struct Fields<'a, 'p>(&'a mut &'p [u8]);
-
-impl<'p> Fields<'_, 'p> {
+impl<'p> Fields<'p> {
     #[inline(always)]
     fn read(&mut self) -> Result<Read, Malformed> {
         let [has_subscriber, has_extras] = self.flags()?;
@@ -192,7 +214,7 @@ impl<'p> Fields<'_, 'p> {
             (None, PEEK) => When::Peek,
             (None, _) => return Err(Malformed(postcard::Error::DeserializeBadEnum)),
         };
-        let mut packed = Fields(&mut self.items(EXTENT_BYTES)?);
+        let mut packed = Fields(self.items(EXTENT_BYTES)?);
         let mut extents = SmallVec::new();
         while !packed.0.is_empty() {
             extents.push(Extent { page: packed.number()?, start: packed.short()?, len: packed.short()? });
@@ -231,29 +253,22 @@ impl<'p> Fields<'_, 'p> {
             direct,
             settle_delay,
             lag_steps,
-            map_version: self.encoded()?,
+            map_version: self.varint()?,
             checksum: u32::from_le_bytes(self.array()?),
-            participants: Participants(SmallVec::from_slice(self.items(1)?)),
+            participants: Participants::from_packed(self.items(1)?),
             ops: Ops::new(share(self.items(1)?)),
-            echo: self.optional(has_echo)?,
+            echo: if has_echo { Some(Reading { millis: self.varint()? }) } else { None },
             witness: self.optional(has_witness)?,
             batch: self.optional(has_batch)?,
             kept: self.optional(has_kept)?,
         })
     }
 
-    #[inline(always)]
-    fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
-        let (bytes, rest) = self.0.split_first_chunk().ok_or(CUT_SHORT)?;
-        *self.0 = rest;
-        Ok(*bytes)
-    }
-
     /// A count, and then so many items of this size.
     #[inline(always)]
-    fn items(&mut self, item_bytes: usize) -> Result<&'p [u8], Malformed> {
-        let count = u32::from_le_bytes(self.array()?) as usize;
-        self.0.split_off(..count.saturating_mul(item_bytes)).ok_or(CUT_SHORT)
+    fn items(&mut self, item_bytes: u64) -> Result<&'p [u8], Malformed> {
+        let count = u32::from_le_bytes(self.array()?);
+        self.bytes(u64::from(count) * item_bytes)
     }
 
     #[inline(always)]
@@ -268,18 +283,8 @@ impl<'p> Fields<'_, 'p> {
     }
 
     #[inline(always)]
-    fn number(&mut self) -> Result<u64, Malformed> {
-        self.array().map(u64::from_le_bytes)
-    }
-
-    #[inline(always)]
     fn request(&mut self) -> Result<RequestId, Malformed> {
         self.array().map(RequestId::from_le_bytes)
-    }
-
-    #[inline(always)]
-    fn time(&mut self) -> Result<Time, Malformed> {
-        self.number().map(Time)
     }
 
     #[inline(always)]
@@ -289,19 +294,12 @@ impl<'p> Fields<'_, 'p> {
 
     #[inline(always)]
     fn key(&mut self) -> Result<TryKey, Malformed> {
-        Ok(TryKey { epoch: self.encoded()?, order: self.number()?, tag: self.number()? })
+        Ok(TryKey { epoch: self.varint()?, order: self.number()?, tag: self.number()? })
     }
 
     #[inline(always)]
     fn optional<T: DeserializeOwned>(&mut self, is_there: bool) -> Result<Option<T>, Malformed> {
         if is_there { self.encoded().map(Some) } else { Ok(None) }
-    }
-
-    #[inline(always)]
-    fn encoded<T: DeserializeOwned>(&mut self) -> Result<T, Malformed> {
-        let (value, rest) = decode(self.0)?;
-        *self.0 = rest;
-        Ok(value)
     }
 }
 
@@ -312,7 +310,7 @@ mod tests {
     use crate::ids::Salt;
     use crate::message::{Extras, FeedCursor, IdleLines, Participant, Subscriber, Subscription, Witness};
     use crate::space::Lines;
-    use crate::time::{Now, Reading};
+    use crate::time::Now;
 
     /// Each kind with the optional fields that `mask` names. No two numbers in a message are equal.
     fn samples(mask: u8) -> Vec<Message> {

@@ -103,7 +103,7 @@ impl Message {
     }
 
     /// A reply, with a voucher for the times in it.
-    #[inline]
+    #[inline(always)]
     pub fn from_home(home: HomeId, reply: HomeReply) -> Message {
         let voucher = Voucher::of(reply.latest_time());
         Message::FromHome(home, reply, voucher)

@@ -445,10 +445,23 @@ pub struct Participant {
 
 /// A try's participants. Every replica of every one stores the list and few ever look at it, so it stays encoded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Participants(pub(super) SmallVec<[u8; 32]>);
+pub struct Participants(SmallVec<[u8; 32]>);
 
 impl Participants {
+    /// Takes them as [`Participants::packed`] gives them.
+    #[inline(always)]
+    pub fn from_packed(packed: &[u8]) -> Participants {
+        Participants(SmallVec::from_slice(packed))
+    }
+
+    /// The bytes as they go over the wire and into the log.
+    #[inline]
+    pub fn packed(&self) -> &[u8] {
+        &self.0
+    }
+
     /// Decodes them in order, up to the first that is malformed.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Participant> + '_ {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
@@ -458,11 +471,17 @@ impl Participants {
                 [home @ ..128, term @ ..128, ref rest @ ..] => {
                     (Participant { home: home.into(), term: term.into() }, rest)
                 }
-                _ => super::decode(rest).ok()?,
+                [] => return None,
+                _ => take_participant(rest)?,
             };
             Some(participant)
         })
     }
+}
+
+#[inline(never)]
+fn take_participant(packed: &[u8]) -> Option<(Participant, &[u8])> {
+    super::decode(packed).ok()
 }
 
 impl FromIterator<Participant> for Participants {
@@ -481,7 +500,7 @@ impl Serialize for Participants {
 
 impl<'de> Deserialize<'de> for Participants {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Participants, D::Error> {
-        <&[u8]>::deserialize(deserializer).map(|bytes| Participants(SmallVec::from_slice(bytes)))
+        <&[u8]>::deserialize(deserializer).map(Participants::from_packed)
     }
 }
 

@@ -48,6 +48,7 @@ pub(super) struct Source<'a> {
 }
 
 /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
+#[inline(always)]
 pub(super) fn reach(clock: &mut Clock, time: Time, state: &State, cx: &Host) -> Result<Promised, Blocked> {
     if clock.is_wild(time, cx) {
         return Err(Blocked::Refused(Refusal::Malformed));
@@ -57,6 +58,7 @@ pub(super) fn reach(clock: &mut Clock, time: Time, state: &State, cx: &Host) -> 
 }
 
 /// The times for which this home knows the page. `for_latest`: they must have no end.
+#[inline(always)]
 pub(super) fn answers_for(
     home: HomeId,
     moves: &Moves,
@@ -273,6 +275,14 @@ impl Source<'_> {
         now: Now,
     ) -> Result<(), Blocked> {
         let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
+        let is_free = |lines: Lines| {
+            !self.interests.claims.has_queue(lines.page) && !self.locks.blocks(lines, Mode::Read)
+        };
+        // As nearly every read is: it wants no claim, and nobody else wants its lines.
+        if claim == Claim::IfContended && self.interests.executors.is_empty() && all_lines().all(is_free) {
+            self.interests.claims.give_way(age);
+            return Ok(());
+        }
         let dismissed = dismissed || claim == Claim::Never;
         let mode = if claim == Claim::Exclusive && !dismissed { Mode::Write } else { Mode::Read };
         let blocker = all_lines().find(|&lines| {

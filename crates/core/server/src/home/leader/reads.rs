@@ -153,6 +153,7 @@ impl Reads {
     }
 
     /// Keeps a read for the end of the round.
+    #[inline(always)]
     pub fn defer(&mut self, waiter: Waiter, read: Read) {
         self.fresh_reads.push((waiter, read));
     }
@@ -304,6 +305,7 @@ impl Reads {
     }
 
     /// A try has freed these lines.
+    #[inline]
     pub fn stir(&mut self, access: Access, interests: &mut Interests) {
         if self.requests.is_empty() {
             return;

@@ -203,7 +203,7 @@ fn a_former_roots_try_keeps_its_locks_until_its_abort_is_committed() {
     bench.leader.decide(key, Decision::Abort, &mut bench.state, &bench.cx);
     assert!(bench.leader.tries.locks().is_zeroing(0));
     bench.round();
-    assert!(!bench.leader.tries.locks().is_zeroing(0) && bench.state.prepared.is_empty());
+    assert!(!bench.leader.tries.locks().is_zeroing(0) && bench.state.prepared.len() == 0);
 }
 
 /// The other participant has not answered the census, and its clock is ahead of all that the root knows.
@@ -249,7 +249,7 @@ fn a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers() {
     (0..PAGES_PER_RUN).for_each(|page| state.pages.write(page, 0, &[7], Time(1)));
     leader.retention.versions.set_readers(&Readers { horizon: read_at, older: Vec::new() }, usize::MAX);
     state.pages.zero(0..PAGES_PER_RUN, freed_at, |_| true);
-    leader.apply(Command::Load(crate::home::state::tests::arrival(1, 1)), &Bytes::new(), &mut state, &mut cx);
+    leader.apply(Command::Load(crate::home::state::tests::arrival(1, 1)), &mut state, &mut cx);
     assert_eq!(state.pages.count(), PAGES_PER_RUN);
     for page in 0..PAGES_PER_RUN {
         let (extent, mut got) = (Extent { page, start: 0, len: 1 }, Vec::new());

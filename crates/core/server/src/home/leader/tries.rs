@@ -13,9 +13,9 @@ use holdfast_wire::message::{Decision, Mark, Participant};
 use holdfast_wire::ops::Ops;
 use holdfast_wire::time::{Now, Time};
 
+use crate::home::by_try::ByTry;
 use crate::home::command::Yes;
 use crate::home::locks::{Access, Locks, accesses};
-use crate::home::prepared::{ByTry, likely_record};
 use crate::home::ranges::PageRanges;
 use crate::home::state::State;
 use crate::home::warming::warm;
@@ -50,6 +50,7 @@ pub(super) struct Open {
 }
 
 impl Open {
+    #[inline(always)]
     fn new(yes: Yes, new_pages: u64, coordinator: Option<Peer>, settle_at: Now) -> Open {
         Open {
             proposal: yes.proposal,
@@ -179,16 +180,17 @@ impl Tries {
     /// Starts to fetch the try's record.
     #[inline]
     pub fn warm(&self, key: TryKey) {
-        if let Some((key, open)) = likely_record(&self.open, &key) {
-            warm(open);
-            warm(key);
+        if let Some(place) = self.open.likely_place(&key) {
+            warm(place);
         }
     }
 
+    #[inline(always)]
     pub fn get(&self, key: TryKey) -> Option<&Open> {
         self.open.get(&key)
     }
 
+    #[inline(always)]
     pub fn get_mut(&mut self, key: TryKey) -> Option<&mut Open> {
         self.open.get_mut(&key)
     }
@@ -225,9 +227,8 @@ impl Tries {
         self.new_pages += new_pages;
         self.bytes += yes.bytes();
         let key = yes.key;
-        let mut open = Open::new(yes, new_pages, Some(coordinator), settle_at);
+        let open = self.open.insert(key, Open::new(yes, new_pages, Some(coordinator), settle_at));
         open.lock(key, self.ops_per_step, &mut self.locks, on_lock);
-        self.open.insert(key, open);
     }
 
     /// Returns false if the try is not open, or was decided before.
@@ -259,10 +260,11 @@ impl Tries {
 
     /// Frees the lines of a try whose decision is enacted. Returns false if it was not open.
     pub fn close(&mut self, key: TryKey, on_unlock: impl FnMut(Access)) -> bool {
-        let Some(mut open) = self.open.swap_remove(&key) else { return false };
+        let Some(open) = self.open.get_mut(&key) else { return false };
         self.new_pages -= open.new_pages;
         self.bytes -= open.bytes;
         open.unlock(&mut self.locks, on_unlock);
+        self.open.remove(&key);
         true
     }
 

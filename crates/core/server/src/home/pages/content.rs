@@ -65,9 +65,37 @@ fn parts_of(range: &Range<usize>) -> Range<usize> {
     range.start / PART_BYTES..range.end.div_ceil(PART_BYTES)
 }
 
-/// XXH3 takes half as long for two halves as for the whole.
+/// These sums never leave the process, so each processor has the one that is quickest on it.
 #[inline]
 fn sum_of_part(bytes: &[u8; PART_BYTES]) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    if std::arch::is_x86_feature_detected!("sse4.2") {
+        // SAFETY: the processor has the instruction.
+        return unsafe { crc_of_quarters(bytes) };
+    }
+    hash_of_halves(bytes)
+}
+
+/// The quarters are summed side by side, since each step takes three cycles.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "sse4.2")]
+fn crc_of_quarters(bytes: &[u8; PART_BYTES]) -> u32 {
+    let (words, _) = bytes.as_chunks();
+    let mut sums = [0; LINES_PER_PART];
+    for nth in 0..LINE_BYTES / 8 {
+        for (line, sum) in sums.iter_mut().enumerate() {
+            *sum = std::arch::x86_64::_mm_crc32_u64(
+                *sum,
+                u64::from_le_bytes(words[line * LINE_BYTES / 8 + nth]),
+            );
+        }
+    }
+    sums.into_iter().map(|sum| sum as u32).fold(1, join)
+}
+
+/// XXH3 takes half as long for two halves as for the whole.
+#[inline(never)]
+fn hash_of_halves(bytes: &[u8; PART_BYTES]) -> u32 {
     let (first, second) = bytes.split_at(PART_BYTES / 2);
     xxh3_64(first) as u32 ^ (xxh3_64(second) >> u32::BITS) as u32
 }
@@ -100,6 +128,7 @@ impl Content {
         );
     }
 
+    #[inline]
     pub fn read(&self, range: Range<usize>) -> &[u8] {
         parts_of(&range).for_each(|part| self.check(part));
         &self.parts.0.as_flattened()[range]
