@@ -50,6 +50,12 @@ impl<'a> Fields<'a> {
         Ok(bytes)
     }
 
+    /// Takes these bytes, if they come next.
+    #[inline(always)]
+    pub fn skips<const N: usize>(&mut self, bytes: [u8; N]) -> bool {
+        self.0.first_chunk() == Some(&bytes) && self.array::<N>().is_ok()
+    }
+
     /// Eight bytes, little-endian.
     #[inline(always)]
     pub fn number(&mut self) -> Result<u64, Malformed> {

@@ -14,6 +14,7 @@ use super::command::{Command, Report, Yes};
 
 const PREPARE: u8 = 1;
 const DECIDE: u8 = 2;
+const COMMIT: u8 = 0;
 /// An option or a list that is empty.
 const NOTHING: u8 = 0;
 
@@ -38,7 +39,13 @@ impl Yes {
 pub fn write_decision(key: &TryKey, decision: &Decision, out: &mut Vec<u8>) {
     out.push(DECIDE);
     key.write(out);
-    encode(decision, out);
+    match decision {
+        Decision::Commit(time) => {
+            out.push(COMMIT);
+            out.extend_from_slice(&time.0.to_le_bytes());
+        }
+        Decision::Abort => encode(decision, out),
+    }
 }
 
 #[inline(always)]
@@ -104,21 +111,13 @@ impl<'a> Logged<'a> {
         fields.0 = rest;
         let key = fields.try_key()?;
         if *kind == DECIDE {
-            return Ok(Logged::Decide(key, fields.encoded()?));
+            let decision =
+                if fields.skips([COMMIT]) { Decision::Commit(fields.time()?) } else { fields.encoded()? };
+            return Ok(Logged::Decide(key, decision));
         }
         let (proposal, participants) = (fields.time()?, take_bytes(fields)?);
-        let witness = if let [NOTHING, rest @ ..] = fields.0 {
-            fields.0 = rest;
-            None
-        } else {
-            fields.encoded()?
-        };
-        let rest = if let [NOTHING, NOTHING, rest @ ..] = fields.0 {
-            fields.0 = rest;
-            None
-        } else {
-            Some(fields.encoded()?)
-        };
+        let witness = if fields.skips([NOTHING]) { None } else { fields.encoded()? };
+        let rest = if fields.skips([NOTHING; 2]) { None } else { Some(fields.encoded()?) };
         Ok(Logged::Yes(LoggedYes { key, proposal, participants, witness, rest, ops: take_bytes(fields)? }))
     }
 }

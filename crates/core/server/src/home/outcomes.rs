@@ -457,8 +457,9 @@ impl Commits {
         for (mark, known) in marks.iter_mut().zip(&self.settled_below) {
             *mark = (*known).max(*mark);
         }
+        let least_mark = marks.iter().copied().min().filter(|_| self.undecided.is_empty());
         self.settled_below = marks;
-        self.drop_settled();
+        self.drop_settled(least_mark.unwrap_or_default());
     }
 
     /// Each of a home's marks stays true, whichever came first. So a try is undecided only if none of them covers it.
@@ -471,13 +472,14 @@ impl Commits {
         self.undecided.extend(new.map(|&(key, proposal)| ((*home, key), proposal)));
         self.settled_below.resize(self.settled_below.len().max(*home as usize + 1), Time::ZERO);
         self.settled_below[*home as usize] = known.max(below.time());
-        self.drop_settled();
+        self.drop_settled(Time::ZERO);
     }
 
-    fn drop_settled(&mut self) {
+    /// Every home has settled every commit before `all_below`.
+    fn drop_settled(&mut self, all_below: Time) {
         let mut recent = std::mem::take(&mut self.recent);
         let is_needed = |(key, time, homes): &(TryKey, Time, Participants)| {
-            homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time))
+            *time >= all_below && homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time))
         };
         recent.retain(|record| {
             let stays = is_needed(record.peek());

@@ -41,12 +41,15 @@ impl Interests {
     }
 
     /// Whether the try must give way on these lines: to an older section, or to an executor, which is then asked for them.
+    #[inline]
     pub fn refuses(&mut self, lines: Lines, mode: Mode, prepare: &Prepare, now: Now) -> bool {
         let session = prepare.batch.as_ref().map(|batch| batch.session);
         // Whoever claims a held line waits for its recall, and so for this very batch.
         let open_to_claims = session.map_or(lines, |session| self.executors.not_held_by(session, lines));
-        self.claims.refuses(open_to_claims, mode, prepare.age, now)
-            || (mode != Mode::Read && self.executors.recall(lines, prepare.age, session))
+        (self.claims.has_queue(lines.page) && self.claims.refuses(open_to_claims, mode, prepare.age, now))
+            || (mode != Mode::Read
+                && !self.executors.is_empty()
+                && self.executors.recall(lines, prepare.age, session))
     }
 
     /// The page's lines that sections are queueing for, that an executor holds, or that calls keep busy. A copy of
@@ -61,6 +64,7 @@ impl Interests {
     }
 
     /// A try has got a yes at `proposal`, and locks this. If it is a batch, `session` is its executor's.
+    #[inline]
     pub fn note_lock(&mut self, access: &Access, proposal: Time, session: Option<SessionId>) {
         match access {
             Access::Lines { mode: Mode::Read, .. } => {}

@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
+use holdfast_wire::checksum::local_sum;
 use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
 use holdfast_wire::time::Time;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Each part has a checksum of its own, since most accesses want a few lines.
 const LINES_PER_PART: usize = 4;
@@ -65,41 +65,6 @@ fn parts_of(range: &Range<usize>) -> Range<usize> {
     range.start / PART_BYTES..range.end.div_ceil(PART_BYTES)
 }
 
-/// These sums never leave the process, so each processor has the one that is quickest on it.
-#[inline]
-fn sum_of_part(bytes: &[u8; PART_BYTES]) -> u32 {
-    #[cfg(target_arch = "x86_64")]
-    if std::arch::is_x86_feature_detected!("sse4.2") {
-        // SAFETY: the processor has the instruction.
-        return unsafe { crc_of_quarters(bytes) };
-    }
-    hash_of_halves(bytes)
-}
-
-/// The quarters are summed side by side, since each step takes three cycles.
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "sse4.2")]
-fn crc_of_quarters(bytes: &[u8; PART_BYTES]) -> u32 {
-    let (words, _) = bytes.as_chunks();
-    let mut sums = [0; LINES_PER_PART];
-    for nth in 0..LINE_BYTES / 8 {
-        for (line, sum) in sums.iter_mut().enumerate() {
-            *sum = std::arch::x86_64::_mm_crc32_u64(
-                *sum,
-                u64::from_le_bytes(words[line * LINE_BYTES / 8 + nth]),
-            );
-        }
-    }
-    sums.into_iter().map(|sum| sum as u32).fold(1, join)
-}
-
-/// XXH3 takes half as long for two halves as for the whole.
-#[inline(never)]
-fn hash_of_halves(bytes: &[u8; PART_BYTES]) -> u32 {
-    let (first, second) = bytes.split_at(PART_BYTES / 2);
-    xxh3_64(first) as u32 ^ (xxh3_64(second) >> u32::BITS) as u32
-}
-
 #[inline]
 fn join(earlier_sum: u32, sum: u32) -> u32 {
     const ODD: u32 = 0x9e37_79b5;
@@ -108,22 +73,22 @@ fn join(earlier_sum: u32, sum: u32) -> u32 {
 
 /// Of any bytes that were taken from a page. That of whole parts follows from their labels.
 pub fn checksum(bytes: &[u8]) -> u32 {
-    let (parts, rest) = bytes.as_chunks();
-    let sum = parts.iter().map(sum_of_part).fold(0, join);
-    if rest.is_empty() { sum } else { join(sum, xxh3_64(rest) as u32) }
+    let (parts, rest) = bytes.as_chunks::<PART_BYTES>();
+    let sum = parts.iter().map(|part| local_sum(part)).fold(0, join);
+    if rest.is_empty() { sum } else { join(sum, local_sum(rest)) }
 }
 
 impl Content {
     /// Its lines have no times yet.
     pub fn zeroed() -> Content {
-        let label = Label { times: Default::default(), sum: sum_of_part(&[0; PART_BYTES]) };
+        let label = Label { times: Default::default(), sum: local_sum(&[0; PART_BYTES]) };
         Content { parts: Box::new(Parts([[0; PART_BYTES]; PARTS])), labels: Box::new([label; PARTS]) }
     }
 
     #[inline]
     fn check(&self, part: usize) {
         assert!(
-            sum_of_part(&self.parts.0[part]) == self.labels[part].sum,
+            local_sum(&self.parts.0[part]) == self.labels[part].sum,
             "a page has changed in memory, so this node stops. Its disk is not affected. Test this machine's memory"
         );
     }
@@ -149,14 +114,17 @@ impl Content {
     #[inline]
     pub fn write(&mut self, start: usize, bytes: &[u8]) {
         let range = start..start + bytes.len();
-        for part in parts_of(&range) {
-            // A new checksum would vouch for the bytes that stay.
-            if part * PART_BYTES < range.start || range.end < (part + 1) * PART_BYTES {
-                self.check(part);
-            }
+        // A new checksum would vouch for the bytes that stay.
+        let cut_part = |edge: usize| (!edge.is_multiple_of(PART_BYTES)).then_some(edge / PART_BYTES);
+        let (first, last) = (cut_part(range.start), cut_part(range.end));
+        if let Some(part) = first {
+            self.check(part);
+        }
+        if let Some(part) = last.filter(|_| last != first) {
+            self.check(part);
         }
         self.parts.0.as_flattened_mut()[range.clone()].copy_from_slice(bytes);
-        parts_of(&range).for_each(|part| self.labels[part].sum = sum_of_part(&self.parts.0[part]));
+        parts_of(&range).for_each(|part| self.labels[part].sum = local_sum(&self.parts.0[part]));
     }
 
     /// `written_at` is the page's time.
