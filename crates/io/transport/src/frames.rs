@@ -67,11 +67,14 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, FrameError> {
 }
 
 /// Likewise for a message. See [`Message::read`].
-#[inline]
+#[inline(always)]
 pub fn read(mut body: &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, FrameError> {
     body = trial::unmarked(body);
-    let message = Message::read(&mut body, share)?;
-    if body.is_empty() { Ok(message) } else { Err(FrameError::Trailing) }
+    match Message::read(&mut body, share) {
+        Ok(message) if body.is_empty() => Ok(message),
+        Ok(_) => Err(FrameError::Trailing),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Finds the frames in a stream. It copies only a frame that is split between two reads.

@@ -59,7 +59,7 @@ impl<V> PageMap<V> {
         prefetch(first.wrapping_byte_add(LINE_BYTES));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, page: PageNo) -> Option<&V> {
         self.places[self.find(key_of(page)).ok()?].as_ref().map(|(_, value)| value)
     }
@@ -135,7 +135,7 @@ impl<V> PageMap<V> {
     }
 
     /// The key's place, or else the free one at which the search has ended.
-    #[inline]
+    #[inline(always)]
     fn find(&self, key: Key) -> Result<usize, usize> {
         let mut at = self.first_choice(key);
         while let Some(Some((found, _))) = self.places.get(at) {

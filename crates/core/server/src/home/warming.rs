@@ -21,12 +21,10 @@ pub const MAX_WARMED_OPS: usize = 1 << 10;
 #[inline]
 pub fn warm<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let end = start.wrapping_add(size_of_val(value).min(MAX_WARMED_BYTES));
-    let mut line = start.wrapping_sub(start.addr() % LINE_BYTES);
-    while line < end {
-        prefetch(line);
-        line = line.wrapping_add(LINE_BYTES);
-    }
+    let len = size_of_val(value).min(MAX_WARMED_BYTES);
+    // The count does not depend on the address, so for a record there is no branch.
+    (0..len.div_ceil(LINE_BYTES)).for_each(|line| prefetch(start.wrapping_add(line * LINE_BYTES)));
+    prefetch(start.wrapping_add(len).wrapping_sub(1));
 }
 
 /// For the last item of a list that grows. The next atomic instruction would wait for a store to cold memory.

@@ -135,14 +135,14 @@ fn read_encoded(rest: &mut &[u8]) -> Result<Message, Malformed> {
     Ok(message)
 }
 
-#[inline]
+#[inline(always)]
 fn put_head(kind: u8, home: &HomeId, voucher: &Voucher, out: &mut Vec<u8>) {
     out.push(kind);
     put_varint((*home).into(), out);
     put_varint(voucher.0, out);
 }
 
-#[inline]
+#[inline(always)]
 fn put_key(key: &TryKey, out: &mut Vec<u8>) {
     put_varint(key.epoch, out);
     put!(out, key.order, key.tag);
@@ -190,7 +190,7 @@ fn flags<const N: usize>(flags: [bool; N]) -> u8 {
     flags.into_iter().rfold(0, |byte, flag| byte << 1 | u8::from(flag))
 }
 
-#[inline]
+#[inline(always)]
 fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
     put!(out, bytes.len() as u32);
     out.extend_from_slice(bytes);

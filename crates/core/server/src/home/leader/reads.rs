@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_wire::ids::Peer;
 use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_WATCH, Read, When};
-use holdfast_wire::space::{Lines, PageNo};
+use holdfast_wire::space::{Extent, Lines, PageNo};
 use holdfast_wire::time::Now;
 
 use super::answers::{Blocked, PageList, Source};
@@ -20,14 +20,15 @@ use crate::home::busy::{BusyLines, is_of_call};
 use crate::home::claims::{Claims, Waiter};
 use crate::home::locks::{Access, Locks, Mode};
 use crate::home::state::State;
+use crate::home::warming::MAX_WARMED_OPS;
 use crate::host::Host;
 
 /// After this long in a line that stands still a read stops waiting for older sections, and any other request is dropped, to be sent again.
 /// It bounds the wait behind a slow section, which has nothing to do with failures.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 pub(super) const MAX_WAITING_REQUESTS: usize = 1 << 17;
-/// A read's bytes are fetched so many reads before it is answered, and its pages' records twice as many.
-const READS_AHEAD: usize = 8;
+/// Enough to overlap their misses, and few enough for what they fetch to stay in the cache.
+const READS_WARMED_TOGETHER: usize = 32;
 
 struct Parked {
     request: HomeRequest,
@@ -121,6 +122,8 @@ fn meets_lock(read: &Read, locks: &Locks) -> bool {
 pub(super) struct Reads {
     /// This round's reads. They are answered together at its end, after its decisions, with their misses overlapped.
     fresh_reads: Vec<(Waiter, Read)>,
+    /// Only kept for its capacity.
+    fresh_extents: Vec<Extent>,
     /// At most [`MAX_WAITING_REQUESTS`].
     requests: BTreeMap<Waiter, Parked>,
     /// Who waits for a lock on which page. Those who wait in line are in the claims instead.
@@ -140,8 +143,8 @@ impl Reads {
 
     fn stir_pages(&mut self, pages: std::ops::Range<PageNo>) {
         const FIRST: Waiter = (Peer::Node(0), 0);
-        self.stirred
-            .extend(self.by_page.range((pages.start, FIRST)..(pages.end, FIRST)).map(|(_, waiter)| *waiter));
+        let waiting = self.by_page.range((pages.start, FIRST)..).take_while(|(page, _)| *page < pages.end);
+        self.stirred.extend(waiting.map(|(_, waiter)| *waiter));
     }
 
     fn take(&mut self, waiter: Waiter) -> Option<Parked> {
@@ -196,15 +199,16 @@ impl Reads {
             return;
         }
         let mut reads = std::mem::take(&mut self.fresh_reads);
-        let extents_of = |nth: usize| reads.get(nth).map_or(&[][..], |(_, read)| &read.extents);
-        let valid_extents_of = |nth| extents_of(nth).iter().filter(|extent| extent.is_valid());
-        for nth in 0..reads.len() + 2 * READS_AHEAD {
-            for extent in valid_extents_of(nth) {
+        for batch in reads.chunks(READS_WARMED_TOGETHER) {
+            self.fresh_extents.clear();
+            for (_, read) in batch {
+                self.fresh_extents.extend(read.extents.iter().take(MAX_WARMED_OPS));
+            }
+            for extent in &self.fresh_extents {
                 warm_page(extent.page, source.locks, &source.interests.feed, state);
             }
-            valid_extents_of(nth.wrapping_sub(READS_AHEAD))
-                .for_each(|&extent| state.pages.warm_bytes(extent));
-            if let Some((waiter, read)) = reads.get(nth.wrapping_sub(2 * READS_AHEAD)) {
+            self.fresh_extents.iter().for_each(|&extent| state.pages.warm_bytes(extent));
+            for (waiter, read) in batch {
                 self.serve_fresh_read(*waiter, read, source, state, cx);
             }
         }

@@ -287,7 +287,7 @@ impl Tries {
 
     /// Like [`Tries::settled_below`], but not held back by the applied tries. Those that `asker` takes part in are listed instead.
     pub fn mark_for(&self, asker: HomeId, home: HomeId, promised: Promised, state: &State) -> Mark {
-        let unapplied = self.open.iter().filter(|(key, _)| !state.prepared.contains_key(*key));
+        let unapplied = self.open.iter().filter(|(key, _)| !state.prepared.contains_key(key));
         let below = unapplied.map(|(_, open)| open.proposal).fold(promised, Promised::at_most);
         let yeses = state.prepared.values().map(|prepared| &prepared.yes);
         let shared = yeses.filter(|yes| yes.participants.iter().any(|to| to.home == asker));

@@ -97,8 +97,12 @@ impl Page {
         if !was_dated {
             content.set_all_times(before);
         }
-        for line in start / LINE_BYTES..(start + bytes.len()).div_ceil(LINE_BYTES) {
-            if time >= before || time > content.time_of(line, before) {
+        let lines = start / LINE_BYTES..(start + bytes.len()).div_ceil(LINE_BYTES);
+        if time >= before {
+            return lines.for_each(|line| content.set_time_of(line, time));
+        }
+        for line in lines {
+            if time > content.time_of(line, before) {
                 content.set_time_of(line, time);
             }
         }

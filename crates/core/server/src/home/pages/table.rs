@@ -2,18 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry as OrderedEntry;
-use std::collections::hash_map::Entry;
 
 use holdfast_wire::space::{PAGES_PER_RUN, PageNo, Place, place_of};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::SLOTS_PER_HOME;
-use rustc_hash::FxHashMap;
 
 use super::Page;
 use crate::home::page_map::PageMap;
 
-/// A map grows by moving all that it holds, so each is for one region of [indexes](Table::index_of). This size makes that a few milliseconds.
+/// A map grows by moving all that it holds, so regions of [indexes](Table::index_of) are dealt to many maps. A region takes a few
+/// milliseconds, and a home of 64 GiB has about two in each map.
 const PAGES_PER_REGION: u64 = 1 << 16;
+const MAPS: usize = 128;
 
 /// Pages by their places, with a bit for each page of a run.
 #[derive(Debug, Default)]
@@ -55,7 +55,8 @@ impl PlaceSet {
 
 #[derive(Debug, Default)]
 pub struct Table {
-    regions: FxHashMap<u64, PageMap<Page>>,
+    /// None or [`MAPS`].
+    maps: Vec<PageMap<Page>>,
     /// The records that hold bytes. Only a page's first write and its zeroing touch this.
     pub held: PlaceSet,
     /// All the other records.
@@ -63,6 +64,14 @@ pub struct Table {
     /// The most that were held at once, since it was last reset.
     pub peak: u64,
     slot_count: usize,
+}
+
+/// The regions that were dealt to one home take the maps in turn. Those of the next begin elsewhere.
+#[inline]
+fn map_of(index: u64) -> usize {
+    const STRIDE: u64 = 49;
+    let first_home = (index / PAGES_PER_RUN) >> u32::BITS;
+    (index / PAGES_PER_REGION + first_home * STRIDE) as usize % MAPS
 }
 
 impl Table {
@@ -88,17 +97,17 @@ impl Table {
         (u64::from(run % homes) << u32::BITS | u64::from(run / homes)) * PAGES_PER_RUN + page % PAGES_PER_RUN
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, page: PageNo) -> Option<&Page> {
         let index = self.index_of(page);
-        self.regions.get(&(index / PAGES_PER_REGION))?.get(index)
+        self.maps.get(map_of(index))?.get(index)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn warm(&self, page: PageNo) {
         let index = self.index_of(page);
-        if let Some(region) = self.regions.get(&(index / PAGES_PER_REGION)) {
-            region.warm(index);
+        if let Some(map) = self.maps.get(map_of(index)) {
+            map.warm(index);
         }
     }
 
@@ -112,7 +121,10 @@ impl Table {
     pub fn change(&mut self, number: PageNo, untouched_since: Time, change: impl FnOnce(&mut Page)) {
         let mut is_new = false;
         let index = self.index_of(number);
-        let page = self.regions.entry(index / PAGES_PER_REGION).or_default().entry_or(index, || {
+        if self.maps.is_empty() {
+            self.maps.resize_with(MAPS, PageMap::default);
+        }
+        let page = self.maps[map_of(index)].entry_or(index, || {
             is_new = true;
             Page::untouched_since(untouched_since)
         });
@@ -138,19 +150,17 @@ impl Table {
     /// Drops the record of a page that holds no bytes.
     pub fn forget(&mut self, page: PageNo) {
         let index = self.index_of(page);
-        let Entry::Occupied(mut region) = self.regions.entry(index / PAGES_PER_REGION) else {
-            panic!("only a record can be forgotten")
-        };
-        region.get_mut().remove(index);
-        if region.get().is_empty() {
-            region.remove();
+        let map = &mut self.maps[map_of(index)];
+        map.remove(index).expect("only a record can be forgotten");
+        if map.is_empty() {
+            *map = PageMap::default();
         }
         self.emptied.remove(self.place_of(page));
     }
 
     /// Frees a page, or a run's entry in a set, with each step.
     pub fn dismantle(self) -> impl Iterator<Item = ()> + Send {
-        let pages = self.regions.into_values().flat_map(PageMap::into_values).map(drop);
+        let pages = self.maps.into_iter().flat_map(PageMap::into_values).map(drop);
         pages.chain(self.held.runs.into_iter().chain(self.emptied.runs).map(drop))
     }
 }
