@@ -19,11 +19,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
+use super::fields::{Fields, put_varint};
 use super::{
     Claim, Decision, HomeReply, HomeRequest, Malformed, Message, Participants, Prepare, Read, RequestId,
     Vote, When, decode, encode,
 };
-use crate::fields::{Fields, put_varint};
 use crate::ids::{Age, HomeId, TryKey};
 use crate::ops::Ops;
 use crate::space::Extent;

@@ -6,6 +6,7 @@
 mod caching;
 mod calls;
 mod control;
+pub mod fields;
 mod flat;
 mod message_batch;
 mod pieces;
