@@ -78,7 +78,7 @@ fn the_guides_to_loads_and_snapshots() {
 
 #[test]
 fn the_guide_to_changing_types() {
-    follow("docs/guides/changing-types.md", &["migrate"]);
+    follow("examples/migrate/README.md", &["migrate"]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ pub const MAX_ITEM_BYTES: usize = 1024;
 pub const STRING_KEYS: usize = usize::MAX;
 /// What such a key takes in a bucket.
 pub(super) const STORED_STRING_BYTES: usize = 40;
-/// The layout in docs/guides/collections.md.
+/// The layout in crates/holdfast/collections.md.
 const LAYOUT_VERSION: u32 = 2;
 /// It differs only in the hash of a map's further tables. Backups of the former release bring such collections.
 const UNSALTED_VERSION: u32 = 1;

@@ -14,7 +14,7 @@
 //! # Ok::<(), holdfast::Error>(())
 //! ```
 //!
-//! The typed handles only forward to [`raw`], which C and C++ use too. docs/guides/collections.md has the layout.
+//! The typed handles only forward to [`raw`], which C and C++ use too. crates/holdfast/collections.md has the layout.
 
 mod array;
 mod block;
