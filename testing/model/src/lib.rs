@@ -13,6 +13,7 @@
 //! | [`recovery`] | a group has one leader in a term and keeps what it committed, through old, empty and twin disks | |
 //! | [`census`] | forcing the root on loses no write, among moves and forced homes | `moves`, `recovery` |
 //! | [`orders`] | an order to force a home on that failed costs nothing, whatever a forced root forgets | `recovery` |
+//! | [`levels`] | an older release never meets a newer level, on a link or in its directory | |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
 //! the homes of [`cluster`]. The rules on which safety rests can be left out one by one, and the tests demand a
@@ -26,6 +27,7 @@ pub mod census;
 pub mod cluster;
 pub mod commit;
 pub mod fences;
+pub mod levels;
 pub mod lines;
 pub mod moves;
 pub mod orders;

@@ -318,17 +318,6 @@ fn upgrade_under_faults(nodes: u32, cells: u32) {
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap().lines().map(|line| line.parse().unwrap()).collect()
     });
-
-    // Only the note keeps the old release from a log that it cannot read.
-    site.cluster.kill_all();
-    let dir = site.cluster.dir(0);
-    ["note", "note.copy"].into_iter().try_for_each(|name| fs::remove_file(dir.join(name))).unwrap();
-    let mut unguarded = Command::new("timeout");
-    unguarded.arg("60").arg(This.command()).args(["node", "--id", "0", "--dir"]).arg(dir);
-    assert_refused(
-        outcome(unguarded.arg("--cluster").arg(site.cluster.cluster_file())),
-        "a logged entry is well formed",
-    );
 }
 
 #[test]
@@ -346,6 +335,23 @@ fn a_new_cluster_has_no_upgrade_to_finish() {
     let mut site = Site::start(Next, 1, 0);
     site.settle_on(Next, Next);
     assert!(site.run(Next, &["upgrade"]).unwrap().contains("No upgrade is left to finish"));
+}
+
+/// Otherwise the roll-back above would show nothing.
+#[test]
+fn this_release_cannot_read_a_log_of_the_next_level() {
+    let mut site = Site::start(Next, 1, 0);
+    site.settle_on(Next, Next);
+    outcome(&mut site.program(Next, "fill")).unwrap();
+    site.cluster.kill_all();
+    let dir = site.cluster.dir(0);
+    ["note", "note.copy"].into_iter().try_for_each(|name| fs::remove_file(dir.join(name))).unwrap();
+    let mut unguarded = Command::new("timeout");
+    unguarded.arg("60").arg(This.command()).args(["node", "--id", "0", "--dir"]).arg(dir);
+    assert_refused(
+        outcome(unguarded.arg("--cluster").arg(site.cluster.cluster_file())),
+        "a logged entry is well formed",
+    );
 }
 
 #[test]

@@ -46,9 +46,11 @@ fn name_of(value: &Value) -> String {
     value["name"].as_str().unwrap().to_owned()
 }
 
-/// With the dependencies of tests, which Cargo would allow to close a circle. But any crate's tests may mark a known issue.
+/// With the dependencies of tests, which Cargo would allow to close a circle. But any crate's tests may mark a known issue, or check golden bytes.
 fn crates() -> Graph {
-    let counts = |used: &&Value| used["name"] != "holdfast-known" || used["kind"] != "dev";
+    let counts = |used: &&Value| {
+        !["holdfast-known", "holdfast-golden"].contains(&&*name_of(used)) || used["kind"] != "dev"
+    };
     let uses = |package: &Value| {
         package["dependencies"].as_array().unwrap().iter().filter(counts).map(name_of).collect()
     };

@@ -128,3 +128,14 @@ impl Hello {
         }
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use holdfast_golden::{check, recode};
+
+    #[test]
+    fn golden_bytes_of_the_greeting() {
+        check("hello", recode::<super::Hello>);
+        check("verdict", recode::<super::Verdict>);
+    }
+}

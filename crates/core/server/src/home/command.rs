@@ -147,3 +147,14 @@ impl<'a> Command<Ops<&'a [u8]>> {
         })
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use holdfast_golden::{check, recode};
+
+    #[test]
+    fn golden_bytes_of_a_homes_log_and_state() {
+        check("home-command", recode::<super::Command>);
+        check("home-state", recode::<crate::home::state::Books>);
+    }
+}

@@ -260,3 +260,14 @@ impl Root {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use holdfast_golden::{check, recode};
+
+    #[test]
+    fn golden_bytes_of_the_roots_log_and_state() {
+        check("root-command", recode::<super::Command>);
+        check("root-state", recode::<super::State>);
+    }
+}
