@@ -317,7 +317,7 @@ void audit(const Plan &plan, int order_count) {
 
 int main(int argc, char **argv) try {
   const int order_count = argc > 1 ? std::stoi(argv[1]) : 400;
-  const holdfast::Space space(argc > 2 ? argv[2] : "holdfast-local/cluster.toml");
+  const holdfast::Space space(argc > 2 ? argv[2] : "holdfast-local/program.toml");
   holdfast::plain::use(space);
   Dispatcher &dispatcher = *holdfast::plain::root_or_load<Dispatcher>("dispatcher", order_count);
   solve(dispatcher);
