@@ -47,8 +47,10 @@ impl Plan<'_> {
                 movable[group.place.wanted[0] as usize].push(group);
             }
         }
-        let takers: BTreeSet<NodeId> =
-            self.available(Presence::Steady).filter(|&it| self.node(it).may_lead).collect();
+        let takers: BTreeSet<NodeId> = self
+            .available(Presence::Steady)
+            .filter(|&it| self.node(it).may_lead && !self.is_spared(it))
+            .collect();
         let counts: BTreeSet<usize> = takers.iter().map(|&node| self.leads(node)).collect();
         let fewest = *counts.first()?;
         for &many in counts.range(fewest + 2..).rev() {

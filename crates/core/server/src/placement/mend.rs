@@ -76,7 +76,7 @@ impl Plan<'_> {
         sharers: usize,
         suspects: &BTreeSet<NodeId>,
     ) -> Option<NodeId> {
-        let is_cramped = self.machines <= rest.len();
+        let is_cramped = self.machine_count <= rest.len();
         let is_free =
             |node: &NodeId| !group.place.wanted.contains(node) && !group.facts.stalled.contains(node);
         let fits = |node: &NodeId| is_free(node) && (is_cramped || self.shared(*node, rest).0 <= sharers);

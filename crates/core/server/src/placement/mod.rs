@@ -6,7 +6,7 @@
 //! 1. Each group has its size, on nodes that stay and that it can reach (`mend`).
 //! 2. Its preferred leader is one that may lead (`leaders`).
 //! 3. Nodes that are due to restart take their turns (`turns`).
-//! 4. Its replicas share as few machines and domains as they can, and the nodes' shares are even (`spread`, `leaders`).
+//! 4. Its replicas share as few machines and domains as they can, spare the gateways, and go back where they were. The nodes' shares are even (`spread`, `leaders`).
 //!
 //! A rule that cannot help one group passes on to the next, and then to the next rule. Only two things are scarce: the allowance
 //! of copies, and the turn to restart. A step holds either only while it can get on, so a stuck step holds up no other.
@@ -15,13 +15,12 @@
 
 mod facts;
 mod leaders;
+mod machines;
 mod mend;
 mod spread;
 #[cfg(test)]
 mod tests;
 mod turns;
-
-use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::layout::{Grid, Layout, overlap, root_size};
@@ -29,6 +28,7 @@ use holdfast_wire::view::orders::Duty;
 use holdfast_wire::view::{Change, GroupView, View};
 
 pub use self::facts::{Facts, Fitness, GroupFacts, NodeFacts, Presence};
+use self::machines::Machines;
 
 /// One home in this many may be copying at a time, and always two.
 const HOMES_PER_COPY: usize = 16;
@@ -77,8 +77,10 @@ struct Goal<'a> {
     size: usize,
     /// It holds data, so it counts towards a node's share, and copying it takes some of the allowance.
     is_heavy: bool,
-    /// Nodes that it goes back to when it can. The root's first nodes are where a new program or node looks first.
+    /// Its first nodes. The root's are where a new program or node looks first, and the homes' make the fewest sets of machines.
     favourites: &'a [NodeId],
+    /// It goes back to them, and stays, whatever their load. Not so a home once nodes were added, which must get their share.
+    is_bound: bool,
     /// Its first placement, while it has that. This has the fewest replica sets, and is even enough to be left alone.
     as_founded: Option<&'a [NodeId]>,
 }
@@ -118,12 +120,13 @@ struct Plan<'a> {
     groups: Vec<Group<'a>>,
     /// For each node, the wanted replicas of each home that it is wanted for.
     homes_on: Vec<Vec<&'a [NodeId]>>,
-    /// How many homes are wanted on each set of nodes.
-    sets: BTreeMap<Vec<NodeId>, usize>,
     /// For each node, the pages of the groups that want it and have yet to tell it so.
     promised_pages: Vec<u64>,
+    machines: Machines<'a>,
     /// Of the nodes that stay.
-    machines: usize,
+    machine_count: usize,
+    /// As at the founding: there are cells, and a machine for each of a home's replicas.
+    spares_gateways: bool,
     /// How many more homes may begin to copy.
     allowance: usize,
 }
@@ -145,13 +148,11 @@ fn are_the_same(one: &[NodeId], other: &[NodeId]) -> bool {
 impl<'a> Plan<'a> {
     fn new(planner: &'a Planner, view: &'a View, facts: &'a Facts) -> Plan<'a> {
         let mut homes_on = vec![Vec::new(); view.nodes.len()];
-        let mut sets = BTreeMap::new();
         for home in &view.homes {
             home.wanted.iter().for_each(|&node| homes_on[node as usize].push(&home.wanted[..]));
-            *sets.entry(sorted(home.wanted.iter().copied())).or_default() += 1;
         }
-        let machines: BTreeSet<_> = view.staying().map(|node| view.nodes[node as usize].machine()).collect();
-        let machines = machines.len();
+        let machines = Machines::new(view);
+        let machine_count = machines.count();
 
         let has_first_nodes = view.nodes.len() == planner.first_nodes;
         let mut first_homes = view.homes.iter().zip(&planner.first_homes);
@@ -160,15 +161,17 @@ impl<'a> Plan<'a> {
         let has_first_root = has_first_nodes && are_the_same(&view.root.wanted, &planner.first_root);
         let goal = |id| match id {
             GroupId::Root => Goal {
-                size: root_size(view.staying().count().max(1), machines, planner.replicas),
+                size: root_size(view.staying().count().max(1), machine_count, planner.replicas),
                 is_heavy: false,
                 favourites: &planner.first_root,
+                is_bound: true,
                 as_founded: has_first_root.then_some(&planner.first_root[..]),
             },
             GroupId::Home(home) => Goal {
                 size: planner.replicas as usize,
                 is_heavy: true,
-                favourites: &[],
+                favourites: &planner.first_homes[home as usize],
+                is_bound: has_first_nodes,
                 as_founded: has_first_homes.then(|| &planner.first_homes[home as usize][..]),
             },
         };
@@ -188,9 +191,10 @@ impl<'a> Plan<'a> {
             grid,
             groups,
             homes_on,
-            sets,
             promised_pages,
             machines,
+            machine_count,
+            spares_gateways: grid.is_some() && machine_count >= planner.replicas as usize,
             allowance: 0,
         };
         let copying =
@@ -264,16 +268,19 @@ impl<'a> Plan<'a> {
         overlap(info(node), others.iter().map(|&other| info(other)))
     }
 
-    /// How well `node` suits the group beside `rest`. The least is the best.
-    fn misfit(&self, group: &Group, node: NodeId, rest: &[NodeId]) -> ((usize, usize), bool) {
-        (self.shared(node, rest), !group.goal.favourites.contains(&node))
+    /// A gateway has work enough, so it gets homes only if no other node will do.
+    fn is_spared(&self, node: NodeId) -> bool {
+        self.spares_gateways && self.machines.is_first_of_several(node)
     }
 
-    /// What it costs to put `node` beside `rest`: a set that no home has yet, and peers that it has no links to.
-    fn novelty(&self, node: NodeId, rest: &[NodeId]) -> (bool, usize) {
-        let homes = &self.homes_on[node as usize];
-        let strangers = rest.iter().filter(|peer| !homes.iter().any(|wanted| wanted.contains(peer)));
-        (!self.sets.contains_key(&sorted(rest.iter().copied().chain([node]))), strangers.count())
+    /// How well `node` suits the group beside `rest`.
+    fn misfit(&self, group: &Group, node: NodeId, rest: &[NodeId]) -> Misfit {
+        let Goal { is_heavy, favourites, is_bound, .. } = group.goal;
+        Misfit {
+            shared: self.shared(node, rest),
+            burdens_gateway: is_heavy && self.is_spared(node),
+            is_astray: is_bound && !favourites.contains(&node),
+        }
     }
 
     /// The best of `takers` to join `rest`. One that is still a member need not be copied.
@@ -283,7 +290,16 @@ impl<'a> Plan<'a> {
         };
         takers.filter(is_free).min_by_key(|&node| {
             let is_new = !group.place.members.contains(&node);
-            (self.misfit(group, node, rest), is_new, self.load(node), self.novelty(node, rest))
+            (self.misfit(group, node, rest), is_new, self.load(node), self.machines.novelty(node, rest))
         })
     }
+}
+
+/// What speaks against a replica's place, gravest first. The least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Misfit {
+    /// See [`overlap`].
+    shared: (usize, usize),
+    burdens_gateway: bool,
+    is_astray: bool,
 }

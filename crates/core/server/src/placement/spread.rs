@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::view::Change;
 
-use super::{Group, Plan, Presence, sorted, without};
+use super::machines::Novelty;
+use super::{Group, Misfit, Plan, Presence, without};
 
 impl<'a> Plan<'a> {
     /// Each replica that may be moved, with the rest of its group.
@@ -24,16 +25,19 @@ impl<'a> Plan<'a> {
         })
     }
 
-    /// Moves a replica off a machine or a domain that it need not share, or back to one of its group's favourites.
+    /// Moves a replica off a machine or a domain that it need not share, off a gateway, or back to one of its group's favourites.
     pub(super) fn separate_replicas(&self) -> Option<Change> {
         let takers: Vec<NodeId> = self.takers(Presence::Steady).collect();
         let domains: BTreeSet<_> =
             takers.iter().map(|&node| &self.view.nodes[node as usize].domain).collect();
         let could_do_better = |(group, giver, rest): &(&Group, NodeId, Vec<NodeId>)| {
-            let ((machine, domain), is_no_favourite) = self.misfit(group, *giver, rest);
-            machine > rest.len() / self.machines.max(1)
+            let Misfit { shared: (machine, domain), burdens_gateway, is_astray } =
+                self.misfit(group, *giver, rest);
+            let is_vacant = |node| !rest.contains(node) && takers.binary_search(node).is_ok();
+            machine > rest.len() / self.machine_count.max(1)
                 || domain > rest.len() / domains.len().max(1)
-                || is_no_favourite && !group.goal.favourites.is_empty()
+                || burdens_gateway
+                || is_astray && group.goal.favourites.iter().any(is_vacant)
         };
         let mut seats: Vec<_> = self.seats().filter(could_do_better).collect();
         seats.sort_by_key(|(group, giver, rest)| {
@@ -52,25 +56,31 @@ impl<'a> Plan<'a> {
     }
 
     pub(super) fn even_out_replicas(&self) -> Option<Change> {
-        let mut takers: Vec<NodeId> = self.takers(Presence::Steady).collect();
+        let mut takers: Vec<NodeId> =
+            self.takers(Presence::Steady).filter(|&it| !self.is_spared(it)).collect();
         takers.sort_by_key(|&node| self.load(node));
         let lightest = self.load(*takers.first()?);
         let seats =
             self.seats().filter(|&(group, giver, _)| group.goal.is_heavy && self.load(giver) >= lightest + 2);
-        let seats: Vec<_> =
-            seats.map(|(group, giver, rest)| (group, giver, self.shared(giver, &rest), rest)).collect();
+        let seats: Vec<_> = seats
+            .map(|(group, giver, rest)| (group, giver, self.misfit(group, giver, &rest), rest))
+            .collect();
         takers.into_iter().find_map(|taker| {
-            let helpful = seats.iter().filter(|&&(group, giver, shared, ref rest)| {
+            let helpful = seats.iter().filter(|&&(group, giver, misfit, ref rest)| {
                 self.load(giver) >= self.load(taker) + 2
                     && !rest.contains(&taker)
                     // A home can grow only as far as its fullest replica, so an even load is not worth a tight fit.
                     && self.has_room_for(taker, group, 2)
-                    && self.shared(taker, rest) <= shared
+                    && self.misfit(group, taker, rest) <= misfit
             });
             let (group, .., rest) = helpful.min_by_key(|&&(group, giver, _, ref rest)| {
-                let (is_new_set, strangers) = self.novelty(taker, rest);
-                let set_remains = self.sets[&sorted(group.place.wanted.iter().copied())] > 1;
-                (Reverse(self.load(giver)), usize::from(is_new_set) + usize::from(set_remains), strangers)
+                let Novelty { new_pairs, is_new_set } = self.machines.novelty(taker, rest);
+                let goes_back =
+                    group.goal.favourites.contains(&taker) && !group.goal.favourites.contains(&giver);
+                // So a set that has begun to move is finished first.
+                let left_behind = self.machines.homes_with(giver, rest) - 1;
+                let sets = usize::from(is_new_set) + usize::from(left_behind > 0);
+                (!goes_back, Reverse(self.load(giver)), sets, new_pairs, left_behind)
             })?;
             Some(group.wanting([&rest[..], &[taker]].concat()))
         })

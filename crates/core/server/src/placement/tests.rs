@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use holdfast_wire::identity::{ProcessId, Registration};
@@ -7,6 +8,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+
+mod large;
 
 /// A cluster whose groups do at once what the planner wants.
 struct Cluster {
