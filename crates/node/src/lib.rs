@@ -15,6 +15,7 @@ mod marker;
 mod memory;
 mod metrics;
 mod note;
+mod progress;
 mod rehearsal;
 mod replay;
 mod revoked;

@@ -1,5 +1,6 @@
 //! A start on two threads: one reads and checks the directory, while the caller's applies what was read.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use bytes::Bytes;
@@ -19,12 +20,13 @@ type Step = Box<dyn FnOnce(&mut dyn Replay) + Send>;
 /// Runs `read` on a thread of its own. All that it replays reaches `into`, in order, before this returns.
 pub(crate) fn read_ahead<T: Send>(
     into: &mut dyn Replay,
+    read_bytes: &AtomicU64,
     read: impl FnOnce(&mut dyn Replay) -> T + Send,
 ) -> std::io::Result<T> {
     std::thread::scope(|scope| {
         let (sender, parcels) = sync_channel(PARCELS_IN_BETWEEN);
         let reader = std::thread::Builder::new().name("replay".into()).spawn_scoped(scope, || {
-            let mut relay = Relay { sender, parcel: Vec::new(), parcel_bytes: 0 };
+            let mut relay = Relay { sender, parcel: Vec::new(), parcel_bytes: 0, read_bytes };
             let result = read(&mut relay);
             relay.hand_over();
             result
@@ -34,13 +36,14 @@ pub(crate) fn read_ahead<T: Send>(
     })
 }
 
-struct Relay {
+struct Relay<'a> {
     sender: SyncSender<Vec<Step>>,
     parcel: Vec<Step>,
     parcel_bytes: usize,
+    read_bytes: &'a AtomicU64,
 }
 
-impl Relay {
+impl Relay<'_> {
     fn pass(&mut self, data_bytes: usize, step: impl FnOnce(&mut dyn Replay) + Send + 'static) {
         self.parcel.push(Box::new(step));
         self.parcel_bytes += STEP_BYTES + data_bytes;
@@ -51,6 +54,7 @@ impl Relay {
 
     /// A large parcel is followed by empty ones, so that it counts for its size.
     fn hand_over(&mut self) {
+        self.read_bytes.fetch_add(self.parcel_bytes as u64, Ordering::Relaxed);
         let weight = std::mem::take(&mut self.parcel_bytes) / PARCEL_BYTES;
         for _ in 0..weight.max(1) {
             // The other end is gone only if it has panicked.
@@ -60,7 +64,7 @@ impl Relay {
 }
 
 #[deny(clippy::missing_trait_methods, reason = "a default would keep something from the node")]
-impl Replay for Relay {
+impl Replay for Relay<'_> {
     fn end_is_unknown(&mut self) {
         self.pass(0, |into| into.end_is_unknown());
     }

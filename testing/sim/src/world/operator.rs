@@ -186,7 +186,8 @@ impl World {
         }
     }
 
-    fn tell_all(&mut self, message: &Message) {
+    /// Hands every live node the message, as a command would.
+    pub fn tell_all(&mut self, message: &Message) {
         // A command needs no program beside it.
         let from = self.computes().first().copied().unwrap_or(Peer::Compute(0));
         for node in self.nodes().filter(|&node| self.is_up(Peer::Node(node))).collect::<Vec<_>>() {

@@ -3,7 +3,8 @@
 use holdfast_client::Mode;
 use holdfast_sim::world::{Death, Wall};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
-use holdfast_wire::{NodeId, Peer};
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::{Message, NodeId, Peer};
 
 use crate::stage::*;
 
@@ -261,4 +262,38 @@ fn a_node_that_has_often_crashed_takes_replicas_that_have_no_other_place() {
     }
     resize(&mut world, 0, &[1]);
     await_removal(&mut world, &[1]);
+}
+
+/// Kills node 0, which begins to replay after half the time to repair. Each second it reports the next of the `counts`.
+fn replay(world: &mut World, counts: impl IntoIterator<Item = u64>) {
+    world.kill(VICTIM, Death::Killed);
+    world.run_for(REPAIR / 2);
+    for bytes in counts {
+        world.tell_all(&Message::ToRoot(RootRequest::Replaying { node: 0, bytes }));
+        world.run_for(SECOND);
+    }
+}
+
+#[test]
+fn a_node_that_gets_on_with_its_replay_keeps_its_replicas() {
+    for cells in [0, 2] {
+        let mut setup = Setup::new(6, 2, 3);
+        setup.layout.cells = cells;
+        let (mut world, _) = busy_stage_with(setup);
+        let before = placement(&world);
+        replay(&mut world, 0..4 * REPAIR / SECOND);
+        world.start(0);
+        assert!(!world.run_until(2 * REPAIR, |world| placement(world) != before), "{}", world.describe());
+        assert!(world.is_whole());
+    }
+}
+
+#[test]
+fn a_replay_that_hangs_keeps_crashing_or_never_ends_is_not_waited_for() {
+    let repair = REPAIR / SECOND;
+    for (seconds, starts_over_at) in [(3 * repair, 1), (3 * repair, 4), (12 * repair, u64::MAX)] {
+        let (mut world, _) = busy_stage();
+        replay(&mut world, (0..seconds).map(|second| second % starts_over_at));
+        assert!(holds_nothing(&world, 0), "{starts_over_at}: {}", world.describe());
+    }
 }

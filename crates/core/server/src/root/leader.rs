@@ -126,6 +126,10 @@ impl Leader {
                 self.handle_report(node, report, state, cx);
                 Some(RootReply::Pulse(Box::new(self.pulse(version, state))))
             }
+            (_, RootRequest::Replaying { node, bytes }) if (node as usize) < state.view.nodes.len() => {
+                self.supervisor.hear_replay(node, bytes, cx);
+                None
+            }
             (_, RootRequest::Findings(findings)) => {
                 let was_reachable = self.reach.is_reachable(cx.me());
                 for (node, finding) in findings.nodes {

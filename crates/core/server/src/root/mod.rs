@@ -16,6 +16,7 @@ mod members;
 mod period;
 mod proposals;
 mod reach;
+mod replays;
 mod silences;
 mod supervisor;
 

@@ -12,6 +12,7 @@ use holdfast_wire::view::orders::Duty;
 use holdfast_wire::view::{Change, View};
 
 use super::downtime::{Downtime, Work};
+use super::replays::Replays;
 use crate::host::Host;
 use crate::placement::{Facts, Fitness, GroupFacts, NodeFacts, Planner, Presence};
 
@@ -51,6 +52,7 @@ struct GroupReports {
 pub(super) struct Supervisor {
     planner: Planner,
     pub downtime: Downtime,
+    replays: Replays,
     elected_at: Now,
     plan_at: Now,
     nodes: BTreeMap<NodeId, NodeReports>,
@@ -69,6 +71,7 @@ impl Supervisor {
             // By then every node that is up has reported.
             plan_at: cx.clock.now + cx.timers.stall,
             downtime: Downtime::new(cx.clock.now + cx.timers.stall, cx),
+            replays: Replays::default(),
             nodes: BTreeMap::new(),
             groups: BTreeMap::new(),
             ordered: (0, cx.clock.now),
@@ -90,7 +93,8 @@ impl Supervisor {
         let has_restarted =
             process != known.and_then(|it| it.process) && cx.view.registered_at(node).is_some();
         if has_restarted || now >= known.map_or(self.elected_at, |it| it.until) + cx.timers.outage {
-            self.downtime.note_return(node, now.saturating_sub(counted_from), cx);
+            let counted_until = self.replays.awaited_since(node, cx).unwrap_or(now);
+            self.downtime.note_return(node, counted_until.saturating_sub(counted_from), cx);
         }
         let distrusted_since =
             report.is_distrusted.then(|| known.and_then(|known| known.distrusted_since).unwrap_or(now));
@@ -110,6 +114,10 @@ impl Supervisor {
                 distrusted_since,
             },
         );
+    }
+
+    pub fn hear_replay(&mut self, node: NodeId, bytes: u64, cx: &Host) {
+        self.replays.hear(node, bytes, self.nodes.get(&node).map(|it| it.until), cx.clock.now);
     }
 
     pub fn hear_group(
@@ -141,6 +149,7 @@ impl Supervisor {
         match heard.filter(|it| cx.clock.now < it.until + cx.timers.outage) {
             Some(it) if it.until >= it.since + cx.timers.probation => Presence::Steady,
             Some(_) => Presence::Up,
+            None if self.replays.is_awaited(node, cx) => Presence::Silent,
             None if is_due_for_repair(heard.map_or(self.elected_at, |it| it.until), cx) => Presence::Gone,
             None => Presence::Silent,
         }
@@ -163,6 +172,7 @@ impl Supervisor {
             Some(it) if it.until < it.running_since + cx.timers.probation => Work::Unproven,
             Some(it) if cx.clock.now > it.until + cx.timers.stall => Work::Unproven,
             Some(_) => Work::Able,
+            None if self.replays.is_awaited(node, cx) => Work::Unproven,
             None => Work::Unable,
         }
     }
@@ -261,7 +271,7 @@ impl Supervisor {
             tried: reports.tried.clone(),
             stalled: stalled().map(|(&node, _)| node).collect(),
             gone: stalled()
-                .filter(|&(_, &since)| is_due_for_repair(since, cx))
+                .filter(|&(&node, &since)| is_due_for_repair(since, cx) && !self.replays.is_awaited(node, cx))
                 .map(|(&node, _)| node)
                 .collect(),
         }

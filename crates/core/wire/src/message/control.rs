@@ -69,6 +69,13 @@ pub enum RootRequest {
     Gathered(Box<Gathered>),
     /// Not answered either.
     Order(Order),
+    /// From a node that is still reading its disk. Not answered. A node that does not lead the root passes it on.
+    Replaying {
+        /// The node, which dials as a command until it listens.
+        node: NodeId,
+        /// How much it has replayed since it started.
+        bytes: u64,
+    },
 }
 
 /// What the root, or a relay in its name, sends back for a [`RootRequest`].
