@@ -103,6 +103,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [absentees](absentees.md): going on without a dead voter: dismissals, and the operator's word
 - [planner](planner.md): repair that always ends, and joint consensus for moves
 - [placement](placement.md): growing, shrinking and restarting under load
+- [repair-at-scale](repair-at-scale.md): sparing gateways, keeping few sets of machines, and waiting for a replay
 - [shared-disks](shared-disks.md): several nodes on one small disk
 - [room](room.md): memory and disks that fill up, and tables that grow during an outage
 - [backup](backup.md): one moment of a space that is being written
