@@ -21,6 +21,8 @@ Seen on 22.05, in `scripts/slurm-lab`, before the design was fixed:
 
 **Backup only after the programs have gone.** Backups at intervals would give a killed job something to fall back on, but only something stale, which must never be taken unasked.
 
+A copy on a cut-off machine cannot be killed, and would rejoin if the cut healed during the backup. So each run's programs have a key of their own, which is revoked first.
+
 **The disks are inside `--dir` unless `--disks` is given.** A local `$TMPDIR` is quicker, but many sites empty it after each job, and a cancelled job would lose every commit since its start.
 
 **A local run saves too.** The first sketch spared it that. Then a look at the results on the login machine would have left the newest state there, and the next job would have refused.

@@ -107,7 +107,7 @@ pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
 }
 
 /// Succeeds once most nodes have it on their disks.
-fn withdraw(surveyor: &mut Surveyor, ids: &BTreeSet<KeyId>) -> anyhow::Result<()> {
+pub fn withdraw(surveyor: &mut Surveyor, ids: &BTreeSet<KeyId>) -> anyhow::Result<()> {
     let survey = surveyor.revoke(ids)?;
     let lacking = survey.lacking(ids);
     ensure!(

@@ -33,7 +33,7 @@ fn report(cluster: &ClusterFile, node: NodeId, members: &[NodeId], bytes: &Atomi
     if ended.recv_timeout(CHORE_INTERVAL) != Err(RecvTimeoutError::Timeout) {
         return;
     }
-    let Ok(mut endpoint) = Endpoint::for_command(cluster) else { return };
+    let Ok(mut endpoint) = Endpoint::for_command_of(cluster, node) else { return };
     let members = if members.is_empty() { &cluster.layout.place_root() } else { members };
     let tick = cluster.layout.timing.timers().tick;
     let mut due = Instant::now();
@@ -57,6 +57,8 @@ mod tests {
 
     use holdfast_testbed::Cluster;
     use holdfast_transport::Event;
+    use holdfast_wire::View;
+    use holdfast_wire::role::Role;
 
     use super::*;
 
@@ -65,7 +67,8 @@ mod tests {
         let cluster = ClusterFile::load(Cluster::create(3, 1, |_| {}).cluster_file()).unwrap();
         let mut member = Endpoint::listen(&cluster, 0).unwrap();
         let deadline = Instant::now() + Duration::from_secs(60);
-        report_during(&cluster, 2, &[], |count| {
+        let view = View::initial(&cluster.layout);
+        report_during(&cluster.grant(&[Role::Node(2)]).unwrap(), 2, &[], |count| {
             for bytes in [5, 9] {
                 count.store(bytes, Ordering::Relaxed);
                 let mut is_heard = false;
@@ -73,10 +76,11 @@ mod tests {
                     assert!(Instant::now() < deadline);
                     member.poll(Duration::from_millis(50), |event| {
                         if let Event::Message(
-                            _,
-                            Message::ToRoot(RootRequest::Replaying { node: 2, bytes: told }),
+                            from,
+                            message @ Message::ToRoot(RootRequest::Replaying { node: 2, bytes: told }),
                         ) = event
                         {
+                            assert!(from.may_send(&message, &view));
                             is_heard |= told == bytes;
                         }
                     });

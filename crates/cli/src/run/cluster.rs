@@ -14,6 +14,7 @@ use anyhow::{Context, bail, ensure};
 use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
 use holdfast_admin::{GroupState, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
+use holdfast_wire::role::Role;
 use rustix::process::Signal;
 
 use super::record::Location;
@@ -31,6 +32,8 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Ample for the root to fence a program that was killed, even across an election.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(20);
 const LOG_LINES_SHOWN: usize = 5;
+const NODES_FILE: &str = "nodes.toml";
+const PROGRAM_FILE: &str = "program.toml";
 
 pub struct Cluster<'a> {
     site: &'a Site,
@@ -68,6 +71,8 @@ impl<'a> Cluster<'a> {
             "the nodes of {} are running already, in another job or from a copy of the folder. Stop them first",
             dir.display()
         );
+        let roles = Vec::from_iter((0..).take(file.nodes().len()).map(Role::Node));
+        file.grant(&roles)?.save(folder.join(NODES_FILE))?;
         let names = BTreeSet::from_iter(file.nodes().iter().map(|node| node.machine().to_owned()));
         let (location, data) = (location.clone(), location.data(dir));
         let machines = BTreeMap::new();
@@ -87,7 +92,7 @@ impl<'a> Cluster<'a> {
         let log = File::options().create(true).append(true).open(&path);
         let log = log.with_context(|| format!("cannot write {}", path.display()))?;
         let mut command = self.site.command(machine, "nodes", own_path()?);
-        command.arg("node").arg("--cluster").arg(cluster_file_in(&self.folder)).arg("--dir").arg(&self.data);
+        command.arg("node").arg("--cluster").arg(self.folder.join(NODES_FILE)).arg("--dir").arg(&self.data);
         // The markers are in the cluster's folder, and none is to outlast that in the user's home.
         command.env("XDG_STATE_HOME", "/dev/null");
         self.site.spawn(command.stdout(log.try_clone()?).stderr(log))
@@ -99,7 +104,20 @@ impl<'a> Cluster<'a> {
 
     /// The file that the copies attach to.
     pub fn program_file(&self) -> PathBuf {
-        cluster_file_in(&self.folder)
+        self.folder.join(PROGRAM_FILE)
+    }
+
+    /// Grants this run's programs their key. The last run's may live on, on a machine that was cut off.
+    pub fn admit_programs(&mut self) -> anyhow::Result<()> {
+        if self.program_file().exists() {
+            self.revoke_programs()?;
+        }
+        Ok(self.file.grant(&[Role::Program])?.save(self.program_file())?)
+    }
+
+    fn revoke_programs(&mut self) -> anyhow::Result<()> {
+        let keys = ClusterFile::load(self.program_file())?.keys();
+        crate::keys::withdraw(&mut self.surveyor, &keys.iter().map(|key| key.id).collect())
     }
 
     /// Returns the machines whose nodes have ended since the last call.
@@ -189,10 +207,11 @@ impl<'a> Cluster<'a> {
         self.most_used_bytes
     }
 
-    /// Waits until no program can commit any more. Returns the names of those that stay attached all the same.
+    /// Waits until no program can commit any more. Returns the names of any that stay attached with other keys.
     pub fn shut_programs_out(&mut self) -> anyhow::Result<Vec<String>> {
         self.site.refresh();
         ensure!(!self.site.machines().is_empty(), "the job has ended");
+        self.revoke_programs()?;
         let deadline = Instant::now() + FENCE_TIMEOUT;
         loop {
             self.tend();

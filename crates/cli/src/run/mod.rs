@@ -116,6 +116,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     folder::hold(&args.dir, &stop)?;
 
     let (mut cluster, mut record) = start::bring_up(&args, &site, &stop)?;
+    cluster.admit_programs()?;
     let outcome = supervise(&args, &site, &mut cluster, &mut copies, &stop);
     copies.stop(&mut cluster);
     save(&mut cluster, &mut record).context(

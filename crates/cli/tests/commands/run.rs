@@ -88,6 +88,31 @@ fn only_a_killed_copy_is_started_again_and_only_so_often() {
     assert!(!folder.path().join("other").exists());
 }
 
+/// As when its machine was cut off, and is back for the next job.
+#[test]
+fn a_program_of_an_earlier_run_cannot_write_and_none_can_give_orders() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_and_kill(folder, 1);
+    let granted = fs::canonicalize(folder.join("state/cluster.toml")).unwrap().with_file_name("program.toml");
+    fs::copy(granted, folder.join("old.toml")).unwrap();
+    let (_run, file) = start(folder, "");
+    assert_contains(&Space::attach(folder.join("old.toml")).err().unwrap().to_string(), "revoked");
+    fails(folder, &format!("trust-disks on --cluster {file}"), "operator");
+}
+
+#[test]
+fn a_backup_beside_a_program_that_has_not_stopped_is_never_taken_for_the_newest_state() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, _) = start(folder, "--disks disks");
+    let stranger = attach(&folder.join("state"));
+    count(&stranger, 1);
+    assert_eq!(run.0.wait().unwrap().code(), Some(1));
+    fs::remove_dir_all(folder.join("disks")).unwrap();
+    assert_refused(folder, "", "state/run-1.backup");
+}
+
 #[test]
 fn a_signal_stops_the_program_and_saves_the_space() {
     let folder = tempfile::tempdir().unwrap();

@@ -23,6 +23,9 @@ impl Peer {
             Role::Node(_) => true,
             Role::Operator => rank_of(message) <= Rank::Operator,
             Role::Program => rank_of(message) <= Rank::Program,
+            Role::ReadOnly if matches!(message, Message::ToRoot(RootRequest::Replaying { .. })) => {
+                self.has_node_key()
+            }
             Role::ReadOnly => rank_of(message) == Rank::ReadOnly && !may_speak_for_writer(message, view),
         }
     }
@@ -88,6 +91,8 @@ fn rank_at_root(request: &RootRequest) -> Rank {
         // They move leaders.
         Findings(_) => Rank::Program,
         MoveSlot { .. } | Order(_) => Rank::Operator,
+        // It puts off repairs. A node's key may send it too, though it dials as a command.
+        Replaying { .. } => Rank::Operator,
         Report(_) | Gathered(_) => Rank::Node,
     }
 }
