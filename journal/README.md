@@ -90,6 +90,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [string-keys](string-keys.md): string keys, cursors and removal from a queue, with no change to stored collections
 - [containers](containers.md): standard containers whose elements lie where they do, and a ported solver
 - [loads](loads.md): a section whose new blocks are private, who cleans up after it, long reads, and why the ported solver is slow
+- [large-spaces](large-spaces.md): 16 TiB, and what `init` chooses
 - [snapshots](snapshots.md): reading at an earlier stamp, with an expiry or without
 - [cost-of-an-access](cost-of-an-access.md): tables of pages behind `p->`, plain loads and the undo log
 - [checking-mode](checking-mode.md): refusing overruns with no red zones and no new conflicts
