@@ -3,7 +3,11 @@
 //! Each file has every node's directory and note, in postcard. Home 0 has a commit to each page, and then one more to page 0. Node 1
 //! got that one wrong, unless a test says otherwise. `journal/halting.md` has the stagings.
 
-use holdfast_wire::note::Note;
+use holdfast_wire::identity::History;
+use holdfast_wire::ids::Position;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::note::{Leavers, Note, RestoreMark};
+use holdfast_wire::{NodeId, Time};
 
 use super::differences::*;
 use super::*;
@@ -11,6 +15,7 @@ use super::*;
 const WRONG_COMMIT: usize = PAGES as usize;
 
 type Directory = Vec<(String, Vec<u8>)>;
+type FormerNote = (History, Vec<NodeInfo>, Position, Vec<NodeId>, RestoreMark, Leavers, Time, u64);
 
 fn open(replicas: u32, saved: &[u8]) -> Scene {
     let mut scene = Scene::with(Setup::new(3, 1, replicas));
@@ -19,7 +24,9 @@ fn open(replicas: u32, saved: &[u8]) -> Scene {
     world.run_for(SECOND);
     world.forget_the_past();
     world.dismiss_oracle();
-    for (node, (files, note)) in (0..).zip(postcard::from_bytes::<Vec<(Directory, Note)>>(saved).unwrap()) {
+    for (node, (files, note)) in
+        (0..).zip(postcard::from_bytes::<Vec<(Directory, FormerNote)>>(saved).unwrap())
+    {
         let disk = MemoryDisk::new(0);
         for (name, contents) in files {
             disk.create(&name).unwrap();
@@ -27,7 +34,22 @@ fn open(replicas: u32, saved: &[u8]) -> Scene {
         }
         disk.flush_names().unwrap();
         world.drive(node).disk = disk;
-        world.set_note(node, note);
+        let (history, added, root_changed_at, root_members, restore_mark, leavers, milestone, last_start) =
+            note;
+        world.set_note(
+            node,
+            Note {
+                history,
+                added,
+                root_changed_at,
+                root_members,
+                restore_mark,
+                leavers,
+                milestone,
+                last_start,
+                ..Note::default()
+            },
+        );
     }
     scene.commits = (0..PAGES).chain([0]).collect();
     scene
