@@ -10,6 +10,7 @@ use std::ops::Index;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use holdfast_wire::ids::TryKey;
+use holdfast_wire::prefetch::prefetch_to_write;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -103,6 +104,9 @@ impl<T> ByTry<T> {
         };
         if at as usize == self.places.len() {
             self.places.push(None);
+        }
+        if let Some(&next) = self.free.last() {
+            prefetch_to_write(self.places.as_ptr().wrapping_add(next as usize).cast(), size_of::<Place<T>>());
         }
         self.last_found.set(at);
         &mut self.places[at as usize]

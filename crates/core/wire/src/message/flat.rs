@@ -17,7 +17,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::fields::{Fields, put_varint};
 use super::{
@@ -215,9 +215,9 @@ impl<'p> Fields<'p> {
             (None, _) => return Err(Malformed(postcard::Error::DeserializeBadEnum)),
         };
         let mut packed = Fields(self.items(EXTENT_BYTES)?);
-        let mut extents = SmallVec::new();
-        while !packed.0.is_empty() {
-            extents.push(Extent { page: packed.number()?, start: packed.short()?, len: packed.short()? });
+        let mut extents: SmallVec<_> = smallvec![Extent::whole(0); packed.0.len() / EXTENT_BYTES as usize];
+        for extent in &mut extents {
+            *extent = Extent { page: packed.number()?, start: packed.short()?, len: packed.short()? };
         }
         Ok(Read {
             when,
