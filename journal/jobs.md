@@ -25,6 +25,8 @@ A copy on a cut-off machine cannot be killed, and would rejoin if the cut healed
 
 **The disks are inside `--dir` unless `--disks` is given.** A local `$TMPDIR` is quicker, but many sites empty it after each job, and a cancelled job would lose every commit since its start.
 
+**The record names the folder that owns the disks.** The first version did not. `cp -a` of the folder, to try a variant, would have run on the original's disks, or deleted them.
+
 **A local run saves too.** The first sketch spared it that. Then a look at the results on the login machine would have left the newest state there, and the next job would have refused.
 
 **Disks are not trusted by default,** as everywhere. So a job that lacks one of its killed predecessor's machines needs `--accept-loss`.

@@ -110,7 +110,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let site = Site::find()?;
     let mut copies = Copies::new(&site, &args.program, args.copies, args.restarts)?;
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
-    args.dir = std::path::absolute(&args.dir)?;
+    args.dir = fs::canonicalize(&args.dir)?;
     args.disks = args.disks.map(std::path::absolute).transpose()?;
     let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
     folder::hold(&args.dir, &stop)?;
@@ -173,9 +173,9 @@ fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<Syste
 
 fn save(cluster: &mut Cluster, record: &mut Record) -> anyhow::Result<()> {
     let strangers = cluster.shut_programs_out()?;
-    let path = record.next_backup();
-    cluster.command(&["backup".as_ref(), "--out".as_ref(), path.as_ref()], &AtomicBool::new(false))?;
-    record.note_backup(strangers.is_empty())?;
+    let draft = record.prepare_draft()?;
+    cluster.command(&["backup".as_ref(), "--out".as_ref(), draft.as_ref()], &AtomicBool::new(false))?;
+    let path = record.take_backup(&draft, strangers.is_empty())?;
     ensure!(
         strangers.is_empty(),
         "{} may lack the last commits of {}, which had not stopped",

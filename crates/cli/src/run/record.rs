@@ -24,9 +24,16 @@ pub struct Location {
     pub name: String,
     /// As `--disks` gave it.
     pub disks: Option<PathBuf>,
+    /// The run's folder when it last used them. A copy of that folder names the same disks.
+    pub owner: PathBuf,
 }
 
 impl Location {
+    /// If not, another folder may have written to the disks since, or may still need them.
+    pub fn belongs_to(&self, dir: &Path) -> bool {
+        self.disks.is_none() || self.owner == dir
+    }
+
     pub fn folder(&self, dir: &Path) -> PathBuf {
         dir.join(&self.name)
     }
@@ -87,7 +94,7 @@ impl Record {
             dir: dir.into(),
             version: VERSION,
             run: last.map_or(0, |it| it.run) + 1,
-            cluster: cluster.clone(),
+            cluster: Location { owner: dir.into(), ..cluster.clone() },
             backup: last.filter(|_| continues).and_then(|it| it.backup),
             is_saved: false,
         };
@@ -102,18 +109,25 @@ impl Record {
         self.backup.map(|run| self.backup_of(run))
     }
 
-    pub fn next_backup(&self) -> PathBuf {
-        self.backup_of(self.run)
+    /// Where to write this run's backup. What an interrupted one has left there is deleted.
+    pub fn prepare_draft(&self) -> io::Result<PathBuf> {
+        let folder = self.cluster.folder(&self.dir).join("saving");
+        let _ = fs::remove_dir_all(&folder);
+        fs::create_dir(&folder)?;
+        Ok(folder.join("backup"))
     }
 
     fn backup_of(&self, run: u64) -> PathBuf {
         self.dir.join(format!("run-{run}.backup"))
     }
 
-    /// Takes the [next backup](Record::next_backup) in place of the last.
-    pub fn note_backup(&mut self, has_every_commit: bool) -> anyhow::Result<()> {
+    /// Takes the `draft` in place of the last backup, and returns its new path.
+    pub fn take_backup(&mut self, draft: &Path, has_every_commit: bool) -> anyhow::Result<PathBuf> {
         let is_ours = Record::load(&self.dir)?.as_ref() == Some(self);
         ensure!(is_ours, "another run has taken {} over", self.dir.display());
+        let path = self.backup_of(self.run);
+        fs::rename(draft, &path)?;
+        File::open(&self.dir)?.sync_all()?;
         let former = self.backup();
         self.backup = Some(self.run);
         self.is_saved = has_every_commit;
@@ -121,7 +135,7 @@ impl Record {
         if let Some(former) = former {
             let _ = fs::remove_file(former);
         }
-        Ok(())
+        Ok(path)
     }
 
     fn write(&self) -> anyhow::Result<()> {

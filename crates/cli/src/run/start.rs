@@ -18,6 +18,7 @@ use super::Args;
 use super::cluster::{Cluster, Start};
 use super::record::{self, CLUSTER_PREFIX, Location, Record};
 use super::site::{self, HERE, Site};
+use crate::folder::record_path;
 use crate::sizing;
 
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
@@ -48,6 +49,11 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
             };
             resumed.map_or_else(|| found(args, site, Some(&file.layout), Some(&backup), stop), Ok)?
         }
+        (None, None) if !last.cluster.belongs_to(dir) && is_another_run(&last.cluster.owner, dir) => bail!(
+            "this folder was copied from {} before that had saved its space, and the nodes' disks are that one's. Let a \
+             run there end, and copy it again",
+            last.cluster.owner.display()
+        ),
         (None, None) => match resume(args, site, &last.cluster, args.accept_loss, stop)? {
             Ok(cluster) => cluster,
             Err(lack) => bail!(refusal(site, &last, &file, &lack)),
@@ -61,6 +67,11 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
     Ok((cluster, record))
 }
 
+/// False if the folder was only moved, with or without a link in its place.
+fn is_another_run(owner: &Path, dir: &Path) -> bool {
+    fs::canonicalize(owner).is_ok_and(|owner| owner != dir && record_path(&owner).exists())
+}
+
 fn machines_of(file: &ClusterFile) -> BTreeSet<String> {
     file.nodes().iter().map(|node| node.machine().to_owned()).collect()
 }
@@ -70,6 +81,7 @@ fn suits(args: &Args, site: &Site, location: &Location, file: &ClusterFile) -> b
     let (shape, layout, machines) = (&args.shape, &file.layout, machines_of(file));
     machines == BTreeSet::from_iter(site.machines())
         && location.disks == args.disks
+        && location.belongs_to(&args.dir)
         && shape.space.is_none_or(|it| it == layout.space_bytes)
         && shape.replicas.is_none_or(|it| it.get() == layout.replicas)
         && shape
@@ -156,7 +168,7 @@ fn found<'a>(
             tempfile::Builder::new().prefix(CLUSTER_PREFIX).permissions(private).tempdir_in(&args.dir)?;
         file.save(cluster_file_in(folder.path()))?;
         let name = folder.keep().file_name().expect("it has a prefix").display().to_string();
-        let location = Location { name, disks: args.disks.clone() };
+        let location = Location { name, disks: args.disks.clone(), owner: args.dir.clone() };
         let mut cluster = Cluster::start(site, &args.dir, &location)?;
         let Err(error) = fill(&mut cluster, backup, args.accept_loss, stop) else { return Ok(cluster) };
         let failed = cluster.silent_machines();
@@ -216,7 +228,8 @@ fn lay_out(args: &Args, site: &Site, machines: &[String], last: Option<&Layout>)
 
 /// Deletes a cluster that nothing needs any more, as far as the site has its machines.
 fn delete(site: &Site, dir: &Path, location: &Location, machines: &BTreeSet<String>) {
-    let with_data = machines.iter().filter(|it| location.disks.is_some() && site.has(it));
+    let has_own_disks = location.disks.is_some() && location.belongs_to(dir);
+    let with_data = machines.iter().filter(|it| has_own_disks && site.has(it));
     let tasks = with_data.filter_map(|machine| {
         site.spawn(site.command(machine, "delete", "rm").args(["-rf", "--"]).arg(location.data(dir))).ok()
     });

@@ -72,6 +72,24 @@ fn each_run_goes_on_from_the_last_and_never_from_an_older_state_unasked() {
 }
 
 #[test]
+fn a_copy_of_the_folder_leaves_the_originals_disks_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let shell = |line| {
+        assert!(Command::new("sh").args(["-ec", line]).current_dir(folder).status().unwrap().success())
+    };
+    let (copy, same_disks) = (folder.join("copy"), format!("--disks {}/disks", folder.display()));
+    count_in_run(folder, "--disks disks", 1);
+    shell("mkdir copy; cp -a state copy");
+    count_and_kill(folder, 10);
+    assert_eq!(count_in_run(&copy, &same_disks, 100), 101);
+    shell("rm -r copy/state; cp -a state copy");
+    assert_refused(&copy, &same_disks, "was copied from");
+    shell("rm -r state");
+    assert_eq!(count_in_run(&copy, &same_disks, 0), 11, "it was only moved");
+}
+
+#[test]
 fn only_a_killed_copy_is_started_again_and_only_so_often() {
     let folder = tempfile::tempdir().unwrap();
     let starts = |options, ending: &str| {
