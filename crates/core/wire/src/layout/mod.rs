@@ -118,9 +118,10 @@ impl Layout {
         if let Some(placed) = Grid::of(self).and_then(|grid| self.place_by_machine(&grid)) {
             return placed;
         }
+        let has_domains = self.has_domains();
         let start = |home: usize| if homes < nodes { home * nodes / homes } else { home % nodes };
         let place = |home| {
-            let mut replicas = self.pick(&ring, start(home), self.replicas as usize);
+            let mut replicas = self.pick(&ring, start(home), self.replicas as usize, has_domains);
             // If a node's homes all had the same heir, its failure would double that one's work.
             let turn = (home / nodes).checked_rem(replicas.len() - 1).unwrap_or(0);
             replicas[1..].rotate_left(turn);
@@ -138,9 +139,11 @@ impl Layout {
             return None;
         }
         let ring: Vec<NodeId> = machines.iter().map(|nodes| nodes[0]).collect();
+        let has_domains = self.has_domains();
         let start = |home| if homes < ring.len() { home * ring.len() / homes } else { home % ring.len() };
-        let mut placed: Vec<_> =
-            (0..homes).map(|home| self.pick(&ring, start(home), self.replicas as usize)).collect();
+        let mut placed: Vec<_> = (0..homes)
+            .map(|home| self.pick(&ring, start(home), self.replicas as usize, has_domains))
+            .collect();
         let mut turns: Vec<_> =
             machines.iter().map(|nodes| nodes[usize::from(nodes.len() > 1)..].iter().cycle()).collect();
         for rank in 0..self.replicas as usize {
@@ -158,7 +161,12 @@ impl Layout {
 
     /// The root's first replicas.
     pub fn place_root(&self) -> Vec<NodeId> {
-        self.pick(&self.ring(), 0, root_size(self.nodes.len(), self.machine_count(), self.replicas))
+        self.pick(
+            &self.ring(),
+            0,
+            root_size(self.nodes.len(), self.machine_count(), self.replicas),
+            self.has_domains(),
+        )
     }
 
     /// How many different hosts the first nodes are on.
@@ -180,10 +188,13 @@ impl Layout {
         keyed.into_iter().map(|(.., id)| id).collect()
     }
 
+    fn has_domains(&self) -> bool {
+        self.nodes.iter().any(|node| node.domain != self.nodes[0].domain)
+    }
+
     /// Walks the ring from `start`, each time taking the nearest node that shares least with those taken.
-    fn pick(&self, ring: &[NodeId], start: usize, count: usize) -> Vec<NodeId> {
+    fn pick(&self, ring: &[NodeId], start: usize, count: usize, has_domains: bool) -> Vec<NodeId> {
         let mut picked: Vec<NodeId> = Vec::new();
-        let has_domains = self.nodes.iter().any(|node| node.domain != self.nodes[0].domain);
         for _ in 0..count.min(ring.len()) {
             let free = ring.iter().cycle().skip(start).take(ring.len()).filter(|id| !picked.contains(id));
             let shared = |&&id: &&NodeId| {
