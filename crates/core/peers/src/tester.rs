@@ -38,6 +38,12 @@ pub struct Tester {
     results: BTreeMap<NodeId, DialResult>,
     told: Vec<(NodeId, Finding)>,
     tell_again_at: Now,
+    /// Whether this process is among each suspect's testers, as of this version of the view.
+    samples: (u64, BTreeMap<NodeId, bool>),
+    /// The node of the last dial that was answered, if that was slow.
+    slow_answer: Option<NodeId>,
+    /// It begins no dial before this.
+    rests_until: Now,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,10 +71,15 @@ fn others(view: &View, node: NodeId, local: Option<NodeId>) -> impl Iterator<Ite
     };
     let mut taken = BTreeSet::from([machine(node), local.and_then(machine)]);
     let later = view.node_ids().filter(move |&it| it > node);
-    let leaders = BTreeSet::from_iter(view.groups().filter_map(|(_, group)| Some(group.leader?.0)));
-    let mut nodes = Vec::from_iter(later.chain(view.node_ids().filter(|&it| it < node)));
-    nodes.sort_by_key(|it| !leaders.contains(it));
-    nodes.into_iter().filter(move |&it| taken.insert(machine(it)))
+    let mut leads = vec![false; view.nodes.len()];
+    for (leader, _) in view.groups().filter_map(|(_, group)| group.leader) {
+        if let Some(leads) = leads.get_mut(leader as usize) {
+            *leads = true;
+        }
+    }
+    let nodes = later.chain(view.node_ids().filter(|&it| it < node));
+    let (leaders, rest): (Vec<_>, Vec<_>) = nodes.partition(|&it| leads[it as usize]);
+    leaders.into_iter().chain(rest).filter(move |&it| taken.insert(machine(it)))
 }
 
 impl Tester {
@@ -94,6 +105,9 @@ impl Tester {
             results: BTreeMap::new(),
             told: Vec::new(),
             tell_again_at: Now::ZERO,
+            samples: Default::default(),
+            slow_answer: None,
+            rests_until: Now::ZERO,
         }
     }
 
@@ -130,12 +144,12 @@ impl Tester {
         let is_suspect = |node: NodeId| suspects.nodes().any(|it| it == node);
         self.ways_round.retain(|node, _| self.own_targets.contains_key(node) || is_suspect(*node));
         self.end_dials(view, now);
-        let assigned = suspects.nodes().filter(|&node| self.is_in_sample(node, view));
-        let targets: BTreeSet<NodeId> =
-            assigned.chain(self.own_targets.keys().chain(self.ways_round.keys()).copied()).collect();
+        let mut targets = BTreeSet::from_iter(suspects.nodes().filter(|&node| self.is_in_sample(node, view)));
+        targets.extend(self.own_targets.keys().chain(self.ways_round.keys()));
         let mut nodes = Vec::new();
         for node in targets {
-            let finding = match self.id {
+            let id = self.id;
+            let finding = match id {
                 // After a node's pause, every program has missed it.
                 TesterId::Program(_) if !self.is_in_sample(node, view) => {
                     let is_under_way = self.dials.iter().any(|it| it.node == node);
@@ -157,14 +171,18 @@ impl Tester {
         Some(Findings { by: self.id, nodes })
     }
 
-    fn is_in_sample(&self, suspect: NodeId, view: &View) -> bool {
-        match self.id {
+    fn is_in_sample(&mut self, suspect: NodeId, view: &View) -> bool {
+        if self.samples.0 != view.version {
+            self.samples = (view.version, BTreeMap::new());
+        }
+        *self.samples.1.entry(suspect).or_insert_with(|| match self.id {
             TesterId::Node(me) => others(view, suspect, None).take(SAMPLE_SIZE).any(|it| it == me),
             TesterId::Program(_) => {
                 let programs = view.computes.values().map(|it| program_id(&it.name));
-                BTreeSet::from_iter(programs.filter(|&it| it < self.id)).len() < SAMPLE_SIZE
+                let mut earlier = BTreeSet::new();
+                programs.filter(|&it| it < self.id && earlier.insert(it)).nth(SAMPLE_SIZE - 1).is_none()
             }
-        }
+        })
     }
 
     /// Dials the node once in an outage. Returns what is known of it just now.
@@ -208,7 +226,7 @@ impl Tester {
 
     fn dial_unless_since(&mut self, node: NodeId, since: Now, now: Now) {
         let is_recent = self.results.get(&node).is_some_and(|it| it.began >= since);
-        if !is_recent && self.dials.iter().all(|it| it.node != node) {
+        if !is_recent && now >= self.rests_until && self.dials.iter().all(|it| it.node != node) {
             self.dials.push(TestDial {
                 node,
                 began: now,
@@ -217,6 +235,17 @@ impl Tester {
                 is_local: false,
             });
         }
+    }
+
+    /// Slow answers from two machines in a row show that this process is swamped, or that all are. No control would be prompt,
+    /// and handshakes are dear, so it rests.
+    fn note_answer(&mut self, node: NodeId, is_slow: bool, view: &View, now: Now) {
+        let machine = |node: NodeId| view.nodes.get(node as usize).map(|it| it.machine());
+        let is_apart = |last| last != node && (machine(last) != machine(node) || is_one_machine(view));
+        if is_slow && self.slow_answer.is_some_and(is_apart) {
+            self.rests_until = now + self.timers.give_up;
+        }
+        self.slow_answer = is_slow.then_some(node);
     }
 
     fn end_dials(&mut self, view: &View, now: Now) {
@@ -252,6 +281,7 @@ impl Tester {
             self.results.insert(node, DialResult { began, ended: now, finding });
             if finding == Some(Finding::Reached) {
                 self.ways_round.remove(&node);
+                self.note_answer(node, now > began + stall, view, now);
             } else {
                 self.choose_way(node, began, now);
             }
