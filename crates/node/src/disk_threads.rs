@@ -191,7 +191,7 @@ fn run_reader(
 ) -> Result<()> {
     let origin = Instant::now();
     loop {
-        match reads.recv_timeout(Scrubber::PERIOD) {
+        match reads.recv_timeout(scrubber.timeout(origin.elapsed())) {
             Ok(op) => answers.send(Ok(recall.perform(op))),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),

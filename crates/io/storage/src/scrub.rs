@@ -68,8 +68,8 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
-    /// How often to call [`Scrubber::step`].
-    pub const PERIOD: Duration = Duration::from_millis(50);
+    /// The least time between two steps.
+    const PERIOD: Duration = Duration::from_millis(50);
 
     pub(crate) fn new(directory: Directory, ledger: SharedLedger) -> Scrubber {
         let refused = directory.refused.lock().iter().copied().collect();
@@ -84,6 +84,13 @@ impl Scrubber {
             reported: Scrub::default(),
             refused,
         }
+    }
+
+    /// How long to wait for the next [`Scrubber::step`].
+    pub fn timeout(&self, now: Now) -> Duration {
+        let rest = if self.refused.is_empty() { self.due.saturating_sub(now) } else { Duration::ZERO };
+        // Its report also tells of repairs, which go on while it rests.
+        rest.clamp(Scrubber::PERIOD, LEAST_REST / 4)
     }
 
     /// Reads a little, if that is due.

@@ -93,6 +93,8 @@ pub struct Offsets {
     pub read: u64,
     /// What a hedge last said had been delivered.
     pub told: u64,
+    /// What a link had written when its losses were last sampled.
+    pub sampled: u64,
 }
 
 /// How much the kernel has had from the other end.

@@ -234,6 +234,10 @@ impl Endpoint {
     pub fn sample_links(&mut self) -> impl Iterator<Item = LinkSample> {
         self.connections.iter_mut().filter_map(|(_, connection)| {
             let Stage::Link(Peer::Node(node), _) = connection.stage else { return None };
+            if !connection.in_flight && connection.offsets.sampled == connection.offsets.written {
+                return None;
+            }
+            connection.offsets.sampled = connection.offsets.written;
             let (sent, sent_again) = connection.take_segments();
             Some(LinkSample { node, sent, sent_again })
         })
