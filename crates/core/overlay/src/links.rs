@@ -1,7 +1,10 @@
 //! The links that message batches travel on: what waits for each, and whether it works.
 //!
-//! Whoever relies on a link *watches* it, and then both ends send a message batch at least every heartbeat. Each message batch says
-//! how long ago its sender heard from its receiver, so a link counts as up only while it works both ways.
+//! Whoever relies on a link *watches* it: its message batches ask for an answer, which travels with envelopes if some leave soon. Each
+//! message batch says how long ago its sender heard from its receiver, so a link counts as up only while it works both ways.
+//!
+//! A process's only link asks once in each beat, with or without envelopes. A gateway has dozens, and other ways if one fails. So such a link
+//! *sleeps* once all has been answered: it counts as up, and carries nothing but a rare check and any change of the [`Offer`].
 
 use std::time::Duration;
 
@@ -21,12 +24,20 @@ const MESSAGE_BATCH_BYTES: usize = 128 << 10;
 #[derive(Debug, Default)]
 struct Link {
     watched: bool,
-    /// The other end watches it.
-    watched_until: Now,
+    /// It is up, whatever `up_until` says.
+    is_asleep: bool,
+    /// It is in [`Links::active`].
+    is_active: bool,
     heard_at: Option<Now>,
     up_until: Now,
     offer: Offer,
-    heartbeat_at: Now,
+    /// When the last message batch left, and the last that asked for an answer.
+    sent_at: Now,
+    asked_at: Option<Now>,
+    /// It is to ask in this round, even if it is asleep.
+    is_roused: bool,
+    /// When the answer that the other end has asked for stops waiting for envelopes.
+    answer_at: Option<Now>,
     envelopes: Vec<u8>,
     /// How much the last message batch held. The next is given room for more, so that it seldom has to grow.
     last_bytes: usize,
@@ -48,50 +59,111 @@ impl Link {
             self.closed.push(std::mem::take(&mut self.envelopes).into());
         }
     }
+
+    fn is_up(&self, now: Now) -> bool {
+        self.is_asleep || now < self.up_until
+    }
+
+    fn wake(&mut self, up_until: Now) {
+        if std::mem::take(&mut self.is_asleep) {
+            self.up_until = up_until;
+        }
+    }
 }
 
 #[derive(Debug)]
 pub struct Links {
     links: FxHashMap<Peer, Link>,
+    /// Those that a round looks at. The others are asleep, and owe nothing.
+    active: Vec<Peer>,
     timers: Timers,
     silence: Duration,
+    pub may_sleep: bool,
     pub timetable: Timetable,
-    /// When the first of the envelopes that wait are to leave.
-    next_departure: Option<Now>,
+    /// As of the last round.
+    offer: Offer,
+    /// When another node was last heard.
+    listened_at: Now,
+    next_wake: Option<Now>,
 }
 
 impl Links {
     pub fn new(timers: &Timers, timetable: Timetable) -> Links {
         Links {
             links: FxHashMap::default(),
+            active: Vec::new(),
             timers: *timers,
             silence: timers.link_silence(),
+            may_sleep: false,
             timetable,
-            next_departure: None,
+            offer: Offer::default(),
+            listened_at: Now::ZERO,
+            next_wake: None,
         }
+    }
+
+    #[inline]
+    fn activate(&mut self, peer: Peer) -> &mut Link {
+        let link = self.links.entry(peer).or_default();
+        if !link.is_active {
+            link.is_active = true;
+            self.active.push(peer);
+        }
+        link
+    }
+
+    fn is_watched(&self, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.watched)
     }
 
     /// A link that is newly watched is given the benefit of the doubt.
     pub fn watch(&mut self, peer: Peer, now: Now) {
-        let link = self.links.entry(peer).or_default();
-        if !std::mem::replace(&mut link.watched, true) && link.up_until <= now {
-            link.up_until = now + self.silence;
+        if self.is_watched(peer) {
+            return;
+        }
+        let up_until = now + self.silence;
+        let link = self.activate(peer);
+        link.watched = true;
+        if link.up_until <= now {
+            link.up_until = up_until;
             link.offer.gateway = true;
         }
     }
 
     /// Watches a link that counts as down until it has answered.
     pub fn sound_out(&mut self, node: NodeId) {
-        self.links.entry(Peer::Node(node)).or_default().watched = true;
+        if !self.is_watched(Peer::Node(node)) {
+            self.activate(Peer::Node(node)).watched = true;
+        }
     }
 
-    /// Gives a watched link its step of the timetable.
+    /// Wakes the links that are due for a check. That is sooner while any is in doubt, since this node may be the one that is cut off.
+    pub fn check_sleepers(&mut self, now: Now) {
+        let is_in_doubt = |link: &Link| link.watched && !link.is_up(now + self.silence / 2);
+        let has_doubts = self.active.iter().any(|peer| is_in_doubt(&self.links[peer]));
+        let longest_sleep = if has_doubts { self.timers.stall } else { self.timers.give_up };
+        self.rouse(|link| link.is_asleep && link.heard_at.is_none_or(|at| now >= at + longest_sleep));
+    }
+
+    /// Has these links ask in this round.
+    fn rouse(&mut self, is_meant: impl Fn(&Link) -> bool) {
+        let meant = self.links.iter().filter(|(_, link)| is_meant(link)).map(|(&peer, _)| peer);
+        for peer in Vec::from_iter(meant) {
+            self.activate(peer).is_roused = true;
+        }
+    }
+
+    /// Gives a neighbour's link its step of the timetable, and keeps its envelopes until they are echoed.
     pub fn schedule(&mut self, node: NodeId, step: Option<u32>) {
-        self.links.entry(Peer::Node(node)).and_modify(|link| link.step = step);
+        if let Some(link) = self.links.get_mut(&Peer::Node(node)) {
+            link.step = step;
+            link.receipts.get_or_insert_default();
+        }
     }
 
-    pub fn next_departure(&self) -> Option<Now> {
-        self.next_departure
+    /// When the first envelopes or answers that wait are to leave.
+    pub fn next_wake(&self) -> Option<Now> {
+        self.next_wake
     }
 
     /// On the timetable, an echo travels with the next period's envelopes.
@@ -100,12 +172,16 @@ impl Links {
     }
 
     pub fn unwatch(&mut self, peer: Peer) {
-        self.links.entry(peer).and_modify(|link| link.watched = false);
+        if self.is_watched(peer) {
+            let link = self.activate(peer);
+            link.watched = false;
+            link.is_asleep = false;
+        }
     }
 
     /// What the other end offers, if the link is up.
     pub fn offer(&self, peer: Peer, now: Now) -> Option<Offer> {
-        self.links.get(&peer).filter(|link| now < link.up_until).map(|link| link.offer)
+        self.links.get(&peer).filter(|link| link.is_up(now)).map(|link| link.offer)
     }
 
     /// Whether a link that is up has more than the benefit of the doubt.
@@ -115,7 +191,7 @@ impl Links {
 
     /// The lowest node whose link is up, watched or not.
     pub fn any_node_up(&self, now: Now) -> Option<NodeId> {
-        let up = self.links.iter().filter(|(_, link)| now < link.up_until);
+        let up = self.links.iter().filter(|(_, link)| link.is_up(now));
         up.filter_map(|(&peer, _)| if let Peer::Node(node) = peer { Some(node) } else { None }).min()
     }
 
@@ -124,22 +200,39 @@ impl Links {
         if matches!(from, Peer::Node(_)) {
             self.timetable.hear(message_batch.clock_us, now);
         }
-        let link = self.links.entry(from).or_default();
-        if link.heard_at.replace(now).is_none_or(|at| now > at + self.silence) {
-            link.heartbeat_at = now;
-        }
-        if message_batch.watches {
-            link.watched_until = now + self.silence;
-        }
+        let Links { timers, silence, may_sleep, .. } = *self;
+        let link = self.activate(from);
+        link.heard_at = Some(now);
+        let echo = Now::from_micros(message_batch.echo_us);
         if let Some(ago) = message_batch.heard_ms_ago.map(|ms| Duration::from_millis(ms.into())) {
-            link.up_until = link.up_until.max((now + self.silence).saturating_sub(ago));
+            link.up_until = link.up_until.max((now + silence).saturating_sub(ago));
+            let is_answered = ago < silence && link.asked_at.is_some_and(|at| echo >= at);
+            link.is_asleep |= may_sleep && link.watched && is_answered;
         }
         link.offer = message_batch.offer;
         link.echo_us = message_batch.sent_at_us;
-        if message_batch.wants_echo {
-            link.heartbeat_at = link.heartbeat_at.min(now + echo_delay);
+        if message_batch.watches {
+            let answer_at = if message_batch.envelopes.is_empty() {
+                now
+            } else if message_batch.wants_echo {
+                now + echo_delay
+            } else {
+                // A link that sends in every beat will soon have envelopes to carry it. One that has been silent for longer will not.
+                let wait = timers.heartbeat * 3 / 2;
+                let next_beat = link.sent_at + timers.retry;
+                (now + wait).clamp(next_beat, next_beat + wait)
+            };
+            link.answer_at = Some(link.answer_at.map_or(answer_at, |at| at.min(answer_at)));
         }
-        link.receipts.iter_mut().for_each(|it| it.note_echo(Now::from_micros(message_batch.echo_us), now));
+        link.receipts.iter_mut().for_each(|it| it.note_echo(echo, now));
+        if link.receipts.is_some() {
+            self.note_listening(now);
+        }
+    }
+
+    /// Something has come from another machine, so this node is not the one that is late.
+    pub fn note_listening(&mut self, now: Now) {
+        self.listened_at = now;
     }
 
     #[inline]
@@ -149,15 +242,17 @@ impl Links {
 
     /// The connection has closed.
     pub fn lose(&mut self, peer: Peer) {
-        if let Some(link) = self.links.get_mut(&peer) {
+        if self.links.contains_key(&peer) {
+            let link = self.activate(peer);
             link.up_until = Now::ZERO;
-            link.watched_until = Now::ZERO;
+            link.is_asleep = false;
+            link.answer_at = None;
             link.heard_at = None;
         }
     }
 
     pub fn post(&mut self, to: Peer, label: Label, body: Body) {
-        let link = self.links.entry(to).or_default();
+        let link = self.activate(to);
         if link.envelopes.is_empty() {
             link.envelopes.reserve(MESSAGE_BATCH_BYTES.min(link.last_bytes * 2));
         }
@@ -184,16 +279,14 @@ impl Links {
         self.receipts(node).is_some_and(|receipts| receipts.has_stalled_lately(&self.timers, now))
     }
 
-    /// From those of these links that have just stalled, takes the envelopes that may not have arrived or have yet to leave.
-    pub fn take_overdue(&mut self, nodes: &[NodeId]) -> Vec<Bytes> {
-        let heard = nodes.iter().filter_map(|&node| self.links.get(&Peer::Node(node))?.heard_at);
-        let listened_at = heard.max().unwrap_or_default();
+    /// From the links that have just stalled, takes the envelopes that may not have arrived or have yet to leave.
+    pub fn take_overdue(&mut self) -> Vec<Bytes> {
         let mut overdue = Vec::new();
         let echo_delay = self.echo_delay();
-        for &node in nodes {
-            if let Some(link) = self.links.get_mut(&Peer::Node(node))
-                && let Some(sent) =
-                    link.receipts.get_or_insert_default().take_overdue(listened_at, echo_delay, &self.timers)
+        for peer in &self.active {
+            if let Some(link) = self.links.get_mut(peer).filter(|link| link.watched)
+                && let Some(receipts) = &mut link.receipts
+                && let Some(sent) = receipts.take_overdue(self.listened_at, echo_delay, &self.timers)
             {
                 link.close_message_batch();
                 overdue.extend(sent.into_iter().chain(link.closed.drain(..)));
@@ -202,16 +295,20 @@ impl Links {
         overdue
     }
 
-    /// Makes message batches of all that may leave, and of the heartbeats that are due.
+    /// Makes message batches of all that may leave, and of the questions and answers that are due.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
+        let services = |it: Offer| (it.gateway, it.relay, it.shunned);
+        if self.may_sleep && services(offer) != services(self.offer) {
+            self.rouse(|link| link.watched);
+        }
+        self.offer = offer;
         let echo_delay = self.echo_delay();
         let is_quiet = self.timetable.is_quiet(now);
-        self.next_departure = None;
-        self.links.retain(|&to, link| {
-            let is_watched = link.watched || now < link.watched_until;
+        let mut next_wake = Now::MAX;
+        self.active.retain(|&to| {
+            let link = self.links.get_mut(&to).expect("an active link is kept");
             if !link.envelopes.is_empty() && !is_quiet && now < link.departs_at {
-                self.next_departure =
-                    Some(self.next_departure.map_or(link.departs_at, |at| at.min(link.departs_at)));
+                next_wake = next_wake.min(link.departs_at);
             } else if !link.envelopes.is_empty() {
                 link.close_message_batch();
                 let departures = match link.step {
@@ -222,17 +319,28 @@ impl Links {
                     None => self.timetable.every_step(),
                 };
                 link.departs_at = departures.map_or(now, |it| it.after(now));
-            } else if link.closed.is_empty() && is_watched && now >= link.heartbeat_at {
+            }
+            let is_time_to_ask =
+                !link.is_asleep && link.asked_at.is_none_or(|at| now >= at + self.timers.retry);
+            let asks = link.watched && (is_time_to_ask || link.is_roused || !link.closed.is_empty());
+            let answers = link.answer_at.is_some_and(|at| now >= at);
+            if (asks || answers) && link.closed.is_empty() && link.envelopes.is_empty() {
                 link.closed.push(Bytes::new());
             }
+            if asks && !link.closed.is_empty() {
+                link.wake(now + self.silence);
+                link.asked_at = Some(now);
+                link.is_roused = false;
+            }
             for envelopes in link.closed.drain(..) {
-                link.heartbeat_at = now + self.timers.heartbeat * 3 / 2;
-                let receipts = link.receipts.as_mut().filter(|_| !envelopes.is_empty());
+                link.sent_at = now;
+                link.answer_at = None;
+                let receipts = link.receipts.as_mut().filter(|_| asks && !envelopes.is_empty());
                 let message_batch = MessageBatch {
                     heard_ms_ago: link
                         .heard_at
                         .and_then(|at| now.saturating_sub(at).as_millis().try_into().ok()),
-                    watches: link.watched,
+                    watches: asks,
                     // Rounded up, so that its echo covers this message batch.
                     sent_at_us: now.as_nanos().div_ceil(1000) as u64,
                     echo_us: link.echo_us,
@@ -243,9 +351,17 @@ impl Links {
                 };
                 out.push((to, Message::MessageBatch(message_batch)));
             }
-            is_watched
-                || !link.envelopes.is_empty()
-                || link.heard_at.is_some_and(|at| now < at + self.silence)
+            // Most answers find an earlier round.
+            next_wake = link.answer_at.map_or(next_wake, |at| next_wake.min(at + self.timers.tick));
+            let has_work = !link.envelopes.is_empty() || link.answer_at.is_some();
+            let is_known = link.watched || link.heard_at.is_some_and(|at| now < at + self.silence);
+            let is_active = has_work || is_known && !link.is_asleep;
+            link.is_active = is_active;
+            if !has_work && !is_known {
+                self.links.remove(&to);
+            }
+            is_active
         });
+        self.next_wake = Some(next_wake).filter(|&at| at < Now::MAX);
     }
 }

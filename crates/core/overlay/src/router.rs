@@ -41,6 +41,10 @@ pub struct Router {
     own_gateway: Option<NodeId>,
     /// The gateways that are in line with this machine.
     neighbours: Vec<NodeId>,
+    /// The dimension in which each of those lies.
+    steps: Vec<Option<u32>>,
+    /// Those of them in this cell that would be its relay rather than this node, in that order.
+    seniors: Vec<NodeId>,
     links: Links,
     shortcuts: Shortcuts,
     stragglers: Stragglers,
@@ -107,6 +111,8 @@ impl Router {
             place: None,
             own_gateway: None,
             neighbours: Vec::new(),
+            steps: Vec::new(),
+            seniors: Vec::new(),
             links: Links::new(&layout.timing.timers(), Timetable::new(grid.dimensions())),
             grid,
             shortcuts: Shortcuts::default(),
@@ -140,6 +146,15 @@ impl Router {
         self.own_gateway = Some(self.grid.gateway(place)).filter(|&own| own != self.me).filter(is_member);
         self.neighbours =
             self.grid.neighbours(place).map(|it| self.grid.gateway(it)).filter(is_member).collect();
+        let places = || self.neighbours.iter().filter_map(|&node| self.grid.place_of(node));
+        self.steps = places().map(|there| self.grid.dimension_between(place, there)).collect();
+        let is_gateway = self.grid.gateway(place) == self.me;
+        let is_senior = |&other: &Place| {
+            self.grid.cell_of(other) == self.grid.cell_of(place) && (!is_gateway || other < place)
+        };
+        self.seniors = places().filter(is_senior).map(|it| self.grid.gateway(it)).collect();
+        // Its neighbours watch only a machine's gateway, so they would tell no other node when their offers change.
+        self.links.may_sleep = is_gateway;
         let gone =
             former.into_iter().filter(|&it| !self.neighbours.contains(&it) && self.own_gateway != Some(it));
         gone.for_each(|node| self.links.unwatch(Peer::Node(node)));
@@ -157,20 +172,17 @@ impl Router {
     pub fn tick(&mut self, now: Now) {
         self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
         self.review_ways(now);
+        self.links.check_sleepers(now);
         let own = self.own_gateway;
         own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
         let will_do = |offer: Offer| offer.gateway && (!offer.shunned || self.limps);
         self.gateway = own.filter(|&own| self.links.offer(Peer::Node(own), now).is_some_and(will_do));
-        for &neighbour in &self.neighbours {
+        for (&neighbour, &step) in self.neighbours.iter().zip(&self.steps) {
             match self.gateway {
                 Some(_) => self.links.unwatch(Peer::Node(neighbour)),
                 None => self.links.watch(Peer::Node(neighbour), now),
             }
-            let places = self.place.zip(self.grid.place_of(neighbour));
-            self.links.schedule(
-                neighbour,
-                places.and_then(|(here, there)| self.grid.dimension_between(here, there)),
-            );
+            self.links.schedule(neighbour, step);
         }
         let up = self.neighbours.iter().filter(|&&node| self.is_up(node, now)).count();
         self.reaches_most = self.gateway.is_some() || 2 * up >= self.neighbours.len();
@@ -246,9 +258,9 @@ impl Router {
         self.links.timetable.departures(self.grid.dimensions() - 1).filter(|_| self.is_busy(now))
     }
 
-    /// When envelopes that wait are to leave.
+    /// When envelopes or answers that wait are to leave.
     pub fn next_departure(&self) -> Option<Now> {
-        self.links.next_departure()
+        self.links.next_wake()
     }
 
     /// Whether most of this node's links in the grid work.
@@ -259,16 +271,20 @@ impl Router {
     /// The next node on the way to the cell's relay, or none if this node is it. That is the cell's first gateway which
     /// the root answers, or which has a way to one; each looks only at those before itself, so the cell agrees and nothing goes in circles.
     pub fn towards_relay(&self, now: Now) -> Option<NodeId> {
-        let place = self.place?;
-        let is_own = self.grid.gateway(place) == self.me;
-        let before = self
-            .grid
-            .cell(self.grid.cell_of(place))
-            .filter(|&other| other != place && self.grid.are_in_line(place, other));
-        let mut before = before.take_while(|&other| !is_own || other < place).map(|it| self.grid.gateway(it));
-        self.gateway.or_else(|| {
-            before.find(|&node| self.links.offer(Peer::Node(node), now).is_some_and(|it| it.relay))
-        })
+        let is_relay = |&node: &NodeId| self.links.offer(Peer::Node(node), now).is_some_and(|it| it.relay);
+        self.gateway.or_else(|| self.seniors.iter().copied().find(is_relay))
+    }
+
+    /// How many gateways that this node reaches would be the relay in its place, if the root answered them.
+    pub fn seniors(&self, now: Now) -> u32 {
+        let is_sound =
+            |node: &&NodeId| self.links.offer(Peer::Node(**node), now).is_some_and(|it| !it.shunned);
+        self.seniors.iter().filter(is_sound).count() as u32
+    }
+
+    /// Something other than a message batch has come from another machine.
+    pub fn note_listening(&mut self, now: Now) {
+        self.links.note_listening(now);
     }
 
     /// Notes what a message batch says about its link. Its envelopes are the caller's to handle.
@@ -450,7 +466,7 @@ impl Router {
         self.limps = offer.shunned;
         // Envelopes may be lost here even though the root is heard, since the last link can be the relay's.
         offer.shunned |= !self.reaches_most;
-        let overdue = self.links.take_overdue(&self.neighbours);
+        let overdue = self.links.take_overdue();
         if !overdue.is_empty() {
             self.review_ways(now);
         }

@@ -44,6 +44,9 @@ pub struct Tester {
     slow_answer: Option<NodeId>,
     /// It begins no dial before this.
     rests_until: Now,
+    is_sparing: bool,
+    /// It tests only suspects before this.
+    spares_until: Now,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -108,6 +111,8 @@ impl Tester {
             samples: Default::default(),
             slow_answer: None,
             rests_until: Now::ZERO,
+            is_sparing: false,
+            spares_until: Now::ZERO,
         }
     }
 
@@ -115,6 +120,11 @@ impl Tester {
     #[inline]
     pub fn dials(&mut self) -> &mut [TestDial] {
         &mut self.dials
+    }
+
+    /// While so, this node tests a peer that has only asked for it less often. A program that needs the peer complains by itself.
+    pub fn set_sparing(&mut self, is_sparing: bool) {
+        self.is_sparing = is_sparing;
     }
 
     /// The node has asked for a test, or has kept this process waiting.
@@ -158,6 +168,7 @@ impl Tester {
                     }
                     Some(Finding::Missed)
                 }
+                _ if now < self.spares_until && !is_suspect(node) && self.dials.is_empty() => None,
                 _ => self.test(node, view, now),
             };
             let is_news = |it: &Finding| *it != Finding::Reached || is_suspect(node);
@@ -246,6 +257,9 @@ impl Tester {
             self.rests_until = now + self.timers.give_up;
         }
         self.slow_answer = is_slow.then_some(node);
+        if self.is_sparing && now >= self.spares_until {
+            self.spares_until = now + self.timers.give_up;
+        }
     }
 
     fn end_dials(&mut self, view: &View, now: Now) {

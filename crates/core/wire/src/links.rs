@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::identity::ProcessId;
 use crate::ids::NodeId;
 use crate::time::Now;
 
@@ -28,8 +29,12 @@ impl LinkSample {
 pub struct Probe {
     /// When the probe was sent, by the clock of the node that sent it. Only that clock is used, since two may run at different rates.
     pub sent_at: Now,
+    /// The sender's. A probe vouches only for that process's dormant replicas.
+    pub process: ProcessId,
     /// This is the answer to one, and was sent at once.
     pub is_answer: bool,
+    /// What the sender's last probe took, if it has been answered. The receiver may go by that, and send none of its own.
+    pub round_trip: Option<Duration>,
     /// The usual round trip on the sender's other links, if it has any.
     pub usual: Option<Duration>,
     /// This link has just been gravely slower than those.

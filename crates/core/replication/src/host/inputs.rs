@@ -28,7 +28,7 @@ pub struct Settings {
     pub data_memory_bytes: u64,
 }
 
-/// How the node's memory is shared among its replicas.
+/// How the node's memory and packets are shared among its replicas.
 #[derive(Debug)]
 pub struct Budget {
     /// How many replicas this node has, and at least 1.
@@ -37,6 +37,8 @@ pub struct Budget {
     pub log_bytes: usize,
     /// The largest state that is kept beside a copy which is to replace it.
     pub doubled_bytes: usize,
+    /// The groups that it leads may lie dormant.
+    pub spares_heartbeats: bool,
 }
 
 /// All that a replica knows of its node and of the cluster.
@@ -74,7 +76,12 @@ impl Inputs {
             identity,
             health: Health::new(),
             estimates: Estimates::new(timers),
-            budget: Budget { replica_count: 1, log_bytes: log_budget_bytes, doubled_bytes: log_budget_bytes },
+            budget: Budget {
+                replica_count: 1,
+                log_bytes: log_budget_bytes,
+                doubled_bytes: log_budget_bytes,
+                spares_heartbeats: false,
+            },
             view,
         }
     }

@@ -447,6 +447,12 @@ impl<S> Host<S> {
             .then(|| Quota { most_pages: need.pages() + most, ready_pages: need.pages() + ready })
     }
 
+    /// Whether this node's replica of the group, or a write to it, is waiting for room.
+    pub(crate) fn awaits_room(&self, group: GroupId) -> bool {
+        let need = self.room.needs.get(&group);
+        need.is_some_and(|it| it.is_unhoused || it.refusals.is_some() || it.claim.wanted_pages > 0)
+    }
+
     /// What goes with each message of this node's replica of the group.
     pub(crate) fn room_note(&self, group: GroupId, is_leader: bool, to_learner: bool) -> RoomNote {
         match self.room.needs.get(&group) {

@@ -95,6 +95,11 @@ impl Comparison {
         self.page_that_leavers_await().is_some() && self.round.as_ref().is_some_and(is_answered)
     }
 
+    /// Whether some member has yet to answer the sample under way.
+    pub fn awaits_answers(&self, core: &Core) -> bool {
+        self.round.as_ref().is_some_and(|round| round.digests.len() < core.members().all().count())
+    }
+
     fn page_that_leavers_await(&self) -> Option<Place> {
         self.last_pass?.next
     }

@@ -9,6 +9,9 @@ use holdfast_wire::time::Now;
 use crate::host::Host;
 use crate::machine::Replica;
 
+/// In a larger cluster, a node that has lost the root seldom asks a stranger. Otherwise all would soon have dialled all.
+const FEW_NODES: usize = 32;
+
 #[derive(Default)]
 pub(super) struct RootLink {
     leader: Option<NodeId>,
@@ -20,6 +23,9 @@ pub(super) struct RootLink {
     node_heard_at: Now,
     /// None if a report is due at once.
     reported_at: Option<Now>,
+    /// It searches no sooner, and asks no stranger sooner.
+    search_at: Now,
+    stranger_at: Now,
 }
 
 impl RootLink {
@@ -46,12 +52,18 @@ impl RootLink {
     pub fn note_pulse(&mut self, from: NodeId, now: Now) {
         self.leader = Some(from);
         self.heard_at = now;
+        self.search_at = now;
     }
 
     /// The node says that it leads. It may know nothing of this one yet.
     pub fn note_leader(&mut self, node: NodeId) {
         self.leader = Some(node);
         self.hint = Some(node);
+        self.search_at = Now::ZERO;
+        self.report_now();
+    }
+
+    pub fn report_now(&mut self) {
         self.reported_at = None;
     }
 
@@ -79,19 +91,27 @@ impl RootLink {
         is_due
     }
 
-    /// `own` is this node's replica of the root.
-    pub fn send(&mut self, request: RootRequest, own: Option<&Replica>, cx: &mut Host) {
+    /// `own` is this node's replica of the root. The more `seniors` of its cell search too, the less often it does.
+    pub fn send(&mut self, request: RootRequest, own: Option<&Replica>, seniors: u32, cx: &mut Host) {
+        let may_search = cx.clock.now >= self.search_at || !matches!(request, RootRequest::Gathered(_));
         let report = Message::ToRoot(request);
-        match self.leader.filter(|_| cx.clock.now < self.heard_at + BEAT_INTERVAL * 2) {
+        match self.leader.filter(|_| !may_search || cx.clock.now < self.heard_at + BEAT_INTERVAL * 2) {
             Some(leader) => cx.outbox.send(Peer::Node(leader), report),
-            None => self.search_for_root(&report, own, cx),
+            None if may_search => {
+                self.search_at = cx.clock.now + BEAT_INTERVAL * seniors;
+                self.search_for_root(&report, own, cx);
+            }
+            None => {}
         }
     }
 
     /// The view may be as old as the cluster, and the root may since have moved to any node.
     fn search_for_root(&mut self, report: &Message, own: Option<&Replica>, cx: &mut Host) {
         let mut nodes = cx.hosts(GroupId::Root);
-        let is_lost = cx.clock.now > self.heard_at + cx.timers.stall;
+        let is_lost = cx.clock.now > self.heard_at + cx.timers.stall && cx.clock.now >= self.stranger_at;
+        if is_lost && cx.view.nodes.len() > FEW_NODES {
+            self.stranger_at = cx.clock.now + cx.timers.give_up;
+        }
         let anyone = is_lost.then(|| cx.random()).and_then(|number| cx.view.any_node(number));
         let local_hint = own.and_then(Replica::leader_hint);
         nodes.extend([self.hint.take(), local_hint, anyone].into_iter().flatten());

@@ -19,7 +19,7 @@ const LENGTH_MASK: u32 = SIDESTEPPED - 1;
 pub struct MessageBatch {
     /// How long ago the sender last heard from the receiver, if it has.
     pub heard_ms_ago: Option<u32>,
-    /// The sender relies on this link, and wants heartbeats back.
+    /// The sender relies on this link, and wants a message batch back.
     pub watches: bool,
     /// The sender's clock, and that of the last message batch that it heard from the receiver, in microseconds.
     pub sent_at_us: u64,

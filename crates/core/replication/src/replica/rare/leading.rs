@@ -18,7 +18,12 @@ impl<M: StateMachine> Replica<M> {
             self.sync_role(cx);
             self.election.stand_again(stepped_down);
         }
-        self.election.advance(&mut self.core, tick, cx);
+        if tick && self.core.is_leader() {
+            self.send_heartbeats(cx);
+        }
+        let may_greet = tick && !self.core.is_dormant;
+        self.election.advance(&mut self.core, may_greet, cx);
+        self.core.is_dormant &= self.core.raft.leader().is_some();
     }
 
     /// Keeps the machine's role in step with Raft's.

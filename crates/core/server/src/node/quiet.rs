@@ -1,0 +1,65 @@
+//! What a node leaves out while it has no work.
+//!
+//! Its groups may lie dormant, and then their replicas go by the probes between the nodes. Once all do, one exchange of probes serves
+//! both ends of a link. The node then also ticks only once in a beat, so that its probes, its report and its comparisons share one round.
+
+use holdfast_wire::ids::{NodeId, Peer};
+use holdfast_wire::links::Probe;
+use holdfast_wire::message::{BEAT_INTERVAL, Message};
+use holdfast_wire::time::Now;
+
+use super::Node;
+
+#[derive(Default)]
+pub(super) struct Quiet {
+    /// When it last had a request, a flush or a chore.
+    worked_at: Now,
+    /// As of the last tick.
+    are_all_dormant: bool,
+    ticks_seldom: bool,
+}
+
+impl Node {
+    #[inline]
+    pub(super) fn note_work(&mut self) {
+        self.quiet.worked_at = self.cx.clock.now;
+        if self.quiet.ticks_seldom {
+            self.quiet.ticks_seldom = false;
+            self.tick_at = self.tick_at.min(self.cx.clock.now + self.cx.timers.tick);
+        }
+    }
+
+    pub(super) fn plan_next_tick(&mut self) {
+        let cx = &mut self.cx;
+        let is_idle = cx.clock.now >= self.quiet.worked_at + cx.timers.outage;
+        // Probes come half as often as heartbeats. Where silences must last twice as long anyway, that leaves as much slack.
+        let is_patient = self.post.is_some() && cx.estimates.timeout(cx.me()) >= cx.timers.failover * 2;
+        // With a short failover time, probes are too rare to stand in for anything.
+        let do_probes_suffice = BEAT_INTERVAL <= cx.timers.retry;
+        cx.inputs.budget.spares_heartbeats = do_probes_suffice && (is_idle || is_patient);
+        self.quiet.are_all_dormant = do_probes_suffice && self.replicas.values().all(|it| it.is_dormant());
+        self.tester.set_sparing(self.quiet.are_all_dormant);
+        self.quiet.ticks_seldom = is_idle && self.quiet.are_all_dormant;
+        let interval =
+            if self.quiet.ticks_seldom { BEAT_INTERVAL.max(cx.timers.tick) } else { cx.timers.tick };
+        cx.inputs.estimates.set_tick_interval(interval);
+        self.tick_at = cx.clock.now + interval;
+        if self.quiet.ticks_seldom {
+            self.root.report_now();
+        }
+    }
+
+    pub(super) fn handle_probe(&mut self, node: NodeId, mut probe: Probe) {
+        let cx = &mut self.cx;
+        // If each end relied on the other's probes, neither would send any.
+        probe.round_trip = probe.round_trip.filter(|_| self.quiet.are_all_dormant && node < cx.me());
+        if let Some(answer) = cx.inputs.estimates.handle_probe(node, probe, cx.clock.now) {
+            cx.outbox
+                .send(Peer::Node(node), Message::Probe(Probe { process: cx.identity.process, ..answer }));
+        }
+        self.replicas.survey().for_each(|(_, replica)| replica.handle_sign_of_life(node, probe.process, cx));
+        if let Some(post) = &mut self.post {
+            post.router.note_listening(cx.clock.now);
+        }
+    }
+}
