@@ -212,6 +212,7 @@ impl Endpoint {
             }
             Stage::Hedge(peer, _) => self.close_hedge(peer, key),
             Stage::Link(peer, _) => {
+                let is_expected = self.expects_close(peer);
                 self.end_link(peer);
                 let closed = match &failure {
                     Failure::Closed => true,
@@ -222,8 +223,8 @@ impl Endpoint {
                 };
                 if !closed {
                     tracing::warn!(?peer, %failure, "dropped a link");
-                } else if !self.awaits_verdict(peer) {
-                    // Otherwise the peer closed it in favour of our new dial.
+                } else if !is_expected && !self.awaits_verdict(peer) {
+                    // Otherwise the peer closed it for want of use, or in favour of our new dial.
                     self.notices.push(Event::LinkDown(peer));
                 }
             }

@@ -175,3 +175,28 @@ fn only_a_followers_report_finds_a_process_by_the_name_that_it_has_elsewhere() {
     run([&mut follower, &mut compute], |[_, compute]| !compute.heard.is_empty());
     assert_eq!(compute.heard, [Event::Message(Peer::Node(1), report)]);
 }
+
+#[test]
+fn an_unused_link_closes_without_passing_for_a_death() {
+    let cluster = cluster(3);
+    let [mut a, mut unused, mut used] = [0, 1, 2].map(|id| Process::node(&cluster, id));
+    let mut program = Process::compute(&cluster);
+    for other in [&mut unused, &mut program] {
+        deliver(other, &mut a);
+    }
+    for sweep in 0..7 {
+        deliver(&mut used, &mut a);
+        a.endpoint.sweep_links();
+        if sweep > 0 {
+            unused.endpoint.sweep_links();
+        }
+    }
+    run([&mut a, &mut unused], |[_, unused]| !unused.endpoint.has_links());
+    assert_eq!((&a.heard, &unused.heard), (&vec![], &vec![]));
+    assert!(a.endpoint.is_linked(Peer::Node(2)) && a.endpoint.is_linked(program.name_for(&a)));
+
+    deliver(&mut unused, &mut a);
+    drop(unused);
+    run([&mut a], |[a]| !a.heard.is_empty());
+    assert_eq!(a.heard, [Event::LinkDown(Peer::Node(1))]);
+}
