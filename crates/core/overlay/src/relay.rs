@@ -208,6 +208,11 @@ impl Relay {
         self.recent.note_update(view, update);
     }
 
+    /// What brings a copy at `version` up to this node's `view`.
+    pub fn update_after(&self, view: &View, version: u64) -> ViewUpdate {
+        self.recent.update_after(view, version)
+    }
+
     /// The root's answer to what was gathered, after the node has taken it in.
     pub fn handle_pulse(&mut self, leader: NodeId, pulse: &Pulse, view: &View, now: Now) {
         self.answered_at = Some(now);

@@ -263,6 +263,11 @@ impl Router {
         self.links.next_wake()
     }
 
+    /// Whether the compute node handed in its last envelope here.
+    pub fn is_gateway_of(&self, compute: u64) -> bool {
+        self.addresses.get(&compute).is_some_and(|&(node, _)| node == self.me)
+    }
+
     /// Whether most of this node's links in the grid work.
     pub fn reaches_most(&self) -> bool {
         self.reaches_most

@@ -183,6 +183,11 @@ impl Uplink {
         self.links.lose(peer);
     }
 
+    /// The node that carries the envelopes just now.
+    pub fn gateway(&self) -> NodeId {
+        self.node
+    }
+
     /// With no address, to the cell's relay.
     pub fn post(&mut self, to: Option<NodeId>, message: &Message) {
         let label = Label::new(Address::of(self.node), to.map(Address::of));

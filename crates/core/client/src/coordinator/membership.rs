@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_overlay::Uplink;
 use holdfast_wire::copies::Voice;
 use holdfast_wire::ids::{Epoch, GroupId, NodeId};
 use holdfast_wire::levels::LEVELS;
@@ -34,6 +35,8 @@ const LEADER_SILENCE: Duration = Duration::from_millis(250);
 /// A compute node that has never joined, and has had no word from any node for an outage, asks them all. The first nodes
 /// of its cluster file may be long gone, however many they are. It gets round them in so many beats.
 const BEATS_PER_SEARCH: usize = 32;
+/// Unless that takes more than this. A thousand programs may be searching, only because their handshakes are slow.
+const MOST_DIALS_PER_BEAT: usize = 2;
 
 pub struct Membership {
     name: String,
@@ -333,7 +336,7 @@ impl Membership {
             return;
         }
         let count = router.view().nodes.len();
-        for _ in 0..count.div_ceil(BEATS_PER_SEARCH) {
+        for _ in 0..count.div_ceil(BEATS_PER_SEARCH).min(MOST_DIALS_PER_BEAT) {
             let node = count - 1 - self.searched % count;
             self.searched += 1;
             router.outbox.send_past_cells(node as NodeId, Message::ToRoot(request.clone()));
@@ -345,6 +348,15 @@ impl Membership {
             return uplink.post(None, &Message::ToRoot(request));
         }
         let silence = clock.since(self.heard_at);
+        let is_join = matches!(request, RootRequest::Join { .. });
+        let gateway = router.outbox.uplink.as_ref().filter(|_| is_join).map(Uplink::gateway);
+        // The first view is large, and the gateway has it too.
+        if let Some(gateway) = gateway
+            && !router.view().history.is_founded()
+            && silence < clock.timers().outage
+        {
+            return router.outbox.send(gateway, Message::ToRoot(request));
+        }
         let mut nodes = Vec::from_iter(self.root_leader);
         if nodes.is_empty() || silence > LEADER_SILENCE {
             nodes.extend(router.view().root.hosts());
@@ -353,6 +365,7 @@ impl Membership {
         if silence > if self.last_epoch == 0 { LEADER_SILENCE } else { clock.timers().outage * 2 } {
             nodes.extend(router.view().any_node(self.voice.until));
         }
+        nodes.extend(gateway);
         nodes.sort_unstable();
         nodes.dedup();
         for node in nodes {

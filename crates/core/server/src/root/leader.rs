@@ -18,7 +18,7 @@ use super::balance::Balancer;
 use super::census::Census;
 use super::issuer::Issuer;
 use super::marks::Marks;
-use super::members::Members;
+use super::members::{Members, is_left_to_gateway};
 use super::period::Period;
 use super::proposals::Proposals;
 use super::reach::Reach;
@@ -168,10 +168,12 @@ impl Leader {
         cx: &Host,
     ) -> Option<RootReply> {
         // One that has given up its epoch need not wait for the fence to get another.
-        if let Some(joined @ RootReply::Joined { epoch, .. }) = state.joined(peer, view_version)
-            && !self.members.is_ending(epoch)
-        {
-            return Some(joined);
+        if state.view.epoch_of(peer).is_some_and(|epoch| !self.members.is_ending(epoch)) {
+            return if is_left_to_gateway(view_version, state, cx) {
+                None
+            } else {
+                state.joined(peer, view_version)
+            };
         }
         // No home could serve it. It asks again, as when the root has no leader.
         if state.view.forcing.is_in_census {

@@ -26,6 +26,13 @@ use crate::host::Host;
 /// Each batch of fences uses up a lease's worth of stamps. At this pace they last for 17 years, however many programs die.
 const BETWEEN_FENCES: Duration = Duration::from_millis(250);
 const MAX_NAME_BYTES: usize = 128;
+/// With cells, a joiner that lacks more changes of the view gets them from its gateway, and its epoch with them.
+const MOST_CHANGES_FOR_JOINER: u64 = 32;
+
+pub(super) fn is_left_to_gateway(view_version: u64, state: &State, cx: &Host) -> bool {
+    cx.shared.config.layout.cells > 0
+        && state.view.version.saturating_sub(view_version) > MOST_CHANGES_FOR_JOINER
+}
 
 #[derive(Debug, Default)]
 struct Member {
@@ -82,6 +89,7 @@ impl Members {
 
     pub fn note_joined(&mut self, peer: u64, state: &State, cx: &mut Host) {
         if let Some(version) = self.joining.remove(&peer)
+            && !is_left_to_gateway(version, state, cx)
             && let Some(joined) = state.joined(peer, version)
         {
             cx.outbox.send(Peer::Compute(peer), Message::FromRoot(joined));

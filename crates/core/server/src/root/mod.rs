@@ -102,7 +102,7 @@ impl State {
 
     /// The answer to a join, if the compute node has a live epoch.
     fn joined(&self, peer: u64, view_version: u64) -> Option<RootReply> {
-        let (&epoch, _) = self.view.computes.iter().rfind(|(_, compute)| compute.peer == peer)?;
+        let epoch = self.view.epoch_of(peer)?;
         Some(RootReply::Joined { epoch, view: self.update_after(view_version) })
     }
 

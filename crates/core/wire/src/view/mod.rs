@@ -398,6 +398,11 @@ impl View {
         epoch < self.next_epoch && !self.computes.contains_key(&epoch)
     }
 
+    /// The latest live epoch of the compute node with this name.
+    pub fn epoch_of(&self, peer: u64) -> Option<Epoch> {
+        self.computes.iter().rfind(|(_, compute)| compute.peer == peer).map(|(&epoch, _)| epoch)
+    }
+
     /// Never falls.
     #[inline]
     pub fn ended_epochs(&self) -> u64 {
