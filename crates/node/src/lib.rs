@@ -9,6 +9,7 @@
 #![deny(missing_docs)]
 
 mod core_gauge;
+mod crowding;
 mod disk_threads;
 mod helpers;
 mod marker;

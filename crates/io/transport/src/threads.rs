@@ -56,3 +56,13 @@ impl Drop for BlockedSignals {
         unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.0, ptr::null_mut()) };
     }
 }
+
+/// From now on this thread, and those that it starts, wait for a core when they wake. A policy that the operator has chosen stays.
+pub fn wake_without_preempting() {
+    // SAFETY: zeroes are a valid `sched_param`, and it outlives the call. A refusal costs only speed.
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! Sharing each core with many other nodes.
+//!
+//! A thread that wakes usually takes the core from one that is running. Where nodes far outnumber the cores, that cuts each round into
+//! pieces, every one of which starts with cold caches. So there they wait their turn. See `journal/quiet.md`.
+
+use std::net::IpAddr;
+
+use holdfast_wire::layout::NodeInfo;
+
+const MOST_NODES_PER_CORE: usize = 4;
+
+/// Applies to this thread and to those that it starts.
+pub(crate) fn take_turns_if_crowded(me: &NodeInfo, nodes: &[NodeInfo]) {
+    let is_loopback = |node: &NodeInfo| node.machine().parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let nodes_here = nodes.iter().filter(|node| node.machine() == me.machine() || is_loopback(node)).count();
+    if nodes_here > crate::cores() * MOST_NODES_PER_CORE {
+        holdfast_transport::wake_without_preempting();
+    }
+}
