@@ -21,9 +21,12 @@ class Cluster:
             sys.exit(init.stderr)
         self.nodes = [
             workshop.start(f"node{node}", [*network.prefix(node), *NO_SECOND_MARKER, binary, "node", "--cluster", self.file,
-                                           "--id", node, "--dir", workshop.directory / f"node{node}", *node_flags])
+                                           "--id", node, "--dir", workshop.directory / self.folder_of(node), *node_flags])
             for node in range(len(network.addresses))]
         self.await_health()
+
+    def folder_of(self, node):
+        return f"node{node}"
 
     def status(self):
         answer = subprocess.run([self.binary, "status", "--cluster", self.file, "--json"], capture_output=True)

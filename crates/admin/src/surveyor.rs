@@ -22,6 +22,8 @@ const SURVEYS_IN_SILENCE: u32 = 3;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(35);
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
+/// Asking a large cluster without a pause would keep it from becoming healthy.
+const WAIT_PER_NODE: Duration = Duration::from_millis(1);
 /// A view is large. It is asked of the root's replicas and, in case they are down, of about this many others.
 /// If none of those answers, it is asked of as many of the nodes that have.
 const SPARE_VIEWS: usize = 8;
@@ -300,7 +302,7 @@ impl Surveyor {
                 last if start.elapsed() >= timeout => {
                     return Err(SurveyError::Unhealthy(timeout, last?.into()));
                 }
-                _ => std::thread::sleep(WAIT_INTERVAL),
+                _ => std::thread::sleep(WAIT_INTERVAL.max(WAIT_PER_NODE * self.view.nodes.len() as u32)),
             }
         }
     }

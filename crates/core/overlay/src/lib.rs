@@ -8,12 +8,13 @@
 //! - `pace`: how many packets a process can afford, with or without cells, and so what it does between two rounds
 //! - `timetable`: when the message batches leave. That is at once under a light load, and under a heavy one when they have filled
 //! - `shortcuts`: whether the load is so light that envelopes had better go straight to their machines
-//! - `links`: the message batches' heartbeats, which say within a third of a second that a way is blocked
+//! - `links`: the message batches' answers, which say within a third of a second that a way in use is blocked
 //! - `receipts`: the message batches' echoes, which say within 20 ms that a busy link has stalled, and soon that a quiet one has
 //! - `router`: a node's part. It takes the other corner of the grid, a detour, or in the end a direct link
 //! - `stragglers`: which corners are so slow that the other is the better way
 //! - `uplink`: a compute node's part. It talks to one node only, and takes another when that fails it
 //! - `relay`: one gateway of each cell merges the cell's stamps, beats and reports for the root
+//! - `briefings`: the root and the relays send a long run of the view's changes only once
 //! - `stamps`: when the root's answers add up to a stamp, for a relay and for whoever asks directly
 //! - `bypass`: the only use of envelopes in a cluster without cells, by a program that cannot dial some node
 //!
@@ -21,6 +22,7 @@
 
 #![deny(missing_docs)]
 
+mod briefings;
 mod bypass;
 mod links;
 mod pace;
@@ -33,6 +35,7 @@ mod stragglers;
 mod timetable;
 mod uplink;
 
+pub use self::briefings::{Briefings, FEW_CHANGES};
 pub use self::bypass::{Bypasses, Forwarder};
 pub use self::pace::{BEAT, Pace, Pause};
 pub use self::relay::Relay;

@@ -34,6 +34,8 @@ struct Link {
     /// When the last message batch left, and the last that asked for an answer.
     sent_at: Now,
     asked_at: Option<Now>,
+    /// When the last message batch left that must be echoed before it sleeps. A question that is only repeated does not count.
+    awaited: Option<Now>,
     /// It is to ask in this round, even if it is asleep.
     is_roused: bool,
     /// When the answer that the other end has asked for stops waiting for envelopes.
@@ -64,6 +66,14 @@ impl Link {
         self.is_asleep || now < self.up_until
     }
 
+    /// An answer that is late because all machines are swamped must not bring ever more questions. So one that `may_sleep` backs off.
+    fn is_time_to_ask(&self, may_sleep: bool, timers: &Timers, now: Now) -> bool {
+        let Some((asked_at, awaited)) = self.asked_at.zip(self.awaited) else { return true };
+        let wait =
+            if may_sleep { (asked_at - awaited).clamp(timers.failover, timers.stall) } else { timers.retry };
+        !self.is_asleep && now >= asked_at + wait
+    }
+
     fn wake(&mut self, up_until: Now) {
         if std::mem::take(&mut self.is_asleep) {
             self.up_until = up_until;
@@ -80,10 +90,12 @@ pub struct Links {
     silence: Duration,
     pub may_sleep: bool,
     pub timetable: Timetable,
-    /// As of the last round.
+    /// What the sleeping links were last told, and when they may be told again.
     offer: Offer,
-    /// When another node was last heard.
+    announce_at: Now,
+    /// When another machine was last heard, and when one last showed that it hears this one.
     listened_at: Now,
+    answered_at: Now,
     next_wake: Option<Now>,
 }
 
@@ -97,7 +109,9 @@ impl Links {
             may_sleep: false,
             timetable,
             offer: Offer::default(),
+            announce_at: Now::ZERO,
             listened_at: Now::ZERO,
+            answered_at: Now::ZERO,
             next_wake: None,
         }
     }
@@ -137,10 +151,11 @@ impl Links {
         }
     }
 
-    /// Wakes the links that are due for a check. That is sooner while any is in doubt, since this node may be the one that is cut off.
+    /// Wakes the links that are due for a check. That is sooner while nobody answers, since this node may be cut off.
     pub fn check_sleepers(&mut self, now: Now) {
         let is_in_doubt = |link: &Link| link.watched && !link.is_up(now + self.silence / 2);
-        let has_doubts = self.active.iter().any(|peer| is_in_doubt(&self.links[peer]));
+        let has_doubts = now >= self.answered_at + self.silence / 2
+            && self.active.iter().any(|peer| is_in_doubt(&self.links[peer]));
         let longest_sleep = if has_doubts { self.timers.stall } else { self.timers.give_up };
         self.rouse(|link| link.is_asleep && link.heard_at.is_none_or(|at| now >= at + longest_sleep));
     }
@@ -203,10 +218,13 @@ impl Links {
         let Links { timers, silence, may_sleep, .. } = *self;
         let link = self.activate(from);
         link.heard_at = Some(now);
+        // The other end is back, so the answer may as well ask.
+        link.is_roused |=
+            may_sleep && !link.is_up(now) && link.asked_at.is_some_and(|at| now >= at + timers.retry);
         let echo = Now::from_micros(message_batch.echo_us);
         if let Some(ago) = message_batch.heard_ms_ago.map(|ms| Duration::from_millis(ms.into())) {
             link.up_until = link.up_until.max((now + silence).saturating_sub(ago));
-            let is_answered = ago < silence && link.asked_at.is_some_and(|at| echo >= at);
+            let is_answered = ago < silence && link.awaited.is_some_and(|at| echo >= at);
             link.is_asleep |= may_sleep && link.watched && is_answered;
         }
         link.offer = message_batch.offer;
@@ -226,13 +244,16 @@ impl Links {
         }
         link.receipts.iter_mut().for_each(|it| it.note_echo(echo, now));
         if link.receipts.is_some() {
-            self.note_listening(now);
+            self.note_listening(!message_batch.watches, now);
         }
     }
 
     /// Something has come from another machine, so this node is not the one that is late.
-    pub fn note_listening(&mut self, now: Now) {
+    pub fn note_listening(&mut self, is_answer: bool, now: Now) {
         self.listened_at = now;
+        if is_answer {
+            self.answered_at = now;
+        }
     }
 
     #[inline]
@@ -297,11 +318,12 @@ impl Links {
 
     /// Makes message batches of all that may leave, and of the questions and answers that are due.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
-        let services = |it: Offer| (it.gateway, it.relay, it.shunned);
-        if self.may_sleep && services(offer) != services(self.offer) {
+        let services = |it: Offer| (it.relay, it.shunned);
+        if self.may_sleep && services(offer) != services(self.offer) && now >= self.announce_at {
             self.rouse(|link| link.watched);
+            self.offer = offer;
+            self.announce_at = now + self.timers.failover;
         }
-        self.offer = offer;
         let echo_delay = self.echo_delay();
         let is_quiet = self.timetable.is_quiet(now);
         let mut next_wake = Now::MAX;
@@ -320,14 +342,16 @@ impl Links {
                 };
                 link.departs_at = departures.map_or(now, |it| it.after(now));
             }
-            let is_time_to_ask =
-                !link.is_asleep && link.asked_at.is_none_or(|at| now >= at + self.timers.retry);
+            let is_time_to_ask = link.is_time_to_ask(self.may_sleep, &self.timers, now);
             let asks = link.watched && (is_time_to_ask || link.is_roused || !link.closed.is_empty());
             let answers = link.answer_at.is_some_and(|at| now >= at);
             if (asks || answers) && link.closed.is_empty() && link.envelopes.is_empty() {
                 link.closed.push(Bytes::new());
             }
             if asks && !link.closed.is_empty() {
+                if link.is_asleep || link.is_roused || link.awaited.is_none() || !link.closed[0].is_empty() {
+                    link.awaited = Some(now);
+                }
                 link.wake(now + self.silence);
                 link.asked_at = Some(now);
                 link.is_roused = false;

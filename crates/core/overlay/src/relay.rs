@@ -17,6 +17,7 @@ use holdfast_wire::timers::Timers;
 use holdfast_wire::view::{RecentChanges, View, ViewUpdate};
 use holdfast_wire::voucher::Voucher;
 
+use crate::briefings::Briefings;
 use crate::stamps::Tally;
 use crate::timetable::Departures;
 
@@ -69,6 +70,7 @@ pub struct Relay {
     is_hurried: bool,
     answered_at: Option<Now>,
     recent: RecentChanges,
+    briefings: Briefings,
     /// Each with the root's leader, in whose name it is sent, and its address.
     pub replies: Vec<(NodeId, Address, RootReply)>,
 }
@@ -90,6 +92,7 @@ impl Relay {
             is_hurried: false,
             answered_at: None,
             recent: RecentChanges::default(),
+            briefings: Briefings::default(),
             replies: Vec::new(),
         }
     }
@@ -220,7 +223,8 @@ impl Relay {
         self.hand_out_stamps(view);
         for (peer, Listener { address, view_version }) in std::mem::take(&mut self.listeners) {
             let latest = pulse.latest;
-            let view = self.recent.update_after(view, view_version);
+            let after = self.briefings.begin_after(peer, view_version, view.version, &self.timers, now);
+            let view = self.recent.update_after(view, after);
             let suspects = pulse.suspects.clone();
             let reply = match peer {
                 Peer::Compute(_) => RootReply::Beaten {

@@ -170,7 +170,7 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
-        self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
+        self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, now);
         self.review_ways(now);
         self.links.check_sleepers(now);
         let own = self.own_gateway;
@@ -280,16 +280,14 @@ impl Router {
         self.gateway.or_else(|| self.seniors.iter().copied().find(is_relay))
     }
 
-    /// How many gateways that this node reaches would be the relay in its place, if the root answered them.
-    pub fn seniors(&self, now: Now) -> u32 {
-        let is_sound =
-            |node: &&NodeId| self.links.offer(Peer::Node(**node), now).is_some_and(|it| !it.shunned);
-        self.seniors.iter().filter(is_sound).count() as u32
+    /// How many of its neighbours would be the relay in its place, if the root answered them.
+    pub fn seniors(&self) -> u32 {
+        self.seniors.len() as u32
     }
 
-    /// Something other than a message batch has come from another machine.
-    pub fn note_listening(&mut self, now: Now) {
-        self.links.note_listening(now);
+    /// Something other than a message batch has come from another machine. An answer shows that this one is heard there.
+    pub fn note_listening(&mut self, is_answer: bool, now: Now) {
+        self.links.note_listening(is_answer, now);
     }
 
     /// Notes what a message batch says about its link. Its envelopes are the caller's to handle.

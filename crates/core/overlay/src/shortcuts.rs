@@ -4,9 +4,12 @@
 //! of them than two. A change of way may reorder a few prepares, so the choice goes by a whole second's load.
 
 use holdfast_wire::time::Now;
-use holdfast_wire::timers::{CHORE_INTERVAL, Timers};
+use holdfast_wire::timers::CHORE_INTERVAL;
 
 use crate::timetable::Timetable;
+
+/// What a new link costs, in packets.
+const PACKETS_PER_DIAL: u32 = 13;
 
 #[derive(Debug, Default)]
 pub struct Shortcuts {
@@ -27,10 +30,10 @@ impl Shortcuts {
         self.envelopes = self.envelopes.saturating_add(1);
     }
 
-    /// They are open if a quiet gateway could give each envelope a packet, and heartbeats to all the machines. A surge closes them at once.
-    pub fn review(&mut self, machines: usize, timetable: &Timetable, timers: &Timers, now: Now) {
-        let heartbeats = machines as u32 * CHORE_INTERVAL.div_duration_f32(timers.heartbeat * 3 / 2) as u32;
-        let is_affordable = timetable.can_spare(self.envelopes.saturating_add(heartbeats), CHORE_INTERVAL);
+    /// They are open if a quiet gateway could give each envelope a packet, and dial all the machines in each second. A surge closes them at once.
+    pub fn review(&mut self, machines: usize, timetable: &Timetable, now: Now) {
+        let dials = machines as u32 * PACKETS_PER_DIAL;
+        let is_affordable = timetable.can_spare(self.envelopes.saturating_add(dials), CHORE_INTERVAL);
         self.are_open &= is_affordable;
         if now >= self.counted_from + CHORE_INTERVAL {
             *self = Shortcuts { are_open: is_affordable, envelopes: 0, counted_from: now };

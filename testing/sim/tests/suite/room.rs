@@ -473,7 +473,13 @@ fn nor_is_it_left_in_doubt_there() {
         });
         world.run_until(120 * SECOND, |_| large.is_done()).then(|| world.finish(large))
     });
-    let failure = results.flatten().next();
+    // A home may also lose its leader while no follower can log a vote. That must not hide the doubt.
+    let mut other = None;
+    let doubt = results.flatten().find(|failure| {
+        other.get_or_insert(*failure);
+        *failure == Failure::Unknown
+    });
+    let failure = doubt.or(other);
     holdfast_known::known_issue("large-try-loses-on-full-disk", "Some(Unknown)", || {
         assert_eq!(failure, None)
     });

@@ -450,7 +450,8 @@ impl<S> Host<S> {
     /// Whether this node's replica of the group, or a write to it, is waiting for room.
     pub(crate) fn awaits_room(&self, group: GroupId) -> bool {
         let need = self.room.needs.get(&group);
-        need.is_some_and(|it| it.is_unhoused || it.refusals.is_some() || it.claim.wanted_pages > 0)
+        self.is_log_full()
+            || need.is_some_and(|it| it.is_unhoused || it.refusals.is_some() || it.claim.wanted_pages > 0)
     }
 
     /// What goes with each message of this node's replica of the group.

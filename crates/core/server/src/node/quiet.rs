@@ -38,10 +38,13 @@ impl Node {
         let do_probes_suffice = BEAT_INTERVAL <= cx.timers.retry;
         cx.inputs.budget.spares_heartbeats = do_probes_suffice && (is_idle || is_patient);
         self.quiet.are_all_dormant = do_probes_suffice && self.replicas.values().all(|it| it.is_dormant());
+        // If each end relied on the other's probes, neither would send any.
+        let sharers = if self.quiet.are_all_dormant { ..cx.me() } else { ..0 };
+        cx.inputs.estimates.rely_on_probes_of(sharers);
         self.tester.set_sparing(self.quiet.are_all_dormant);
         self.quiet.ticks_seldom = is_idle && self.quiet.are_all_dormant;
-        let interval =
-            if self.quiet.ticks_seldom { BEAT_INTERVAL.max(cx.timers.tick) } else { cx.timers.tick };
+        let until_beat = cx.estimates.next_beat(cx.clock.now) - cx.clock.now;
+        let interval = if self.quiet.ticks_seldom { until_beat } else { cx.timers.tick };
         cx.inputs.estimates.set_tick_interval(interval);
         self.tick_at = cx.clock.now + interval;
         if self.quiet.ticks_seldom {
@@ -49,17 +52,15 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_probe(&mut self, node: NodeId, mut probe: Probe) {
+    pub(super) fn handle_probe(&mut self, node: NodeId, probe: Probe) {
         let cx = &mut self.cx;
-        // If each end relied on the other's probes, neither would send any.
-        probe.round_trip = probe.round_trip.filter(|_| self.quiet.are_all_dormant && node < cx.me());
+        if let Some(post) = &mut self.post {
+            post.router.note_listening(probe.is_answer || probe.round_trip.is_some(), cx.clock.now);
+        }
         if let Some(answer) = cx.inputs.estimates.handle_probe(node, probe, cx.clock.now) {
             cx.outbox
                 .send(Peer::Node(node), Message::Probe(Probe { process: cx.identity.process, ..answer }));
         }
         self.replicas.survey().for_each(|(_, replica)| replica.handle_sign_of_life(node, probe.process, cx));
-        if let Some(post) = &mut self.post {
-            post.router.note_listening(cx.clock.now);
-        }
     }
 }

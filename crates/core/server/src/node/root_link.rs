@@ -23,6 +23,8 @@ pub(super) struct RootLink {
     node_heard_at: Now,
     /// None if a report is due at once.
     reported_at: Option<Now>,
+    /// Since when it has been reporting in a hurry.
+    hurried_since: Option<Now>,
     /// It searches no sooner, and asks no stranger sooner.
     search_at: Now,
     stranger_at: Now,
@@ -77,9 +79,14 @@ impl RootLink {
     }
 
     pub fn report_at(&self, cx: &Host) -> Now {
-        let interval =
-            if cx.awaiting_view && self.leader.is_some() { BEAT_INTERVAL / 10 } else { BEAT_INTERVAL };
-        self.reported_at.map_or(Now::ZERO, |at| at + interval)
+        let Some(reported_at) = self.reported_at else { return Now::ZERO };
+        if !cx.awaiting_view || self.leader.is_none() {
+            return reported_at + BEAT_INTERVAL;
+        }
+        // Many nodes that hurry together, as at their start, are what keeps the root from answering.
+        let hurried_for =
+            self.hurried_since.filter(|_| cx.view.nodes.len() > FEW_NODES).map(|it| reported_at - it);
+        reported_at + hurried_for.unwrap_or_default().clamp(BEAT_INTERVAL / 10, BEAT_INTERVAL)
     }
 
     /// Whether a report is due. If so, it counts as sent.
@@ -87,6 +94,7 @@ impl RootLink {
         let is_due = cx.clock.now >= self.report_at(cx);
         if is_due {
             self.reported_at = Some(cx.clock.now);
+            self.hurried_since = cx.awaiting_view.then(|| self.hurried_since.unwrap_or(cx.clock.now));
         }
         is_due
     }

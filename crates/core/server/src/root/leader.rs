@@ -4,6 +4,7 @@
 //! [`Leader`] only wires parts together. It hands each beat and each report to the parts that it concerns, and logs what they propose.
 
 use bytes::Bytes;
+use holdfast_overlay::Briefings;
 use holdfast_replication::Leadership;
 use holdfast_wire::activity::Activity;
 use holdfast_wire::identity::generation;
@@ -37,6 +38,7 @@ pub(super) struct Leader {
     period: Period,
     balancer: Balancer,
     census: Census,
+    briefings: Briefings,
     /// What the compute nodes have done during this term, for the operator.
     pub activity: Activity,
 }
@@ -53,6 +55,7 @@ impl Leader {
             period: Period::default(),
             balancer: Balancer::default(),
             census: Census::default(),
+            briefings: Briefings::default(),
             activity: Activity::default(),
         };
         if !state.view.history.is_founded() {
@@ -149,7 +152,14 @@ impl Leader {
                 self.activity.add(&activity);
                 beats.into_iter().for_each(|beat| self.handle_beat(beat, state, cx));
                 reports.into_iter().for_each(|(node, report)| self.handle_report(node, report, state, cx));
-                Some(RootReply::CellPulse(Box::new(self.pulse(view_version, state))))
+                let after = self.briefings.begin_after(
+                    from,
+                    view_version,
+                    state.view.version,
+                    &cx.timers,
+                    cx.clock.now,
+                );
+                Some(RootReply::CellPulse(Box::new(self.pulse(after, state))))
             }
             _ => None,
         };

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_overlay::FEW_CHANGES;
 use holdfast_peers::lower_median;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, process_of};
@@ -26,12 +27,10 @@ use crate::host::Host;
 /// Each batch of fences uses up a lease's worth of stamps. At this pace they last for 17 years, however many programs die.
 const BETWEEN_FENCES: Duration = Duration::from_millis(250);
 const MAX_NAME_BYTES: usize = 128;
-/// With cells, a joiner that lacks more changes of the view gets them from its gateway, and its epoch with them.
-const MOST_CHANGES_FOR_JOINER: u64 = 32;
 
+/// With cells, a joiner that lacks many changes of the view gets them from its gateway, and its epoch with them.
 pub(super) fn is_left_to_gateway(view_version: u64, state: &State, cx: &Host) -> bool {
-    cx.shared.config.layout.cells > 0
-        && state.view.version.saturating_sub(view_version) > MOST_CHANGES_FOR_JOINER
+    cx.shared.config.layout.cells > 0 && state.view.version.saturating_sub(view_version) > FEW_CHANGES
 }
 
 #[derive(Debug, Default)]
