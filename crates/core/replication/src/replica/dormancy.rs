@@ -8,10 +8,10 @@
 //! 3. Whoever has news stops saying so, and the heartbeats go on.
 //! 4. The [comparison](super::compare) still takes a heartbeat each second. A replica that misses it is no longer vouched for by its node.
 //!
-//! This only feeds the timers of [elections](super::election), so it can change no answer. The root is never dormant.
+//! This only feeds the timers of [elections](super::election), so it can change no answer.
 
 use holdfast_wire::identity::ProcessId;
-use holdfast_wire::ids::{GroupId, NodeId};
+use holdfast_wire::ids::NodeId;
 use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::time::Now;
 
@@ -94,7 +94,7 @@ impl<M: StateMachine> Replica<M> {
     fn review_as_leader(&mut self, cx: &Host<M::Shared>) {
         let core = &self.core;
         let is_at_ease = cx.budget.spares_heartbeats
-            && core.group != GroupId::Root
+            && core.policy.may_lie_dormant
             && cx.health.impairment.is_none()
             && self.serving().is_some()
             && core.may_change_members()
