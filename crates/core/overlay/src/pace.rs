@@ -26,6 +26,10 @@ const FEW_PEERS: u32 = 12;
 const MOST_PACKETS_OWED: u32 = 96;
 /// A round wakes threads at both ends, so it counts as at least this many packets, unless its loop sends under a byte in a microsecond.
 const PACKETS_PER_ROUND: u32 = 8;
+/// A smaller packet counts for less. Those come of peers that each wait for one answer, so a rest would only delay them, and fill no packet.
+const FULL_PACKET_BYTES: u32 = 1000;
+/// But so many of the smallest count as one, since the network's own threads pay for each.
+const TINY_PACKETS_PER_FULL: u32 = 4;
 
 /// What a driver does before its next round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,8 +85,11 @@ impl Pace {
         let excess_peers = if self.has_uplink { FEW_PEERS } else { sent.peers.saturating_sub(FEW_PEERS) };
         let per_packet = sent.packet_interval * excess_peers.min(FEW_PEERS) / FEW_PEERS;
         let of_round = (per_packet * PACKETS_PER_ROUND).min(Duration::from_micros(sent.bytes));
+        let counted_bytes = sent.bytes.min((sent.packets * FULL_PACKET_BYTES).into()) as u32;
+        let discount = if self.has_uplink { 1 } else { TINY_PACKETS_PER_FULL };
+        let least = of_round.max(per_packet * sent.packets) / discount;
         self.allowance.add(
-            of_round.max(per_packet * sent.packets),
+            least.max(per_packet * counted_bytes / FULL_PACKET_BYTES),
             memory,
             per_packet * MOST_PACKETS_OWED,
             now,
@@ -123,6 +130,21 @@ mod tests {
         assert!((100_000..101_000).contains(&run(Pace::direct(true), 30, 100).0));
         assert_eq!(run(Pace::direct(true), 30, 4_000), (75_000, Pause::default()));
         assert!((12_500..12_600).contains(&run(Pace::of_uplink(), 1, 100).0));
+    }
+
+    #[test]
+    fn small_answers_to_a_crowd_rest_only_at_four_times_the_allowance() {
+        let rests = |packets_per_ms| {
+            let mut pace = Pace::direct(false);
+            let sent = Sent {
+                packets: packets_per_ms,
+                bytes: 100 * u64::from(packets_per_ms),
+                peers: 200,
+                packet_interval: INTERVAL,
+            };
+            (1000..2000).any(|ms| !pace.pause_after(sent, Now::from_millis(ms)).rest.is_zero())
+        };
+        assert_eq!([38, 42].map(rests), [false, true]);
     }
 
     #[test]
