@@ -25,6 +25,8 @@ const CROWD: u32 = 8;
 const CROWDS_PART: u32 = 384;
 /// So many plain sections on one line end within half a second, even between machines.
 const MAX_CALLS_TO_DISPERSE: u32 = 32;
+/// A call that has waited for lines more often than this is late because the executor is cold, and not because it is short of time.
+const MAX_WAITS_TO_DISPERSE: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Awaited {
@@ -47,6 +49,8 @@ pub struct Queued {
     pub first_postponed_at: Option<Now>,
     /// How often it has missed a single line, as it does at each step along a list.
     pub steps: u32,
+    /// For its own, and for those that other calls about its address have missed.
+    waits_for_lines: u32,
     /// The most accesses that a run of it has made before it was stopped.
     pub farthest: u32,
     /// What stopped its last run, and when it was first stopped by that.
@@ -207,6 +211,7 @@ impl Queue {
                 age,
                 stops: 0,
                 steps: 0,
+                waits_for_lines: 0,
                 farthest: 0,
                 last_stop: None,
                 got_on_at: self.now,
@@ -285,7 +290,8 @@ impl Queue {
     }
 
     /// The calls that have now waited for `limit`, and only for their turn, and that would be quicker in their callers.
-    /// Those of a large crowd would not: they would take turns there too, a commit each.
+    /// Those of a large crowd would not: they would take turns there too, a commit each. Nor would one that has been
+    /// waiting for lines: as a plain section it would recall them, and keep the executor from ever warming up.
     pub fn take_overdue(&mut self, limit: Duration) -> Vec<Ticket> {
         let unreviewed = self.last_reviewed + 1..=self.last_ticket;
         let is_young =
@@ -296,8 +302,9 @@ impl Queue {
         let is_overdue = |ticket: &Ticket| {
             self.calls.get(ticket).is_some_and(|queued| {
                 let is_next = (self.last_admitted + 1..=self.last_current).contains(ticket);
+                let is_ready = || queued.waits_for_lines <= MAX_WAITS_TO_DISPERSE && ready.contains(ticket);
                 self.demands[&queued.call.about] <= MAX_CALLS_TO_DISPERSE
-                    && (is_next || self.passed_over.contains_key(ticket) || ready.contains(ticket))
+                    && (is_next || self.passed_over.contains_key(ticket) || is_ready())
             })
         };
         (*unreviewed.start()..end).filter(is_overdue).collect()
@@ -386,7 +393,8 @@ impl Queue {
     }
 
     pub fn park(&mut self, ticket: Ticket, awaited: Awaited) {
-        if let Some(queued) = self.slow_log.and_then(|_| self.calls.get_mut(&ticket)) {
+        if let Some(queued) = self.calls.get_mut(&ticket) {
+            queued.waits_for_lines += u32::from(matches!(awaited, Awaited::Line(_)));
             let step = match awaited {
                 Awaited::Line(line) => Step::Line(line * LINE_BYTES as u64),
                 Awaited::Home(home) => Step::Session(home),
@@ -442,5 +450,40 @@ impl Queue {
             }
         }
         self.ready.extend(tickets.into_iter().map(Reverse));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::ids::TryId;
+    use holdfast_wire::message::ProcedureId;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_keeps_waiting_for_lines_is_not_sent_back_to_its_caller() {
+        const LIMIT: Duration = Duration::from_secs(1);
+        let mut queue = Queue::new(1, LIMIT / 5, None);
+        for serial in [1, 2] {
+            let id = CallId { id: TryId { epoch: 1, witness: 0, serial }, tag: 0 };
+            let call = Call {
+                id,
+                procedure: ProcedureId(0),
+                about: 0,
+                input: Default::default(),
+                reads: Vec::new(),
+                born: None,
+            };
+            queue.add(call, Age { born: Time::ZERO, tie_break: 0 });
+        }
+        queue.last_current = 2;
+        let (first, ..) = queue.admit().unwrap();
+        for line in 0..10 {
+            queue.next();
+            queue.park_on_miss(first, 0, line);
+            queue.wake(Awaited::Line(line));
+        }
+        queue.now = LIMIT;
+        assert_eq!(queue.take_overdue(LIMIT), [2], "only the second has waited for its turn");
     }
 }
