@@ -20,7 +20,7 @@ use super::workspace::Workspace;
 /// Nothing runs while the open batches come to this, or all to three times as much.
 const MAX_OPEN: Size = Size { lines: 1 << 18, result_bytes: 8 << 20 };
 /// More would save a wait, but make smaller batches, which cost the homes more. See journal/batches-side-by-side.md.
-const FLIGHTS_PER_ANCHOR: usize = 1;
+const FLIGHTS_PER_ANCHOR: usize = 4;
 const MAX_BATCHES: usize = 1 << 13;
 /// An ended batch of more lines does not leave its memory to the next.
 const MAX_LINES_TO_REUSE: usize = 1 << 10;
