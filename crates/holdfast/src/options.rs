@@ -60,7 +60,7 @@ impl Default for Options {
             lanes: (cores() / CORES_PER_LANE).clamp(1, MOST_LANES_BY_DEFAULT),
             sections_per_lane: 224,
             tries_in_flight: None,
-            cache_mib: 256,
+            cache_mib: default_cache_mib(),
             direct: Direct::WhenLight,
             log_slow: None,
             claim_bound: ClaimBound::DEFAULT,
@@ -108,6 +108,13 @@ impl Options {
             purpose: Purpose::Program,
         })
     }
+}
+
+/// A machine may run a program on each of its cores, and a cache takes memory only as it fills.
+fn default_cache_mib() -> usize {
+    const PART_OF_MEMORY: u64 = 128;
+    let part_mib = (holdfast_transport::memory_limit_bytes(1).unwrap_or(0) / PART_OF_MEMORY) >> 20;
+    part_mib.clamp(256, 1024) as usize
 }
 
 pub(crate) fn cores() -> usize {
