@@ -5,7 +5,7 @@
 //! again stops subscribing, but for a sample.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicI64, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU16, AtomicU64};
 
 use holdfast_wire::space::{Border, LineMask, Lines, PageNo, each_line};
 
@@ -29,17 +29,49 @@ const SAMPLE: i64 = 64;
 const LINES_PER_LINE_AHEAD: i64 = 4;
 /// The most credit that can be saved up, in reads or in lines.
 const MAX_CREDIT: i64 = 4096;
+const TRIES_AVERAGED: u64 = 8;
 
 #[derive(Debug)]
 pub struct Policy {
     pub border: Border,
-    /// By a hash of the line.
-    heat: Box<[AtomicU8]>,
+    /// By a hash of the line: a [`Heat`]'s tag, and then its value.
+    heat: Box<[AtomicU16]>,
     /// A Bloom filter of the pages of which a line was ever asked for. Others cost no lock.
     pages: Box<[AtomicU64]>,
     subscribing: Account,
+    /// A moving average of the round trips that the cache has saved a try, times [`TRIES_AVERAGED`].
+    saved_trips: AtomicU64,
     /// For the programs' data, and for the heap's books.
     fetching_ahead: [Account; 2],
+}
+
+/// One line's heat. Lines that share an entry differ in their tags, or the changes to millions of lines would add up to make some hot.
+struct Heat<'a> {
+    entry: &'a AtomicU16,
+    tag: u8,
+}
+
+impl Heat<'_> {
+    #[inline]
+    fn get(&self) -> u8 {
+        let [tag, heat] = self.entry.load(Relaxed).to_be_bytes();
+        if tag == self.tag { heat } else { 0 }
+    }
+
+    fn set(&self, heat: u8) {
+        self.entry.store(u16::from_be_bytes([self.tag, heat]), Relaxed);
+    }
+
+    /// A warmer line keeps the entry, and cools by as much.
+    fn raise(&self, by: u8) {
+        let [tag, heat] = self.entry.load(Relaxed).to_be_bytes();
+        if tag != self.tag && heat > by {
+            return Heat { tag, ..*self }.set(heat - by);
+        }
+        let before = self.get();
+        let ignites = before < HOT && before + by >= HOT;
+        self.set(before.saturating_add(if ignites { by + HEAT_ON_IGNITION } else { by }));
+    }
 }
 
 /// Credit for doing something on speculation, in parts of 1/[`SAMPLE`].
@@ -75,9 +107,10 @@ impl Policy {
         let len = (capacity_bytes >> 10).clamp(1 << 10, 1 << 18).next_power_of_two();
         Policy {
             border,
-            heat: (0..len).map(|_| AtomicU8::new(0)).collect(),
+            heat: (0..len).map(|_| AtomicU16::new(0)).collect(),
             pages: (0..len / 64).map(|_| AtomicU64::new(0)).collect(),
             subscribing: Account::new(),
+            saved_trips: AtomicU64::new(0),
             fetching_ahead: [Account::new(), Account::new()],
         }
     }
@@ -103,12 +136,13 @@ impl Policy {
     }
 
     #[inline]
-    fn heat_of(&self, page: PageNo, line: usize) -> &AtomicU8 {
-        &self.heat[line_hash(page, line) & (self.heat.len() - 1)]
+    fn heat_of(&self, page: PageNo, line: usize) -> Heat<'_> {
+        let tag = (page.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 56) as u8;
+        Heat { entry: &self.heat[line_hash(page, line) & (self.heat.len() - 1)], tag }
     }
 
     pub fn hot_lines(&self, Lines { page, mask }: Lines) -> LineMask {
-        let hot = each_line(mask).filter(|&line| self.heat_of(page, line).load(Relaxed) >= HOT);
+        let hot = each_line(mask).filter(|&line| self.heat_of(page, line).get() >= HOT);
         hot.fold(0, |mask, line| mask | 1 << line)
     }
 
@@ -134,10 +168,10 @@ impl Policy {
     /// Returns the highest heat before. Updates that race may be lost.
     #[inline]
     fn cool(&self, lines: Lines, by: u8) -> u8 {
-        let cool = |heat: &AtomicU8| {
-            let before = heat.load(Relaxed);
+        let cool = |heat: Heat| {
+            let before = heat.get();
             if before > 0 {
-                heat.store(before.saturating_sub(by), Relaxed);
+                heat.set(before.saturating_sub(by));
             }
             before
         };
@@ -146,9 +180,7 @@ impl Policy {
 
     fn warm(&self, lines: Lines, by: u8) {
         for heat in each_line(lines.mask).map(|line| self.heat_of(lines.page, line)) {
-            let before = heat.load(Relaxed);
-            let ignites = before < HOT && before + by >= HOT;
-            heat.store(before.saturating_add(if ignites { by + HEAT_ON_IGNITION } else { by }), Relaxed);
+            heat.raise(by);
         }
     }
 
@@ -175,6 +207,15 @@ impl Policy {
     /// The cache has saved a try so many round trips.
     pub fn note_saved_trips(&self, count: u32) {
         self.subscribing.earn(i64::from(count) * READS_PER_SAVED_TRIP);
+        let sum = self.saved_trips.load(Relaxed);
+        if sum != 0 || count != 0 {
+            self.saved_trips.store(sum - sum.div_ceil(TRIES_AVERAGED) + u64::from(count), Relaxed);
+        }
+    }
+
+    /// How many round trips the cache has lately saved a writing try.
+    pub fn usual_saved_trips(&self) -> usize {
+        (self.saved_trips.load(Relaxed) / TRIES_AVERAGED) as usize
     }
 
     /// Whether the lines are the library's own. They are read far less often than the data that they describe.
@@ -208,6 +249,14 @@ mod tests {
     fn a_line_that_changes_as_often_as_it_is_read_is_left_alone() {
         assert!(left_alone(1) > 900);
         assert_eq!(left_alone(3), 0);
+    }
+
+    #[test]
+    fn many_lines_that_each_change_once_make_none_hot() {
+        let policy = Policy::new(Border::Low, 1 << 20);
+        let pages = || (0..1000).map(|page| Lines { page, mask: LineMask::MAX });
+        pages().for_each(|lines| policy.note_change(lines));
+        assert!(pages().all(|lines| policy.hot_lines(lines) == 0));
     }
 
     #[test]
