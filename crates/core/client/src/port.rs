@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::{
-    BatchPart, CallId, CallOutcome, Claim, FromExecutor, HomeReply, HomeRequest, Period, ProcedureId, Read,
-    Refusal, RequestId, ToExecutor, When,
+    BatchPart, CallId, CallOutcome, Claim, FromExecutor, HomeReply, HomeRequest, Period, Plan, ProcedureId,
+    Read, Refusal, RequestId, ToExecutor, When,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::prefetch::warm;
@@ -189,6 +189,8 @@ pub(super) enum Task {
         homes: Vec<HomeId>,
         wide: bool,
     },
+    /// Waits until the cached lines of all homes have had a notice that reaches this time.
+    Notices(Time),
     Commit(Caller, Commit),
     /// Waits, until the deadline at most, for messages to the executor with this key and number.
     Listen((holdfast_wire::message::ExecutorKey, u64)),
@@ -341,6 +343,7 @@ pub(super) enum Query {
     Outcome(TryId, Whose),
     List(Period, Place),
     Scan { period: Period, pages: Vec<PageNo>, max_bytes: u32 },
+    Schedule(Box<Plan>),
 }
 
 /// Which try a question is about, if [copies](holdfast_wire::copies) of a program have used the same id.
@@ -381,6 +384,7 @@ impl Query {
             Query::Read(read) => HomeRequest::Read(request, read),
             Query::Confirm { read_at, at, lines } => HomeRequest::Confirm { request, read_at, at, lines },
             Query::Watch { read_at, at, lines } => HomeRequest::Watch { request, read_at, at, lines },
+            Query::Schedule(plan) => HomeRequest::Schedule(request, plan),
             Query::List(period, from) => HomeRequest::List(request, period, from),
             Query::Scan { period, pages, max_bytes } => {
                 HomeRequest::Scan { request, period, pages, max_bytes }
@@ -454,6 +458,8 @@ pub(super) enum News {
         number: TryNo,
         urgent: bool,
     },
+    /// The scheduler has let the try start, and keeps others waiting until it is told.
+    Started(Caller),
     /// The try goes on, without the claims that it has.
     StandsAside(TryNo),
     /// Cached lines are in use, and want a notice that is asked for at or after `since`, and that reaches `at`. With no

@@ -76,6 +76,7 @@ pub(crate) enum Step {
         offset: u64,
     },
     Ask(HomeId),
+    Scheduler,
     Stamp,
     Notices,
     Commit,
@@ -97,13 +98,14 @@ impl Step {
                     Query::Read(read) if !read.extents.is_empty() => {
                         Step::Read { home: question.home, offset: read.extents[0].offset() }
                     }
+                    Query::Schedule(_) => Step::Scheduler,
                     _ => Step::Ask(question.home),
                 },
                 None => Step::Notices,
             },
             Task::Stamp { .. } | Task::Join => Step::Stamp,
             Task::Commit(..) => Step::Commit,
-            Task::Extend { .. } => Step::Notices,
+            Task::Extend { .. } | Task::Notices(_) => Step::Notices,
             Task::Sleep | Task::Listen(_) | Task::Call(_) | Task::AwaitCall(_) => Step::BackOff,
         }
     }
@@ -112,6 +114,7 @@ impl Step {
         match *self {
             Step::Read { home, offset } => write!(to, "reading {} at home {home}", Place(offset, border)),
             Step::Ask(home) => write!(to, "confirming its reads at home {home}"),
+            Step::Scheduler => write!(to, "waiting until its busy lines are all free"),
             Step::Stamp => write!(to, "waiting for the root"),
             Step::Notices => write!(to, "bringing the cache up to date"),
             Step::Commit => write!(to, "committing"),

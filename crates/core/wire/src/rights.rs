@@ -72,6 +72,7 @@ fn rank_at_home(request: &HomeRequest) -> Rank {
         Confirm { .. } | Watch { .. } | AskChanges { .. } | FetchAhead(_) => Rank::ReadOnly,
         List(..) | Scan { .. } => Rank::ReadOnly,
         Prepare(_) | Decide(..) | Release(_) | Renew(_) | Echo(..) | Barrier(_) => Rank::Program,
+        Schedule(..) | Unschedule(_) => Rank::Program,
         // Asking for an outcome aborts a try that is still open.
         AskOutcome(..) | Acknowledge(_) | Executor(_) | Caller(_) => Rank::Program,
         Inquire { .. } | Testimony { .. } | AskMark { .. } | Mark(..) | Load(_) | Loaded { .. } => Rank::Node,

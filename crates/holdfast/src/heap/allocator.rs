@@ -103,8 +103,12 @@ impl Heap {
 
     /// Tries take the stripes in turn. A tiny space uses only the few that hold its last runs.
     fn next_stripe(&self) -> u64 {
+        self.stripe_of_turn(self.turn.fetch_add(1, Ordering::Relaxed))
+    }
+
+    fn stripe_of_turn(&self, turn: u64) -> u64 {
         let runs = self.books.bytes / RUN_BYTES;
-        let back = self.turn.fetch_add(1, Ordering::Relaxed) % (runs / 32).clamp(1, self.books.stripes);
+        let back = turn % (runs / 32).clamp(1, self.books.stripes);
         runs.saturating_sub(1 + back) % self.books.stripes
     }
 
@@ -195,6 +199,14 @@ impl Allocator {
             freed: SmallVec::new(),
             reused: SmallVec::new(),
         }
+    }
+
+    /// For a try that others wait for. It uses the stripe that was taken last, where the process has patches in stock.
+    pub fn in_a_hurry(heap: Arc<Heap>) -> Allocator {
+        let stripe = heap.stripe_of_turn(heap.turn.load(Ordering::Relaxed).saturating_sub(1));
+        let mut allocator = Allocator::new(heap);
+        allocator.stripe = Some(stripe);
+        allocator
     }
 
     pub fn books(&self) -> Books {

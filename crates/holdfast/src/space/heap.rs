@@ -298,7 +298,8 @@ impl AsyncSection {
     /// The caller puts it back. If a dropped future does not, only hints are lost.
     fn take_allocator(&mut self) -> Result<Box<Allocator>> {
         self.require_writing("allocate or free")?;
-        Ok(self.heap.0.take().unwrap_or_else(|| Box::new(Allocator::new(self.shared_heap().clone()))))
+        let new = if self.attempt.is_scheduled() { Allocator::in_a_hurry } else { Allocator::new };
+        Ok(self.heap.0.take().unwrap_or_else(|| Box::new(new(self.shared_heap().clone()))))
     }
 
     fn placement(&self, near: Addr) -> Option<u64> {

@@ -254,6 +254,7 @@ impl Wiretap {
             | HomeReply::Changes { .. }
             | HomeReply::Queued(_)
             | HomeReply::InLine(_)
+            | HomeReply::Scheduled { .. }
             | HomeReply::Challenge(_)
             | HomeReply::Executor(_)
             | HomeReply::Caller(..)

@@ -5,9 +5,11 @@ use std::rc::Rc;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_known::known_issue;
-use holdfast_sim::world::Program;
+use holdfast_sim::world::{Death, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::message::scheduling_home;
 use holdfast_wire::space::{LINE_BYTES, RUN_BYTES};
+use holdfast_wire::{GroupId, Peer};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -73,6 +75,11 @@ impl Plan {
 
 /// Runs 200 programs on 12 homes for so long, or until a section has taken over 2 s.
 fn demand_bound(latency: Micros, disk_latency: Micros, lasts: Micros) {
+    demand_bound_through(latency, disk_latency, lasts, |_| {});
+}
+
+/// The same, with a fault after a third of that time.
+fn demand_bound_through(latency: Micros, disk_latency: Micros, lasts: Micros, fault: fn(&mut World)) {
     let mut setup = Setup { latency, disk_latency, ceiling_step: 1 << 20, ..Setup::new(12, 12, 3) };
     setup.storage.log_limit_bytes = Some(1 << 30);
     let mut world = World::new(setup, 1);
@@ -96,13 +103,29 @@ fn demand_bound(latency: Micros, disk_latency: Micros, lasts: Micros) {
         since
     }));
     let is_overdue = |world: &World| open_since.iter().any(|since| world.now() > since.get() + 2 * SECOND);
-    assert!(!world.run_until(lasts, is_overdue), "a section took over 2 s");
+    assert!(!world.run_until(lasts / 3, is_overdue), "a section took over 2 s");
+    fault(&mut world);
+    assert!(!world.run_until(lasts - lasts / 3, is_overdue), "a section took over 2 s");
 }
 
 /// A commit takes about 16 ms.
 #[test]
 fn two_hundred_programs_on_twenty_busy_lines_keep_the_bound() {
     demand_bound(5 * MILLI / 4, 4 * MILLI, 8 * SECOND);
+}
+
+/// A commit takes about 22 ms. In the order of their ages they would not.
+#[test]
+fn and_so_they_do_on_somewhat_slower_machines() {
+    demand_bound(7 * MILLI / 4, 11 * MILLI / 2, 6 * SECOND);
+}
+
+#[test]
+fn and_when_their_scheduler_dies() {
+    demand_bound_through(MILLI, 3 * MILLI, 4 * SECOND, |world| {
+        let leader = world.leader(GroupId::Home(scheduling_home(12))).expect("nothing has failed");
+        world.kill(Peer::Node(leader), Death::Killed);
+    });
 }
 
 /// A commit takes about 60 ms.

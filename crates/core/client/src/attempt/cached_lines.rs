@@ -1,8 +1,8 @@
 //! A writing try's use of the [`Cache`](crate::Cache).
 //!
-//! It takes a line from the cache, span and all, as if the home had sent it. It never waits for the cache: if the line
+//! It takes a line from the cache, span and all, as if the home had sent it. If the line
 //! is not there, or the home's last notice does not reach the try's stamp, it goes to the home as it would have anyway, and has the cache
-//! brought up to date on the side. Its commit is validated in the usual way, and then updates the cache.
+//! brought up to date on the side. Only where tries read much from the cache do they wait for the notices instead. A commit is validated in the usual way, and then updates the cache.
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
@@ -14,10 +14,12 @@ use super::reading::{Extents, covering};
 use super::{Mode, Try};
 use crate::buffers::read_set::Held;
 use crate::cache::{LineLookup, Subscribed};
-use crate::port::{News, Note, Port, Query, Question};
+use crate::port::{Failure, News, Note, Port, Query, Question, Task};
 
 /// A try asks all homes for notices once it has been let down by two of them, and by one in so many.
 const HOMES_PER_LETDOWN: usize = 16;
+/// A try waits for notices only if the cache usually saves it so many round trips for each home.
+const TRIPS_PER_NOTICE: usize = 2;
 /// A commit that writes more pages than this is loading data, and none of it is kept.
 const MAX_KEPT_PAGES: usize = 128;
 
@@ -32,6 +34,8 @@ pub struct LineUse {
     pub companion: (u64, u64),
     /// How often a notice was too old for it.
     letdowns: usize,
+    /// For how many extents of its last step that was so.
+    behind: usize,
     /// A home has subscribed some line for it.
     has_subscribed: bool,
 }
@@ -54,9 +58,12 @@ impl<P: Port> Try<P> {
     /// Takes from the cache what it can, and leaves the rest in `extents`. Returns whom to subscribe those for, if anybody.
     pub(super) fn take_cached_lines(&mut self, extents: &mut Extents, cacheable: bool) -> Option<Subscriber> {
         self.this.lines.steps += 1;
-        if !cacheable {
-            return None;
-        }
+        self.this.lines.behind = 0;
+        if cacheable { self.take_from_cache(extents) } else { None }
+    }
+
+    /// The same, as part of a step that has been counted.
+    pub(super) fn take_from_cache(&mut self, extents: &mut Extents) -> Option<Subscriber> {
         // What it read before it queued for its turn would be that much staler when it commits.
         let must_queue = self.this.round_trips == 0 && self.shared.freshness.is_queueing();
         let mut is_any_hot = false;
@@ -93,7 +100,7 @@ impl<P: Port> Try<P> {
 
     /// A cached line must reach the try's stamp and its other pieces, and every fence that the process knows of.
     #[inline]
-    fn least_cached_time(&self) -> Time {
+    pub(super) fn least_cached_time(&self) -> Time {
         self.this.reads.newest.max(self.shared.cache.leaps.last())
     }
 
@@ -119,10 +126,27 @@ impl<P: Port> Try<P> {
             self.port.tell(Note(News::WantsNotice { home: Some(home), since: now, at: Time::ZERO }));
         } else if is_behind {
             self.this.lines.letdowns += 1;
+            self.this.lines.behind += 1;
             let is_wide = self.this.lines.letdowns > (self.shared.home_count() / HOMES_PER_LETDOWN).max(1);
             self.want_notice((!is_wide).then_some(home), at_least);
         }
         is_hit
+    }
+
+    /// Whether the cache has all of these, but for a notice, and the try will probably read enough from it to pay for every home's.
+    #[inline]
+    pub(super) fn lacks_only_notices(&self, extents: &[Extent]) -> bool {
+        !extents.is_empty()
+            && self.this.lines.behind == extents.len()
+            && self.shared.cache.lines.policy.usual_saved_trips()
+                > TRIPS_PER_NOTICE * self.shared.home_count()
+    }
+
+    /// That takes as long as reading the lines would, and brings up to date whatever the try reads next. A slow home is not waited for.
+    pub(super) async fn await_notices(&mut self) -> Result<(), Failure> {
+        let deadline = self.deadline().min(self.port.now() + self.shared.timers.tick);
+        self.this.stats.round_trips += 1;
+        self.wait_for(deadline, Task::Notices(self.least_cached_time())).await.map(drop)
     }
 
     fn want_notice(&mut self, home: Option<HomeId>, at: Time) {
@@ -246,7 +270,9 @@ impl<P: Port> Try<P> {
 
     /// Call once, when the try is over.
     pub(super) fn report_gains(&self) {
-        self.shared.cache.lines.policy.note_saved_trips(self.this.lines.saved_trips);
+        if self.mode() == Mode::Writing {
+            self.shared.cache.lines.policy.note_saved_trips(self.this.lines.saved_trips);
+        }
     }
 
     /// A refusal names one line of an op, which need not be the one that changed. So all that was read of the page goes.

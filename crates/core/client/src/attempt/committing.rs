@@ -128,7 +128,7 @@ impl<P: Port> Try<P> {
         }
         let ops = ops.into_packed();
         self.check_memory(COPIES_ON_THE_WAY * ops.len())?;
-        if self.history.failed_tries > 0 {
+        if self.history.failed_tries > 0 && !self.history.schedule.is_rehearsing() {
             self.claim_blind_writes().await?;
         }
         let number = self.this.caller.number as usize;

@@ -6,7 +6,7 @@
 //! only adds to are claimed as a last resort: one claim refuses every other adder, whose retries would then claim too.
 //!
 //! A first try that was queued for a busy line starts no claims. By now its section is among the oldest, so the next try gets the
-//! next turn, whereas a claim would rob the section that has this one. That is not enough for one that needs several busy lines.
+//! next turn, whereas a claim would rob the section that has this one. One that needs several busy lines is [scheduled](super::scheduling).
 
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use holdfast_wire::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
+use super::scheduling::Schedule;
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 
@@ -53,6 +54,9 @@ pub struct History {
     pub has_right_to_claim: bool,
     /// A try ran out of time at this home, which has been out of reach at each retry since.
     pub lost_home: Option<HomeId>,
+    pub schedule: Schedule,
+    /// Each try from now on claims what the last whole one read.
+    planned_reads: Vec<Lines>,
     first_lost_at: Option<Now>,
     uses: FxHashMap<PageNo, Use>,
     /// The lines on which tries lost.
@@ -161,7 +165,23 @@ impl History {
     /// Whether the section has waited in line, and still keeps losing. While it waits for one line, younger sections write its
     /// others. So it has to claim them, and to wait for all of them at once.
     pub fn is_overtaken(&self) -> bool {
-        !self.awaited.is_empty() && self.failed_tries >= LOSSES_BEFORE_OVERTAKEN
+        !self.awaited.is_empty()
+            && (self.failed_tries >= LOSSES_BEFORE_OVERTAKEN || !self.planned_reads.is_empty())
+    }
+
+    /// Whether it has waited in line, and has met more than one busy line.
+    pub fn needs_scheduler(&self) -> bool {
+        let Some(first) = self.awaited.first() else { return false };
+        self.awaited.iter().chain(&self.lost).any(|it| it.page != first.page || it.mask & first.mask == 0)
+    }
+
+    /// The next try is scheduled. It asks for all that the last whole try read, with the claims.
+    pub fn claim_all_at_once(&mut self, reads: &ReadSet, ran_through: bool) {
+        self.claims = true;
+        if ran_through || self.planned_reads.is_empty() {
+            self.planned_reads = reads.read().take(MAX_REFETCHED_PAGES).collect();
+        }
+        self.last_reads.clone_from(&self.planned_reads);
     }
 
     /// After a loss. `was_beaten`: it was to another section.

@@ -12,6 +12,7 @@ mod history;
 mod moments;
 mod reading;
 mod scanning;
+mod scheduling;
 mod scouting;
 
 use std::collections::BTreeSet;
@@ -529,6 +530,8 @@ impl<P: Port> Try<P> {
         if self.has_committed() || self.this.woken {
             self.report_if_slow();
             (self.history, self.began) = (History::default(), self.port.now());
+        } else if self.has_only_waited_to_start() {
+            self.shared.tally.count_retry();
         } else {
             self.shared.tally.count_retry();
             self.count_trouble(|trouble| trouble.retries += 1);
@@ -543,6 +546,7 @@ impl<P: Port> Try<P> {
             } else if lost_at.is_some() && self.history.is_overtaken() {
                 self.history.consider_claims(true, self.port.now());
             }
+            self.plan_next_try();
         }
         self.last_home = self.touched_home();
         let back_off = self.history.back_off(self.this.writes.written_bytes()).min(self.port.timeout());

@@ -250,6 +250,9 @@ impl<P: Port> Try<P> {
         mut object: Option<Extent>,
     ) -> Result<(), Failure> {
         const MAX_PAGES: usize = MAX_FETCH_BYTES / PAGE_BYTES;
+        if self.history.schedule.is_waiting() {
+            Box::pin(self.await_start()).await?;
+        }
         self.add_last_reads(missing);
         let later: Vec<Extent> = missing.drain(missing.len().min(MAX_PAGES)..).collect();
         let mut later = later.chunks(MAX_PAGES);
@@ -273,13 +276,20 @@ impl<P: Port> Try<P> {
         if self.mode() == Mode::ReadOnly {
             return self.fetch_snapshot(extents, cacheable).await;
         }
+        if self.history.schedule.is_rehearsing() && Box::pin(self.fetch_for_rehearsal(extents)).await? {
+            return Ok(());
+        }
         // A cache, or a deposed leader, has bytes that were true once. Only the stamp tells whether that was before the try began.
         // If the cache has none of them, the coordinator waits for it instead.
         if self.lacks_stamp() && cacheable && self.may_be_cached(extents) {
             self.stamp(false).await?;
         }
         let wanted = count_lines(extents);
-        let subscriber = self.take_cached_lines(extents, cacheable);
+        let mut subscriber = self.take_cached_lines(extents, cacheable);
+        if self.lacks_only_notices(extents) {
+            self.await_notices().await?;
+            subscriber = self.take_from_cache(extents);
+        }
         self.this.stats.cache_hits += wanted - count_lines(extents);
         self.this.stats.cache_misses += count_lines(extents);
         if extents.is_empty() {
@@ -339,7 +349,7 @@ impl<P: Port> Try<P> {
     }
 
     /// The questions ask for the extents, and perhaps for whole pages besides.
-    async fn fetch_and_keep(
+    pub(super) async fn fetch_and_keep(
         &mut self,
         mut questions: Vec<Question>,
         extents: &[Extent],
@@ -435,8 +445,8 @@ impl<P: Port> Try<P> {
                 self.keep_page(data, optional);
                 return Ok(());
             }
-            When::Snapshot(_) => ALWAYS,
-            When::Latest { .. } => data.span,
+            When::Snapshot(_) if self.mode() == Mode::ReadOnly => ALWAYS,
+            When::Snapshot(_) | When::Latest { .. } => data.span,
             When::Peek => return Err(GARBLED),
         };
         let mut held = gathered.unwrap_or_else(|| self.this.reads.hold(data.bytes));

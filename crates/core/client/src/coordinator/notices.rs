@@ -7,7 +7,7 @@
 //! One ask to a home serves all the tries of a round, and later ones whose stamps it reaches. A notice only saves
 //! fetching, so none is asked for twice: a try that does not get one in time fetches its pages instead.
 //!
-//! A writing try never waits for a notice. It says that it wants one, and meanwhile uses the last or goes to the home.
+//! A writing try seldom waits for a notice. It says that it wants one, and meanwhile uses the last or goes to the home.
 //! So notices flow from the homes whose lines are in use, for as long as they are, beside traffic that goes there anyway.
 //! Lines that were in use and have changed are fetched again in the same way.
 
@@ -100,9 +100,34 @@ impl<T> Notices<T> {
                 self.ask_reaching(home, at, router);
             }
         }
-        match awaited {
-            0 => completions.push(ticket, Ok(Done::Nothing)),
-            _ => drop(self.waiters.insert(waiter, Waiter { ticket, awaited, deadline })),
+        self.add_waiter(waiter, Waiter { ticket, awaited, deadline }, completions);
+    }
+
+    /// See [`Task::Notices`](crate::port::Task::Notices).
+    pub fn await_all(
+        &mut self,
+        ticket: T,
+        deadline: Now,
+        at: Time,
+        clock: &Clock,
+        router: &mut Router,
+        completions: &mut Completions<T>,
+    ) {
+        let waiter = router.outbox.new_request();
+        let mut awaited = 0;
+        for home in 0..router.view().homes.len() as HomeId {
+            if let Some(ask) = self.ask_for_lines(home, Now::ZERO, at, clock, router) {
+                ask.waiters.push(waiter);
+                awaited += 1;
+            }
+        }
+        self.add_waiter(waiter, Waiter { ticket, awaited, deadline }, completions);
+    }
+
+    fn add_waiter(&mut self, number: RequestId, waiter: Waiter<T>, completions: &mut Completions<T>) {
+        match waiter.awaited {
+            0 => completions.push(waiter.ticket, Ok(Done::Nothing)),
+            _ => drop(self.waiters.insert(number, waiter)),
         }
     }
 
@@ -139,13 +164,28 @@ impl<T> Notices<T> {
         router: &mut Router,
     ) {
         for home in home.map_or(0..router.view().homes.len() as HomeId, |home| home..home + 1) {
-            let lines = &self.shared.cache.lines;
-            let is_needless =
-                lines.noticed(home) >= at && self.shared.freshness.is_fresh(home, since, clock.now());
-            if lines.is_in_use(home) && !is_needless && self.shared.is_reachable(home) {
-                self.find_or_add_ask(home, at, since, router).is_for_lines = true;
-            }
+            self.ask_for_lines(home, since, at, clock, router);
         }
+    }
+
+    /// The ask that will bring the home's lines up to `at`, if they need one.
+    fn ask_for_lines(
+        &mut self,
+        home: HomeId,
+        since: Now,
+        at: Time,
+        clock: &Clock,
+        router: &mut Router,
+    ) -> Option<&mut Ask> {
+        let lines = &self.shared.cache.lines;
+        let is_needless =
+            lines.noticed(home) >= at && self.shared.freshness.is_fresh(home, since, clock.now());
+        if !lines.is_in_use(home) || is_needless || !self.shared.is_reachable(home) {
+            return None;
+        }
+        let ask = self.find_or_add_ask(home, at, since, router);
+        ask.is_for_lines = true;
+        Some(ask)
     }
 
     /// Nobody waits for the answer, so it is asked for once.

@@ -12,6 +12,7 @@ mod message_batch;
 mod pieces;
 mod repair;
 mod replication;
+mod scheduling;
 mod section;
 
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub use message_batch::*;
 pub use pieces::*;
 pub use repair::*;
 pub use replication::*;
+pub use scheduling::*;
 pub use section::*;
 
 pub use crate::ops::MAX_TRY_BYTES;

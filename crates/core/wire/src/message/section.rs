@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::caching::{FeedCursor, IdleLines, LinesAhead, Notice, Subscriber, Subscription};
-use super::{BatchPart, FromCaller, FromExecutor, ToCaller, ToExecutor};
+use super::{BatchPart, FromCaller, FromExecutor, Plan, ToCaller, ToExecutor};
 use crate::ceiling::Promised;
 use crate::copies::Evidence;
 use crate::ids::{Age, Epoch, HomeId, Salt, SlotId, Term, TryId, TryKey};
@@ -141,6 +141,10 @@ pub enum HomeRequest {
     Caller(FromCaller),
     /// Answered by `Passed`, which shows that a prepare sent before it has arrived or is lost.
     Barrier(TryKey),
+    /// When may this section run? Answered by `Scheduled`.
+    Schedule(RequestId, Box<Plan>),
+    /// The section was told to start, and need no longer keep others from starting. Not answered.
+    Unschedule(Age),
 }
 
 impl HomeRequest {
@@ -159,7 +163,7 @@ impl HomeRequest {
             Decide(_, Decision::Commit(time)) => *time,
             Executor(message) => message.followed_time(),
             Decide(_, Decision::Abort) | FetchAhead(_) | Release(_) | Renew(_) | AskOutcome(..) => Time::ZERO,
-            Acknowledge(_) | Echo(..) | Caller(_) | Barrier(_) => Time::ZERO,
+            Acknowledge(_) | Echo(..) | Caller(_) | Barrier(_) | Schedule(..) | Unschedule(_) => Time::ZERO,
             // A home takes these from nodes only.
             Inquire { .. } | Testimony { .. } | AskMark { .. } | Mark(..) | Load(_) | Loaded { .. } => {
                 Time::ZERO
@@ -315,6 +319,13 @@ pub enum HomeReply {
     Passed(TryKey, Reading),
     /// Goes before an `Unsure`: the leader votes on no prepare of the epoch up to this [order](TryKey::order).
     LastOrder(Epoch, u64),
+    /// Answers a `Schedule`.
+    Scheduled {
+        /// The id of the request that this answers.
+        request: RequestId,
+        /// Otherwise the section keeps its place if it asks again at once.
+        may_start: bool,
+    },
 }
 
 impl HomeReply {
@@ -332,9 +343,14 @@ impl HomeReply {
             Vote(_, self::Vote::Yes(time)) | Held { proposal: time, .. } => *time,
             Outcome(.., time) | Caller(_, time) => *time,
             Executor(message) => message.latest_time(),
-            Vote(..) | Failed(..) | Queued(_) | Challenge(_) | InLine(_) | Passed(..) | LastOrder(..) => {
-                Time::ZERO
-            }
+            Vote(..)
+            | Failed(..)
+            | Queued(_)
+            | Challenge(_)
+            | InLine(_)
+            | Passed(..)
+            | LastOrder(..)
+            | Scheduled { .. } => Time::ZERO,
         }
     }
 }
