@@ -19,8 +19,8 @@ use super::workspace::Workspace;
 
 /// Nothing runs while the open batches come to this, or all to three times as much.
 const MAX_OPEN: Size = Size { lines: 1 << 18, result_bytes: 8 << 20 };
-/// More would save a wait, but make smaller batches, which cost the homes more. See journal/batches-side-by-side.md.
-const FLIGHTS_PER_ANCHOR: usize = 4;
+/// A batch must have so many calls for each one that its anchor has in flight. It saves them a wait, but small batches cost the homes more.
+const CALLS_PER_FLIGHT: usize = 3;
 const MAX_BATCHES: usize = 1 << 13;
 /// An ended batch of more lines does not leave its memory to the next.
 const MAX_LINES_TO_REUSE: usize = 1 << 10;
@@ -176,14 +176,12 @@ impl Batches {
         Some(number)
     }
 
-    /// The batches that must be sealed now. Those that wait for no other go as one for each anchor, when that has room.
+    /// The batches that must be sealed now. Those that wait for no other go as one for each anchor, when they are enough.
     pub fn take_ready(&mut self, store: &mut Store) -> Vec<BatchNo> {
         let mut ready: Vec<BatchNo> = Vec::new();
         let anchor_of = |this: &Batches, batch: BatchNo| this[batch].needs.anchor;
         for &open in &self.open {
-            if self[open].after.is_empty()
-                && self.flights[anchor_of(self, open) as usize] < FLIGHTS_PER_ANCHOR
-            {
+            if self[open].after.is_empty() {
                 ready.push(open);
             }
         }
@@ -191,7 +189,11 @@ impl Batches {
             return ready;
         }
         ready.sort_by_key(|&batch| anchor_of(self, batch));
-        let groups = Vec::from_iter(ready.chunk_by(|&a, &b| anchor_of(self, a) == anchor_of(self, b)));
+        let mut groups = Vec::from_iter(ready.chunk_by(|&a, &b| anchor_of(self, a) == anchor_of(self, b)));
+        groups.retain(|group| {
+            let calls: usize = group.iter().map(|&batch| self[batch].calls.len()).sum();
+            calls >= self.flights[anchor_of(self, group[0]) as usize] * CALLS_PER_FLIGHT
+        });
         let merged = Vec::from_iter(groups.into_iter().filter_map(|group| self.merge(group, store)));
         for &batch in &merged {
             let anchor: HomeId = anchor_of(self, batch);
