@@ -79,9 +79,10 @@ impl Lateness {
         let usual = self.usual?;
         let has_lasted =
             self.delay.stands_out(usual, &self.timers) && self.delay.typical() > self.timers.retry;
-        // On a narrow link some stamps are quick, so it takes several in a row to show that it is well.
+        // On a narrow link some stamps are quick, so it takes several in a row to show that it is well. They must be well
+        // below the limit, or a program that is near it would keep coming back to hold up the others.
         self.has_lasted =
-            has_lasted || (self.has_lasted && self.delay.generous() > self.timers.retry.max(usual * 2));
+            has_lasted || (self.has_lasted && self.delay.generous() > self.timers.heartbeat.max(usual * 2));
         let limps = self.has_lasted || self.delay.is_grave(GRAVE_TRIPS, usual, &self.timers);
         // Claims that take several stalls to use would freeze the others.
         let is_hopeless = self.delay.generous() > self.timers.stall;
