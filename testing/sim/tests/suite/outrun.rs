@@ -67,7 +67,7 @@ fn assert_released(world: &mut World, commits: &Cell<u64>) {
     assert!(world.nodes().all(|node| world.node(node).unwrap().status(false).setbacks.is_empty()));
 }
 
-fn return_with_an_empty_disk(world: &mut World, node: NodeId) {
+pub fn return_with_an_empty_disk(world: &mut World, node: NodeId) {
     world.kill(Peer::Node(node), Death::Killed);
     world.drive(node).disk = MemoryDisk::new(1);
     world.start(node);

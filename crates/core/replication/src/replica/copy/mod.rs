@@ -22,6 +22,9 @@ pub(super) use self::load::Loader;
 pub(super) use self::receive::CopyReceiver;
 pub(super) use self::send::CopySender;
 
+/// Parts sent and not yet written by the follower. They queue ahead of commits on the same connection.
+const MAX_PARTS_IN_FLIGHT: usize = 8;
+
 #[derive(Clone, Debug)]
 pub(super) struct Part {
     pub term: Term,

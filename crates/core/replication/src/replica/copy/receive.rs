@@ -1,4 +1,6 @@
-//! The follower's side of a copy. It takes the parts strictly in order, and its own state is untouched until the last is durable.
+//! The follower's side of a copy. It writes the parts in order, and its own state is untouched until the last is durable.
+
+use std::collections::BTreeMap;
 
 use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members};
 use holdfast_wire::ids::{NodeId, Position, Term};
@@ -6,7 +8,7 @@ use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Now;
 
-use super::Part;
+use super::{MAX_PARTS_IN_FLIGHT, Part};
 use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::checkpoint::Sealed;
@@ -21,6 +23,8 @@ struct Inbound<M> {
     machine: Option<M>,
     received_bytes: u64,
     received: u64,
+    /// The parts that have overtaken the next one, by number. A window of them at most.
+    early: BTreeMap<u64, Part>,
     written: u64,
     end: Option<(Position, Members)>,
     sealed: bool,
@@ -85,19 +89,25 @@ impl<M: StateMachine> CopyReceiver<M> {
             return core.send(from, ReplicaBody::CopyRefused { copy: part.copy }, cx);
         };
         inbound.heard_at = cx.clock.now;
-        if part.number != inbound.received || inbound.end.is_some() {
+        let window = inbound.received..inbound.received + MAX_PARTS_IN_FLIGHT as u64;
+        if !window.contains(&part.number) || inbound.end.is_some() {
             let progress = inbound.progress();
             return core.send(from, progress, cx);
         }
-        if inbound.machine.as_mut().is_some_and(|machine| machine.load(&part.bytes).is_err()) {
-            return self.abandon(core, cx);
-        }
-        inbound.received += 1;
-        inbound.received_bytes += part.bytes.len() as u64;
-        cx.disk.submit(DiskOp::Chunk { file: inbound.file, bytes: part.bytes });
-        if part.end.is_some() {
-            inbound.end = part.end;
-            cx.disk.submit(DiskOp::Seal { file: inbound.file });
+        inbound.early.insert(part.number, part);
+        while inbound.end.is_none()
+            && let Some(part) = inbound.early.remove(&inbound.received)
+        {
+            if inbound.machine.as_mut().is_some_and(|machine| machine.load(&part.bytes).is_err()) {
+                return self.abandon(core, cx);
+            }
+            inbound.received += 1;
+            inbound.received_bytes += part.bytes.len() as u64;
+            cx.disk.submit(DiskOp::Chunk { file: inbound.file, bytes: part.bytes });
+            if part.end.is_some() {
+                inbound.end = part.end;
+                cx.disk.submit(DiskOp::Seal { file: inbound.file });
+            }
         }
     }
 
@@ -116,6 +126,7 @@ impl<M: StateMachine> CopyReceiver<M> {
             machine: fits_beside.then(|| M::empty(core.group, cx)),
             received_bytes: 0,
             received: 0,
+            early: BTreeMap::new(),
             written: 0,
             end: None,
             sealed: false,

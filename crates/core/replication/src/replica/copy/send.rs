@@ -12,16 +12,14 @@ use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::room::RoomNote;
 use holdfast_wire::time::Now;
 
-use super::Part;
 use super::chase::Chases;
+use super::{MAX_PARTS_IN_FLIGHT, Part};
 use crate::host::Host;
 use crate::machine::{StateMachine, Streamed};
 use crate::replica::checkpoint::Pace;
 use crate::replica::core::Core;
 use crate::replica::election::Election;
 
-/// Parts sent and not yet written by the follower. They queue ahead of commits on the same connection.
-const MAX_PARTS_IN_FLIGHT: usize = 8;
 /// A node takes one large copy at a time, and its other homes keep offering their first parts meanwhile. So that one is this much
 /// smaller than a chunk, which is still enough for the storage to take the file for a large one.
 const FIRST_PART_ONE_IN: usize = 16;

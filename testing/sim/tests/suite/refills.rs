@@ -1,0 +1,44 @@
+//! How soon an empty disk is full again.
+
+use holdfast_client::{Mode, Try};
+use holdfast_sim::world::{Program, Weather};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+
+use crate::outrun::return_with_an_empty_disk;
+use crate::stage::{run, stage_with};
+
+const RUN_BYTES: usize = 64 << 10;
+
+/// Three nodes, each with all of so much data.
+fn filled(mut setup: Setup, data_bytes: u64) -> World {
+    setup.storage.log_limit_bytes = Some(1 << 30);
+    setup.storage.max_segment_bytes = 1 << 20;
+    let (mut world, writer, _) = stage_with(setup);
+    world.oracle = None;
+    for at in (0..data_bytes).step_by(RUN_BYTES) {
+        let body = async move |it: &mut Try<Program>| it.write(at, &[1; RUN_BYTES]);
+        assert_eq!(
+            world.perform(writer, async move |program| run(&program, Mode::Writing, body).await),
+            Ok(())
+        );
+    }
+    world
+}
+
+fn time_to_refill(world: &mut World) -> Micros {
+    let began = world.now();
+    return_with_an_empty_disk(world, 2);
+    assert!(world.run_until(60 * SECOND, World::is_whole), "{}", world.describe());
+    world.now() - began
+}
+
+/// 256 parts, which their pace alone would let through in a second. A wait for each that is overtaken would take a minute.
+#[test]
+fn parts_that_overtake_each_other_are_not_waited_for() {
+    let setup =
+        Setup { latency: 3 * MILLI, jitter: true, memory_budget_bytes: 1 << 20, ..Setup::new(3, 1, 3) };
+    let mut world = filled(Setup { chunk_bytes: 8 << 10, stream_bytes_per_s: 8 << 20, ..setup }, 2 << 20);
+    world.network.weather = Weather { reorders: true, ..Weather::default() };
+    let took = time_to_refill(&mut world);
+    assert!(took < 3 * SECOND, "{took}");
+}
