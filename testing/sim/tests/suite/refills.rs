@@ -42,3 +42,11 @@ fn parts_that_overtake_each_other_are_not_waited_for() {
     let took = time_to_refill(&mut world);
     assert!(took < 3 * SECOND, "{took}");
 }
+
+/// One stream would take 12 s.
+#[test]
+fn an_empty_disk_refills_from_both_its_peers_at_once_and_from_each_at_the_usual_pace() {
+    let setup = Setup { chunk_bytes: 64 << 10, stream_bytes_per_s: 1 << 20, ..Setup::new(3, 6, 3) };
+    let took = time_to_refill(&mut filled(Setup { memory_budget_bytes: 1 << 20, ..setup }, 12 << 20));
+    assert!((5 * SECOND..9 * SECOND).contains(&took), "{took}");
+}

@@ -9,6 +9,7 @@ mod clock;
 mod disk_queue;
 mod health;
 mod identity;
+mod incoming;
 mod inputs;
 mod outbox;
 mod room;
@@ -29,6 +30,8 @@ pub use self::clock::Clock;
 pub use self::disk_queue::DiskQueue;
 pub use self::health::{Health, Impairment};
 pub use self::identity::Identity;
+pub use self::incoming::IncomingCopies;
+pub(crate) use self::incoming::IncomingCopy;
 pub use self::inputs::{Budget, Inputs, Settings};
 pub use self::outbox::Outbox;
 pub use self::room::{Bulk, PAGE_MEMORY_BYTES, Room, Shortage, Taker};
@@ -49,8 +52,8 @@ pub struct Host<S> {
 
     /// What is left of the memory for data, and of the disk.
     pub room: Room,
-    /// The one large group whose copy this node is receiving.
-    pub receiving: Option<GroupId>,
+    /// The large copies that this node is receiving.
+    pub receiving: IncomingCopies,
     /// The operator has told this process that whatever its disk lacks is gone for good. A replica may end that.
     pub is_written_off: bool,
     /// Only the state machines look inside.
@@ -77,7 +80,7 @@ impl<S> Host<S> {
             alarms: Alarms::default(),
             awaiting_view: false,
             room: Room::new(settings.data_memory_bytes),
-            receiving: None,
+            receiving: IncomingCopies::default(),
             is_written_off: false,
             shared,
             rng,

@@ -9,7 +9,7 @@ use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Now;
 
 use super::{MAX_PARTS_IN_FLIGHT, Part};
-use crate::host::Host;
+use crate::host::{Host, IncomingCopy};
 use crate::machine::StateMachine;
 use crate::replica::checkpoint::Sealed;
 use crate::replica::core::Core;
@@ -112,8 +112,9 @@ impl<M: StateMachine> CopyReceiver<M> {
     }
 
     fn begin(&mut self, core: &Core, old_pages: u64, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
+        let incoming = IncomingCopy { group: core.group, from, replaces: old_pages > 0 };
         // A small group must not wait behind a large one that needs one copy after another.
-        if !core.policy.is_small && *cx.receiving.get_or_insert(core.group) != core.group {
+        if !core.policy.is_small && !cx.receiving.admit(incoming, &cx.inputs.view) {
             return;
         }
         let fits_beside = old_pages as usize * PAGE_BYTES <= cx.budget.doubled_bytes;
@@ -136,7 +137,7 @@ impl<M: StateMachine> CopyReceiver<M> {
 
     pub fn abandon(&mut self, core: &Core, cx: &mut Host<M::Shared>) {
         if let Some(inbound) = self.inbound.take() {
-            cx.receiving.take_if(|group| *group == core.group);
+            cx.receiving.end(core.group);
             cx.disk.submit(DiskOp::Discard { file: inbound.file });
         }
     }
@@ -180,7 +181,7 @@ impl<M: StateMachine> CopyReceiver<M> {
         };
         assert!(at.index >= core.applied(), "a copy never takes the state back");
         tracing::info!(group = %core.group, index = at.index, "copy installed");
-        cx.receiving.take_if(|group| *group == core.group);
+        cx.receiving.end(core.group);
         (machine, Sealed { file, at, members })
     }
 }

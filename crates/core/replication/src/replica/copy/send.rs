@@ -20,7 +20,7 @@ use crate::replica::checkpoint::Pace;
 use crate::replica::core::Core;
 use crate::replica::election::Election;
 
-/// A node takes one large copy at a time, and its other homes keep offering their first parts meanwhile. So that one is this much
+/// A node takes few large copies at a time, and its other homes keep offering their first parts meanwhile. So that one is this much
 /// smaller than a chunk, which is still enough for the storage to take the file for a large one.
 const FIRST_PART_ONE_IN: usize = 16;
 

@@ -1,0 +1,47 @@
+//! Which large copies a node takes at once.
+//!
+//! A copy that replaces a state needs room for both, so the node takes one of those at a time. An empty replica needs no such room.
+//! Its limit is the sender's network, which also carries that machine's commits. So an empty disk refills from several machines at
+//! once, and from each at its usual pace.
+
+use holdfast_wire::View;
+use holdfast_wire::ids::{GroupId, NodeId};
+
+/// More would crowd out the entries and heartbeats that come by the same link.
+const MAX_COPIES: usize = 3;
+
+/// A large copy on its way to this node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IncomingCopy {
+    pub group: GroupId,
+    pub from: NodeId,
+    /// The replica has pages already.
+    pub replaces: bool,
+}
+
+/// The large copies that a node is receiving.
+#[derive(Debug, Default)]
+pub struct IncomingCopies(Vec<IncomingCopy>);
+
+impl IncomingCopies {
+    /// Whether there is none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether the copy may begin. If so, it counts until [`IncomingCopies::end`].
+    pub(crate) fn admit(&mut self, new: IncomingCopy, view: &View) -> bool {
+        let machine = |copy: &IncomingCopy| view.nodes.get(copy.from as usize).map(|node| node.machine());
+        let clashes =
+            |other: &IncomingCopy| machine(other) == machine(&new) || other.replaces && new.replaces;
+        let has_room = self.0.len() < MAX_COPIES && !self.0.iter().any(clashes);
+        if has_room {
+            self.0.push(new);
+        }
+        has_room
+    }
+
+    pub(crate) fn end(&mut self, group: GroupId) {
+        self.0.retain(|copy| copy.group != group);
+    }
+}
