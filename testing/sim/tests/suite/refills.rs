@@ -1,7 +1,7 @@
 //! How soon an empty disk is full again.
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Program, Weather};
+use holdfast_sim::world::{Limp, Program, Weather};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 
 use crate::outrun::return_with_an_empty_disk;
@@ -49,4 +49,17 @@ fn an_empty_disk_refills_from_both_its_peers_at_once_and_from_each_at_the_usual_
     let setup = Setup { chunk_bytes: 64 << 10, stream_bytes_per_s: 1 << 20, ..Setup::new(3, 6, 3) };
     let took = time_to_refill(&mut filled(Setup { memory_budget_bytes: 1 << 20, ..setup }, 12 << 20));
     assert!((5 * SECOND..9 * SECOND).contains(&took), "{took}");
+}
+
+/// The steady pace takes 4 s, and the top pace 1 s.
+#[test]
+fn a_copy_goes_beyond_its_steady_pace_only_while_each_part_is_acknowledged_at_once() {
+    for (lateness, expected) in [(0, SECOND / 2..2 * SECOND), (40 * MILLI, 3 * SECOND..6 * SECOND)] {
+        let setup = Setup { chunk_bytes: 32 << 10, memory_budget_bytes: 1 << 20, ..Setup::new(3, 1, 3) };
+        let paces = Setup { stream_bytes_per_s: 4 << 20, copy_bytes_per_s: Some(1 << 20), ..setup };
+        let mut world = filled(paces, 4 << 20);
+        world.limp(&[holdfast_wire::Peer::Node(2)], Limp::Late(lateness));
+        let took = time_to_refill(&mut world);
+        assert!(expected.contains(&took), "{took} with answers {lateness} late");
+    }
 }

@@ -22,7 +22,7 @@ pub struct Settings {
     pub chunk_bytes: usize,
     /// Throttles, so that checkpoints and copies do not crowd out commits.
     pub checkpoint_bytes_per_s: u64,
-    /// The same for each copy that is sent.
+    /// The steady pace of each copy that is sent. Where the way is clear, it goes up to a checkpoint's.
     pub copy_bytes_per_s: u64,
     /// What the replicas' data may take of the node's memory.
     pub data_memory_bytes: u64,

@@ -1,5 +1,8 @@
 //! The leader's side of a copy. A follower acknowledges the parts that it has written.
 //!
+//! A copy keeps a steady pace that any network can spare. Beyond that, it sends a part whenever all earlier ones are acknowledged. That
+//! never queues more than one part ahead of a commit, and slows down by itself when the network, either node or the disk is busy.
+//!
 //! Parts that go unacknowledged may be lost, or may still queue for a narrow link, where repeats would crowd out all progress. So the
 //! leader first sends a *probe* after them: an empty part of a copy that does not exist, which the follower refuses. If that refusal
 //! comes and no acknowledgement has, the parts are no longer on their way, and the window is sent again.
@@ -32,7 +35,9 @@ struct Outbound {
     parts: VecDeque<Part>,
     sent: usize,
     next_number: u64,
-    pace: Pace,
+    steady_pace: Pace,
+    /// As a checkpoint's, which costs the node about the same.
+    top_pace: Pace,
     end: Option<Position>,
     began_at: Now,
     progressed_at: Now,
@@ -45,12 +50,16 @@ impl Outbound {
     fn next_wake(&self) -> Option<Now> {
         // Until the follower has taken the first part, it may well refuse.
         let window = if self.next_number == self.parts.len() as u64 { 1 } else { MAX_PARTS_IN_FLIGHT };
-        (self.end.is_none() && self.parts.len() < window).then_some(self.pace.next_at)
+        let pace = if self.parts.is_empty() { &self.top_pace } else { &self.steady_pace };
+        (self.end.is_none() && self.parts.len() < window).then_some(pace.next_at.max(self.top_pace.next_at))
     }
 
     /// Returns false if the stream has broken.
     fn make_parts<M: StateMachine>(&mut self, core: &Core, machine: &mut M, cx: &Host<M::Shared>) -> bool {
-        while self.next_wake().is_some() && self.pace.take(cx.settings.copy_bytes_per_s, cx) {
+        while self.next_wake().is_some_and(|due| cx.clock.now >= due) {
+            let steady = cx.settings.copy_bytes_per_s;
+            self.steady_pace.take(steady, cx);
+            self.top_pace.take(cx.settings.checkpoint_bytes_per_s.max(steady), cx);
             let one_in = if self.next_number == 0 { FIRST_PART_ONE_IN } else { 1 };
             let (chunks, end) = match machine.stream(self.copy, cx.settings.chunk_bytes.div_ceil(one_in)) {
                 Streamed::More(chunks) => (chunks, None),
@@ -163,7 +172,8 @@ impl CopySender {
             parts: VecDeque::new(),
             sent: 0,
             next_number: 0,
-            pace: Pace { next_at: cx.clock.now },
+            steady_pace: Pace { next_at: cx.clock.now },
+            top_pace: Pace { next_at: cx.clock.now },
             end: None,
             began_at: cx.clock.now,
             progressed_at: cx.clock.now,
