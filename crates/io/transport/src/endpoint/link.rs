@@ -51,7 +51,9 @@ impl Endpoint {
                 if self.is_replaced(&hello) {
                     return Err(Refusal::Replaced.into());
                 }
-                if let Some(link) = self.routes.get(&hello.from).and_then(|route| route.link) {
+                if let Some(link) = self.routes.get(&hello.from).and_then(|route| route.link)
+                    && !self.connections[link].is_outdated
+                {
                     let Delivery { all_acked, bytes_per_s, .. } =
                         socket::delivery(&self.connections[link].stream);
                     tracing::warn!(node, all_acked, bytes_per_s, "replacing a link that stands still");
