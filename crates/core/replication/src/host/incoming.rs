@@ -41,6 +41,11 @@ impl IncomingCopies {
         has_room
     }
 
+    /// Whether the group's copy is taken beside an older one.
+    pub(crate) fn is_extra(&self, group: GroupId) -> bool {
+        self.0.iter().skip(1).any(|copy| copy.group == group)
+    }
+
     pub(crate) fn end(&mut self, group: GroupId) {
         self.0.retain(|copy| copy.group != group);
     }

@@ -14,6 +14,9 @@ use crate::machine::StateMachine;
 use crate::replica::checkpoint::Sealed;
 use crate::replica::core::Core;
 
+/// The window of a copy that is taken beside an older one. Together they may fill this node's link, and all that is on its way then queues there.
+const EXTRA_COPYS_WINDOW: usize = 3;
+
 struct Inbound<M> {
     from: NodeId,
     term: Term,
@@ -33,9 +36,10 @@ struct Inbound<M> {
 
 impl<M: StateMachine> Inbound<M> {
     /// The last part counts as written only once the copy is installed.
-    fn progress(&self) -> ReplicaBody {
+    fn progress(&self, core: &Core, cx: &Host<M::Shared>) -> ReplicaBody {
         let parts = self.written.min(self.received - u64::from(self.end.is_some()));
-        ReplicaBody::CopyProgress { copy: self.copy, parts }
+        let window = if cx.receiving.is_extra(core.group) { EXTRA_COPYS_WINDOW } else { MAX_PARTS_IN_FLIGHT };
+        ReplicaBody::CopyProgress { copy: self.copy, parts, window: window as u8 }
     }
 }
 
@@ -91,7 +95,7 @@ impl<M: StateMachine> CopyReceiver<M> {
         inbound.heard_at = cx.clock.now;
         let window = inbound.received..inbound.received + MAX_PARTS_IN_FLIGHT as u64;
         if !window.contains(&part.number) || inbound.end.is_some() {
-            let progress = inbound.progress();
+            let progress = inbound.progress(core, cx);
             return core.send(from, progress, cx);
         }
         inbound.early.insert(part.number, part);
@@ -155,7 +159,7 @@ impl<M: StateMachine> CopyReceiver<M> {
         match *event {
             DiskEvent::ChunkWritten { file } if file == inbound.file => {
                 inbound.written += 1;
-                core.send(inbound.from, inbound.progress(), cx);
+                core.send(inbound.from, inbound.progress(core, cx), cx);
             }
             DiskEvent::Sealed { file } if file == inbound.file => inbound.sealed = true,
             DiskEvent::FileFailed { file } if file == inbound.file => {
@@ -169,7 +173,7 @@ impl<M: StateMachine> CopyReceiver<M> {
     pub fn offer(&self) -> Option<Offer> {
         let inbound = self.inbound.as_ref().filter(|inbound| inbound.sealed)?;
         let (at, members) = inbound.end.clone()?;
-        let receipt = ReplicaBody::CopyProgress { copy: inbound.copy, parts: inbound.received };
+        let receipt = ReplicaBody::CopyProgress { copy: inbound.copy, parts: inbound.received, window: 0 };
         Some(Offer { from: inbound.from, term: inbound.term, at, members, receipt })
     }
 

@@ -34,6 +34,8 @@ struct Outbound {
     /// The parts that are made and not yet acknowledged, in order; the first `sent` are on their way.
     parts: VecDeque<Part>,
     sent: usize,
+    /// How many may be. It is one until the follower has taken the first, since it may well refuse.
+    window: usize,
     next_number: u64,
     steady_pace: Pace,
     /// As a checkpoint's, which costs the node about the same.
@@ -48,10 +50,9 @@ struct Outbound {
 
 impl Outbound {
     fn next_wake(&self) -> Option<Now> {
-        // Until the follower has taken the first part, it may well refuse.
-        let window = if self.next_number == self.parts.len() as u64 { 1 } else { MAX_PARTS_IN_FLIGHT };
         let pace = if self.parts.is_empty() { &self.top_pace } else { &self.steady_pace };
-        (self.end.is_none() && self.parts.len() < window).then_some(pace.next_at.max(self.top_pace.next_at))
+        (self.end.is_none() && self.parts.len() < self.window)
+            .then_some(pace.next_at.max(self.top_pace.next_at))
     }
 
     /// Returns false if the stream has broken.
@@ -86,11 +87,11 @@ impl Outbound {
         } else if cx.clock.now >= self.probe_at {
             self.send_probe(core, follower, cx);
         }
-        for part in self.parts.iter().take(MAX_PARTS_IN_FLIGHT).skip(self.sent) {
+        for part in self.parts.iter().take(self.window).skip(self.sent) {
             let Part { term, copy, number, bytes, end } = part.clone();
             core.send(follower, ReplicaBody::Copy { term, copy, part: number, bytes, end }, cx);
         }
-        self.sent = self.parts.len().min(MAX_PARTS_IN_FLIGHT);
+        self.sent = self.parts.len().min(self.window).max(self.sent);
     }
 
     fn send_probe<S>(&mut self, core: &Core, follower: NodeId, cx: &mut Host<S>) {
@@ -171,6 +172,7 @@ impl CopySender {
             copy: cx.random(),
             parts: VecDeque::new(),
             sent: 0,
+            window: 1,
             next_number: 0,
             steady_pace: Pace { next_at: cx.clock.now },
             top_pace: Pace { next_at: cx.clock.now },
@@ -191,10 +193,11 @@ impl CopySender {
         machine: &mut M,
         from: NodeId,
         id: u64,
-        parts: u64,
+        (parts, window): (u64, u8),
         cx: &Host<M::Shared>,
     ) {
         let Some(copy) = self.outbound.get_mut(&from).filter(|copy| copy.copy == id) else { return };
+        copy.window = usize::from(window).clamp(1, MAX_PARTS_IN_FLIGHT);
         // Late parts can make a follower start over, and then it waits for parts that are no longer kept.
         if copy.parts.front().is_none_or(|part| part.number <= parts) {
             copy.progressed_at = cx.clock.now;
