@@ -31,6 +31,17 @@ Files are read again on request, and after a refusal. Watching them would take a
 The systemd unit used `LoadCredential`, which copies the file at the start, so no rotation would have reached a running node. It now reads the file itself.
 
 ## What it costs
-The check is a shift and a match on tags that the next match reads anyway.
+On one busy core, in the tests' optimised build:
+
+| | |
+|---|---|
+| the check of one message, in a loop over four kinds of request | 2.5 ns; 3.6 to 4.2 ns if the kinds come at random |
+| a handshake, both ends together | 523 µs, of which the two certificates' signatures are 160 |
+| certifying itself, for each endpoint with the operator's file | 200 µs |
+
+A section of the main job sends about 20 requests, so the check adds under 0.1 µs to it. A node's messages skip it.
+
+`bench/box --faults rotations --seconds 20 --data 256MiB --threads 200 --parts 2` on three shared cores rotated five times and was verified. Its slowest section took 965 ms, and p99.9 was 502 ms.
+Replacing a link loses what is on its way, so a few sections wait for a resend. Moving the stream over as a hedge does would avoid that, and was not worth it for so rare an event.
 
 A release before this one showed raw public keys, so its handshake now fails before either end can name its version. Its programs report a root that does not answer.
