@@ -4,8 +4,9 @@
 //! Its limit is the sender's network, which also carries that machine's commits. So an empty disk refills from several machines at
 //! once, and from each at its usual pace.
 
-use holdfast_wire::View;
 use holdfast_wire::ids::{GroupId, NodeId};
+
+use super::Host;
 
 /// More would crowd out the entries and heartbeats that come by the same link.
 const MAX_COPIES: usize = 3;
@@ -29,18 +30,6 @@ impl IncomingCopies {
         self.0.is_empty()
     }
 
-    /// Returns whether the copy may begin. If so, it counts until [`IncomingCopies::end`].
-    pub(crate) fn admit(&mut self, new: IncomingCopy, view: &View) -> bool {
-        let machine = |copy: &IncomingCopy| view.nodes.get(copy.from as usize).map(|node| node.machine());
-        let clashes =
-            |other: &IncomingCopy| machine(other) == machine(&new) || other.replaces && new.replaces;
-        let has_room = self.0.len() < MAX_COPIES && !self.0.iter().any(clashes);
-        if has_room {
-            self.0.push(new);
-        }
-        has_room
-    }
-
     /// Whether the group's copy is taken beside an older one.
     pub(crate) fn is_extra(&self, group: GroupId) -> bool {
         self.0.iter().skip(1).any(|copy| copy.group == group)
@@ -48,5 +37,20 @@ impl IncomingCopies {
 
     pub(crate) fn end(&mut self, group: GroupId) {
         self.0.retain(|copy| copy.group != group);
+    }
+}
+
+impl<S> Host<S> {
+    /// Returns whether the copy may begin. If so, it counts until [`IncomingCopies::end`].
+    pub(crate) fn admit_copy(&mut self, new: IncomingCopy) -> bool {
+        let (view, copies) = (&self.inputs.view, &mut self.receiving.0);
+        let machine = |copy: &IncomingCopy| view.nodes.get(copy.from as usize).map(|node| node.machine());
+        let clashes =
+            |other: &IncomingCopy| machine(other) == machine(&new) || other.replaces && new.replaces;
+        let has_room = copies.len() < MAX_COPIES && !copies.iter().any(clashes);
+        if has_room {
+            copies.push(new);
+        }
+        has_room
     }
 }

@@ -118,7 +118,7 @@ impl<M: StateMachine> CopyReceiver<M> {
     fn begin(&mut self, core: &Core, old_pages: u64, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
         let incoming = IncomingCopy { group: core.group, from, replaces: old_pages > 0 };
         // A small group must not wait behind a large one that needs one copy after another.
-        if !core.policy.is_small && !cx.receiving.admit(incoming, &cx.inputs.view) {
+        if !core.policy.is_small && !cx.admit_copy(incoming) {
             return;
         }
         let fits_beside = old_pages as usize * PAGE_BYTES <= cx.budget.doubled_bytes;
