@@ -91,14 +91,15 @@ fn goes_by_envelope(message: &Message) -> bool {
     )
 }
 
-/// A relay's ask for stamps, and the root's answers. They go there and back within the period in which the reads only go there.
-fn is_urgent(label: Label, body: Body) -> bool {
+/// A relay's ask for stamps, the root's answers, and the stamps that the relay hands out. Each would otherwise lose most of a period.
+/// That holds only where they set out: an envelope that passes through is sealed.
+fn is_urgent(body: Body) -> bool {
     matches!(
         body,
         Body::Message(
             Message::ToRoot(RootRequest::AskStamp { .. }) | Message::FromRoot(RootReply::Stamp { .. })
         )
-    ) && label.to.is_some_and(|to| to.compute.is_none())
+    )
 }
 
 impl Router {
@@ -330,7 +331,7 @@ impl Router {
             next = Peer::Node(instead);
         }
         self.links.post(next, label, body);
-        if label.from == Address::of(self.me) && is_urgent(label, body) {
+        if is_urgent(body) {
             self.links.hurry(next);
         }
         true
