@@ -31,6 +31,8 @@ pub struct Scope {
     pub tries: &'static [Program],
     /// Only the runs in which the fenced try's prepares arrive after the second try has ended.
     pub prepares_come_last: bool,
+    /// Only the prepare for this home waits for the commit's stamp, and all go out under the try's first stamp and lease.
+    pub trailing_home: Option<usize>,
     /// Leaves out [`LATE_COMMIT_FAILS`].
     pub judges_only_the_order: bool,
     /// How many elections and other steps of the cluster may happen.
@@ -62,6 +64,8 @@ pub struct World {
     tries: Tries,
     is_fenced: bool,
     called: Called,
+    /// The root has refused the stamp for which one prepare waits.
+    lacks_stamp: bool,
     /// The end of the last lease that the root gave before the fence.
     leased_until: Time,
     /// The end of the lease that came with the fenced try's last stamp.
@@ -101,9 +105,11 @@ impl World {
     }
 
     /// The stamp comes at once, which lets the most through.
-    fn call_commit(&mut self, rules: Rules) -> Option<()> {
+    fn call_commit(&mut self, trails: bool, rules: Rules) -> Option<()> {
         self.called = if self.is_fenced { Called::AfterTheFence } else { Called::BeforeTheFence };
-        if rules.has(Rule::CommitWaitsForANewStamp) {
+        if trails {
+            self.lacks_stamp = rules.has(Rule::CommitWaitsForANewStamp) && self.grant_lease(rules).is_none();
+        } else if rules.has(Rule::CommitWaitsForANewStamp) {
             self.tries.restamp(FENCED, self.cluster.issue());
             self.lease = self.grant_lease(rules)?;
         }
@@ -159,6 +165,7 @@ impl Model for Scope {
             tries,
             is_fenced: false,
             called: Called::NotYet,
+            lacks_stamp: false,
             leased_until: Time::ZERO,
             lease: Time::ZERO,
             was_slow: false,
@@ -202,8 +209,13 @@ impl Model for Scope {
             {
                 return None;
             }
+            Step::Try(tries::Step::Prepare(FENCED, at, _))
+                if world.lacks_stamp && self.trailing_home == Some(at.home) =>
+            {
+                return None;
+            }
             Step::Try(step) => world.take_try(step, self.rules)?,
-            Step::CallCommit => world.call_commit(self.rules)?,
+            Step::CallCommit => world.call_commit(self.trailing_home.is_some(), self.rules)?,
             Step::Fence => world.fence(self.rules),
             Step::LearnFence(at) => world.hear_root(at),
             Step::Renew(at, lease) => world.cluster.leader_mut(at).extra.lease = lease,

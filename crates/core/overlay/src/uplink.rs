@@ -188,6 +188,11 @@ impl Uplink {
         self.node
     }
 
+    /// How many links of the grid lie between the gateway and the node, if both have a place there.
+    pub fn hops_to(&self, node: NodeId) -> Option<usize> {
+        Some(self.grid.hops_between(self.grid.place_of(self.node)?, self.grid.place_of(node)?))
+    }
+
     /// With no address, to the cell's relay.
     pub fn post(&mut self, to: Option<NodeId>, message: &Message) {
         let label = Label::new(Address::of(self.node), to.map(Address::of));

@@ -14,7 +14,14 @@ const TWO_HOMES: &[Program] = &[writing(&[], &[0, 1]), ReadOnly(&[0, 1])];
 const THROUGH_ANOTHER: &[Program] = &[writing(&[], &[0]), writing(&[], &[1]), writing(&[1, 0], &[])];
 
 const fn scope(tries: &'static [Program], budget: Budget) -> Scope {
-    Scope { tries, prepares_come_last: false, judges_only_the_order: false, budget, rules: Rules::ALL }
+    Scope {
+        tries,
+        prepares_come_last: false,
+        trailing_home: None,
+        judges_only_the_order: false,
+        budget,
+        rules: Rules::ALL,
+    }
 }
 
 const fn order_under(rules: Rules, tries: &'static [Program]) -> Scope {
@@ -31,6 +38,18 @@ fn fences_hold_at_one_home() {
 fn fences_hold_at_two_homes() {
     holds(scope(TWO_HOMES, budget(0, 0)), 2);
     holds(scope(THROUGH_ANOTHER, quiet(0)), 2);
+}
+
+#[test]
+fn it_is_enough_that_one_prepare_waits_for_the_commits_stamp() {
+    const TRANSFER: &[Program] = &[writing(&[0, 1], &[0, 1]), ReadOnly(&[0, 1])];
+    for trailing_home in [Some(0), Some(1)] {
+        let transfer = Scope { trailing_home, ..scope(TRANSFER, quiet(0)) };
+        holds(transfer, 2);
+        holds(Scope { trailing_home, ..scope(TWO_HOMES, budget(0, 0)) }, 2);
+        let found = fails(Scope { rules: Rules::ALL.without(Rule::CommitWaitsForANewStamp), ..transfer });
+        assert_eq!(found.property, LATE_COMMIT_FAILS);
+    }
 }
 
 #[test]

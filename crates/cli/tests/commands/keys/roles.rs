@@ -93,6 +93,7 @@ impl Raw {
             age: Age { born: stamp, tie_break: order },
             witness: Some(Witness { serial: order, salt: Salt::default(), is_named: false }),
             direct: false,
+            trails: false,
             settle_delay: 0,
             lag_steps: 0,
             map_version: grant.map_version,

@@ -149,7 +149,12 @@ impl Grid {
 
     /// Whether two machines differ in one coordinate at most, and so have a link of their own.
     pub fn are_in_line(&self, a: Place, b: Place) -> bool {
-        self.steps(a, b).count() <= 1
+        self.hops_between(a, b) <= 1
+    }
+
+    /// In how many coordinates two machines differ.
+    pub fn hops_between(&self, a: Place, b: Place) -> usize {
+        self.steps(a, b).count()
     }
 
     /// The other machines that are [in line](Grid::are_in_line) with this one.

@@ -168,7 +168,14 @@ fn put_read(Read { when, extents, subscriber, extras }: &Read, out: &mut Vec<u8>
 #[inline]
 fn put_prepare(prepare: &Prepare, out: &mut Vec<u8>) {
     let Prepare { key, age, echo, witness, batch, kept, .. } = prepare;
-    let flags = flags([echo.is_some(), witness.is_some(), batch.is_some(), kept.is_some(), prepare.direct]);
+    let flags = flags([
+        echo.is_some(),
+        witness.is_some(),
+        batch.is_some(),
+        kept.is_some(),
+        prepare.direct,
+        prepare.trails,
+    ]);
     put_key(key, out);
     put!(out, flags, prepare.after.0, prepare.lease.0, prepare.read_at.0);
     put!(out, age.born.0, age.tie_break, prepare.settle_delay, prepare.lag_steps);
@@ -241,7 +248,8 @@ impl<'p> Fields<'p> {
 
     #[inline(always)]
     fn prepare(&mut self, share: impl FnOnce(&[u8]) -> Bytes) -> Result<Prepare, Malformed> {
-        let (key, [has_echo, has_witness, has_batch, has_kept, direct]) = (self.key()?, self.flags()?);
+        let (key, [has_echo, has_witness, has_batch, has_kept, direct, trails]) =
+            (self.key()?, self.flags()?);
         let (after, lease, read_at, age) = (self.time()?, self.time()?, self.time()?, self.age()?);
         let [settle_delay, lag_steps] = self.array()?;
         Ok(Prepare {
@@ -251,6 +259,7 @@ impl<'p> Fields<'p> {
             read_at,
             age,
             direct,
+            trails,
             settle_delay,
             lag_steps,
             map_version: self.varint()?,
@@ -328,6 +337,7 @@ mod tests {
             age,
             witness: has(1).then_some(Witness { serial: 20, salt: Salt([21; 8]), is_named: true }),
             direct: has(2),
+            trails: !has(2),
             settle_delay: 22,
             lag_steps: 23,
             map_version: 24,

@@ -542,6 +542,8 @@ pub struct Prepare {
     pub witness: Option<Witness>,
     /// Each voter also reports `Held` to the coordinator, which saves half a round trip.
     pub direct: bool,
+    /// It has waited for the commit's stamp, and the try's other prepares have not. So later tries' may have overtaken it.
+    pub trails: bool,
     /// How many [`SETTLE_DELAY_STEP`]s longer than usual its prepares may take to arrive everywhere, because it is large, the
     /// cluster is slow, or some home votes last. Settling it sooner would abort it.
     pub settle_delay: u8,

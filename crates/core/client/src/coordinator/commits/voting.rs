@@ -28,6 +28,7 @@ use smallvec::SmallVec;
 
 use super::last_votes::HeldBack;
 use super::staging::Staging;
+use super::trailing::{Trailer, Trailing};
 use super::{Ended, LARGE_BYTES, Ready, Unsent};
 use crate::Shared;
 use crate::coordinator::clock::Clock;
@@ -54,6 +55,7 @@ pub struct Voting<T> {
     staged: BTreeMap<TryKey, Staging>,
     /// The prepares of tries in `sent` that have not gone out.
     held_back: HeldBack,
+    pub trailing: Trailing,
     /// The last large try was settled. A small one's echo may have let it in too soon, so they now wait for the next.
     is_narrow: bool,
     /// The last epoch in which a try was given up.
@@ -103,6 +105,7 @@ impl<T> Voting<T> {
             last_key: TryKey { epoch: 0, order: 0, tag: 0 },
             staged: BTreeMap::new(),
             held_back: HeldBack::default(),
+            trailing: Trailing::default(),
             is_narrow: false,
             given_up_in: None,
             direct,
@@ -142,8 +145,9 @@ impl<T> Voting<T> {
         clock: &Clock,
         router: &mut Router,
     ) -> TryKey {
-        let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
-        let Commit { id, salt, is_named, read_at, shares, ops, map_version, batch, kept, .. } = commit;
+        let Ready { unsent: Unsent { ticket, caller, commit, trailing_ask, deadline, .. }, stamp, lease } =
+            ready;
+        let Commit { id, salt, is_named, began, read_at, shares, ops, map_version, batch, kept, .. } = commit;
         let result_bytes: usize =
             batch.iter().flat_map(|part| &part.returns).map(|it| it.result.peek().len()).sum();
         // An executor has seen to it that its batches are quick, and could not spare the round trip.
@@ -176,11 +180,15 @@ impl<T> Voting<T> {
             Direct::WhenLight => router.outbox.uplink.is_none() && self.is_light(),
             forced => forced == Direct::Always,
         };
+        let trailing_ask = trailing_ask.filter(|&ask| ask > stamper.spared_ask());
+        let nearest =
+            trailing_ask.and_then(|_| shares.iter().map(|it| it.0).min_by_key(|&it| router.hops_to(it)));
         let ops = Bytes::from(ops);
         let mut unsent_ops = ops.clone();
         let mut ballots = SmallVec::<[Ballot; 12]>::new();
         for (home, len_bytes) in shares {
             let ops = Ops::new(unsent_ops.split_to(len_bytes as usize));
+            let awaited_ask = trailing_ask.filter(|_| nearest == Some(home));
             let prepare = Prepare {
                 key,
                 participants: participants.clone(),
@@ -191,6 +199,7 @@ impl<T> Voting<T> {
                 age: caller.age,
                 witness: (home == id.witness).then_some(Witness { serial: id.serial, salt, is_named }),
                 direct,
+                trails: awaited_ask.is_some(),
                 settle_delay: (size_mib + lag_steps).saturating_add(STEPS_FOR_SECOND_ROUND * later_rounds),
                 lag_steps,
                 map_version,
@@ -199,7 +208,13 @@ impl<T> Voting<T> {
                 checksum: ops.checksum(),
                 ops,
             };
-            let sent_on = self.held_back.send(home, prepare, clock, router);
+            let sent_on = match awaited_ask {
+                Some(first_ask) => {
+                    self.trailing.hold(Trailer { home, prepare, first_ask, began });
+                    Some(router.generation(home))
+                }
+                None => self.held_back.send(home, prepare, clock, router),
+            };
             ballots.push(Ballot { home, sent_on, yes: false });
         }
         assert!(unsent_ops.is_empty(), "a try would commit without some of its writes");
@@ -423,6 +438,7 @@ impl<T> Voting<T> {
     ) -> Option<Ended<T>> {
         let Sent { ticket, caller, id, asked, .. } = self.sent.remove(&key)?;
         self.staged.remove(&key);
+        self.trailing.discard(key);
         self.held_back.discard(key);
         self.held_back.release(clock, router);
         if let Some((request, _)) = asked {
