@@ -25,6 +25,7 @@
 mod briefings;
 mod bypass;
 mod links;
+mod own_asks;
 mod pace;
 mod receipts;
 mod relay;

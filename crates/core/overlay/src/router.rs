@@ -17,7 +17,7 @@ use std::time::Duration;
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::{Grid, Layout, Place};
 use holdfast_wire::message::{
-    Address, Body, HomeRequest, Label, Message, MessageBatch, Offer, RootReply, RootRequest, read_envelopes,
+    Address, Body, HomeRequest, Label, Message, MessageBatch, Offer, StampMessage, read_envelopes,
 };
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
@@ -26,6 +26,7 @@ use holdfast_wire::view::orders::Duty;
 use rustc_hash::FxHashMap;
 
 use crate::links::Links;
+use crate::own_asks::OwnAsks;
 use crate::shortcuts::Shortcuts;
 use crate::stragglers::Stragglers;
 use crate::timetable::{Departures, Timetable};
@@ -47,6 +48,7 @@ pub struct Router {
     seniors: Vec<NodeId>,
     links: Links,
     shortcuts: Shortcuts,
+    own_asks: OwnAsks,
     stragglers: Stragglers,
     /// Each neighbour whose link has stalled, and the one to go by instead.
     sidesteps: Vec<(NodeId, NodeId)>,
@@ -91,17 +93,6 @@ fn goes_by_envelope(message: &Message) -> bool {
     )
 }
 
-/// A relay's ask for stamps, the root's answers, and the stamps that the relay hands out. Each would otherwise lose most of a period.
-/// That holds only where they set out: an envelope that passes through is sealed.
-fn is_urgent(body: Body) -> bool {
-    matches!(
-        body,
-        Body::Message(
-            Message::ToRoot(RootRequest::AskStamp { .. }) | Message::FromRoot(RootReply::Stamp { .. })
-        )
-    )
-}
-
 impl Router {
     /// None if the cluster has no cells, so that every message goes directly.
     pub fn new(me: NodeId, layout: &Layout, view: &View, now: Now) -> Option<Router> {
@@ -117,6 +108,7 @@ impl Router {
             links: Links::new(&layout.timing.timers(), Timetable::new(grid.dimensions())),
             grid,
             shortcuts: Shortcuts::default(),
+            own_asks: OwnAsks::default(),
             stragglers: Stragglers::default(),
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
@@ -172,6 +164,7 @@ impl Router {
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
         self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, now);
+        self.own_asks.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
         self.review_ways(now);
         self.links.check_sleepers(now);
         let own = self.own_gateway;
@@ -313,7 +306,11 @@ impl Router {
 
     /// Returns false if the envelope is for this node.
     pub fn forward(&mut self, mut label: Label, body: Body, now: Now) -> bool {
+        let stamp_message = body.stamp_message();
+        let is_own_ask =
+            stamp_message == Some(StampMessage::Ask) && label.from.node == self.me && self.gateway.is_none();
         let next = match label.to {
+            None if is_own_ask && self.own_asks.takes_ask(now) => None,
             None => self.towards_relay(now).map(Peer::Node),
             Some(to) if to.node == self.me => to.compute.map(Peer::Compute),
             Some(to) => {
@@ -331,8 +328,13 @@ impl Router {
             next = Peer::Node(instead);
         }
         self.links.post(next, label, body);
-        if is_urgent(body) {
+        // From the relay on, each wait would cost a stamp most of a period. But the gateways between cannot afford more packets.
+        let (sets_out, arrives) = (matches!(body, Body::Message(_)), matches!(next, Peer::Compute(_)));
+        if stamp_message.is_some() && label.to.is_some() && (sets_out || arrives) {
             self.links.hurry(next);
+            if sets_out && arrives {
+                self.own_asks.note_answer();
+            }
         }
         true
     }

@@ -28,15 +28,13 @@ fn trails(envelope: &Envelope) -> bool {
     matches!(&envelope.message, Message::ToHome(_, HomeRequest::Prepare(prepare), _) if prepare.trails)
 }
 
-/// Returns once one home has said yes, while the program's stamps are kept from it.
+/// Returns once one home has said yes, while the root's stamps are lost.
 fn commit_without_stamps(
     world: &mut World,
     peer: Peer,
     mut attempt: Try<Program>,
 ) -> Job<Result<(), Failure>> {
-    world.intercept(move |it| {
-        it.to == peer && matches!(it.message, Message::FromRoot(RootReply::Stamp { .. }))
-    });
+    world.intercept(|it| matches!(it.message, Message::FromRoot(RootReply::Stamp { .. })));
     let job = world.spawn(peer, async move |_| attempt.commit().await);
     assert!(world.run_until_sent(90 * MILLI, is_yes).is_some(), "no prepare went ahead of the stamp");
     job
@@ -58,6 +56,7 @@ fn a_commit_whose_stamp_never_comes_is_aborted_and_frees_its_lines() {
     let began = world.now();
     let job = commit_without_stamps(&mut world, a, attempt);
     assert_eq!(world.finish(job), Err(Failure::Conflict(None)));
+    world.stop_intercepting();
     assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
     assert!(world.now() < began + SECOND);
 }

@@ -36,13 +36,15 @@ pub struct Config {
 impl Config {
     /// The defaults, which suit an ordinary program.
     pub fn new(layout: Layout, name: String) -> Config {
+        // Through cells a stamp takes some twenty rounds of a busy lane.
+        let stamp_asks_in_flight = if layout.cells > 0 { 24 } else { 8 };
         Config {
             layout,
             added: Vec::new(),
             purpose: Purpose::Program,
             name,
             tries_in_flight: None,
-            stamp_asks_in_flight: 8,
+            stamp_asks_in_flight,
             direct: Direct::WhenLight,
             local_node: None,
             most_record_bytes: 512 << 20,

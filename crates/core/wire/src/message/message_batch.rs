@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Message;
+use super::{Message, RootReply, RootRequest};
 use crate::ids::{NodeId, Peer};
 
 /// An envelope starts with a word of four bytes: the length of its body, and these flags above that.
@@ -122,9 +122,32 @@ pub enum Body<'a> {
     Sealed(&'a [u8]),
 }
 
+/// The two messages by which a stamp is fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StampMessage {
+    /// [`RootRequest::AskStamp`].
+    Ask,
+    /// [`RootReply::Stamp`].
+    Answer,
+}
+
 impl Body<'_> {
     /// Says that the connection to the envelope's sender has closed.
     pub const LINK_DOWN: Body<'static> = Body::Sealed(&[]);
+
+    /// Which of those it is, if either. Only speed may depend on this: a sealed one is known by the numbers of its variants alone.
+    #[inline]
+    pub fn stamp_message(self) -> Option<StampMessage> {
+        match self {
+            Body::Message(Message::ToRoot(RootRequest::AskStamp { .. })) | Body::Sealed([2, 0, ..]) => {
+                Some(StampMessage::Ask)
+            }
+            Body::Message(Message::FromRoot(RootReply::Stamp { .. })) | Body::Sealed([3, 0, ..]) => {
+                Some(StampMessage::Answer)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Label {
@@ -212,9 +235,30 @@ impl Contents {
 mod tests {
     use super::*;
     use crate::copies::Evidence;
-    use crate::message::HomeReply;
+    use crate::message::{HomeReply, Mandate};
     use crate::outcome::Outcome;
-    use crate::time::Time;
+    use crate::time::{Time, Uptime};
+
+    #[test]
+    fn the_messages_for_a_stamp_are_known_when_they_are_sealed() {
+        let reading = Uptime { boot: 1, reading: Default::default() };
+        let mandate = Mandate { term: 1, admitted_at: Default::default(), reading };
+        for (message, kind) in [
+            (
+                Message::ToRoot(RootRequest::AskStamp { ask: 7, epoch: None, above: Time(1) }),
+                Some(StampMessage::Ask),
+            ),
+            (
+                Message::FromRoot(RootReply::Stamp { ask: 7, mandate, grant: None }),
+                Some(StampMessage::Answer),
+            ),
+            (Message::ToRoot(RootRequest::Leave(1)), None),
+        ] {
+            let mut sealed = Vec::new();
+            message.write(&mut sealed);
+            assert_eq!([Body::Message(&message), Body::Sealed(&sealed)].map(Body::stamp_message), [kind; 2]);
+        }
+    }
 
     #[test]
     fn a_message_that_has_changed_at_a_gateway_is_dropped() {
