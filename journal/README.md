@@ -35,6 +35,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [moving-slots](moving-slots.md): a move cuts time in two
 - [fences](fences.md): what a fence can guarantee without a clock, and leases in logical time
 - [stamp-at-commit](stamp-at-commit.md): a commit that was called 7 s after its fence, and the round trip that refuses it
+- [stamps-in-cells](stamps-in-cells.md): shorter ways to the root, and a prepare that trails
 - [deposed-leaders](deposed-leaders.md): every message from somebody who is out of date, and why it can be believed
 - [timetable](timetable.md): gateways that always listen and send in step, and a third dimension
 - [cells](cells.md): batching and control traffic at a thousand nodes
