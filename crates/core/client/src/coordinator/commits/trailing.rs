@@ -67,7 +67,8 @@ impl Trailing {
             membership.epoch() == Some(it.prepare.key.epoch)
                 && membership.failure_if_stale(it.began).is_none()
         });
-        while let Some(due) = self.0.pop_front_if(|it| stamper.is_spared_since(it.first_ask, clock)) {
+        let count = self.0.iter().take_while(|it| stamper.is_spared_since(it.first_ask, clock)).count();
+        for due in self.0.drain(..count) {
             router.send(due.home, HomeRequest::Prepare(due.prepare), clock);
         }
     }
