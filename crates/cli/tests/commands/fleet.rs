@@ -24,3 +24,20 @@ fn one_command_starts_every_machine_runs_a_merged_benchmark_and_stops_them() {
         !command(folder.path(), "status --cluster c.toml").output().unwrap().status.success()
     });
 }
+
+#[test]
+fn another_program_runs_on_every_machine_with_its_number_and_one_start() {
+    let folder = tempfile::tempdir().unwrap();
+    succeeds(folder.path(), "init --nodes a:7000,b:7000,c:7000 --homes 3 --space 1GiB --out c.toml");
+    let beside = |command: &str| {
+        let mut fleet = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/fleet"));
+        fleet.current_dir(folder.path()).args(["beside", "--cluster", "c.toml", "--data", "on-{host}"]);
+        fleet.args(["--remote", "env HOLDFAST_MACHINE={host} sh -c", "--"]).args(command.split(' '));
+        fleet.output().unwrap().status.success()
+    };
+    assert!(!beside("test {index} != 1"));
+    assert!(beside("echo {index} {data} {start}"));
+    let said = |index| std::fs::read_to_string(folder.path().join(format!("{index}.run"))).unwrap();
+    let start: u64 = said(0).strip_prefix("0 on-a ").unwrap().trim().parse().unwrap();
+    assert_eq!(said(2), format!("2 on-c {start}\n"));
+}

@@ -25,6 +25,11 @@ pub fn is_saturated(node: CoreUse) -> bool {
     node.wanted >= SATURATED_PERCENT
 }
 
+/// Such a node meets bursts that fill its links for a moment, and that would be over before its homes had moved.
+pub fn works_hard(node: CoreUse) -> bool {
+    node.got >= OCCUPIED_PERCENT
+}
+
 /// Whether its work explains why `node` is late, and the `other` has no time for that work either.
 pub fn is_only_busier(node: CoreUse, other: CoreUse) -> bool {
     is_saturated(node) && other.wanted >= OCCUPIED_PERCENT && node.got >= other.got / TIMES_STARVED

@@ -2,7 +2,7 @@
 //!
 //! Under optimistic concurrency control, more tries at once than the cluster can serve only abort each other more. So a
 //! section's first try waits its [turn](super::turns), first come first served, before its first read. A retry goes straight
-//! in, since it has a place in line at the homes. Read-only tries conflict with nothing, and never come here.
+//! in, since it has a place in line at the homes. Read-only tries conflict with nothing, and come here only if they ask for much at once.
 //!
 //! Under a lasting overload the queue would grow until every section waited out its timeout and failed. So an arrival that would
 //! not get its turn in time is turned away at once, and those that are let in have time left to commit.
@@ -13,9 +13,10 @@ use std::time::Duration;
 use holdfast_wire::time::Now;
 
 use super::clock::Clock;
+use super::commits::LARGE_BYTES;
 use super::completions::Completions;
 use super::open_tries::OpenTries;
-use crate::port::{Caller, Failure, Request, Role, Task};
+use crate::port::{Caller, Failure, Query, Request, Role, Task};
 
 pub struct Admission<T> {
     /// Oldest first. At most one request for each open section, with when it came.
@@ -44,6 +45,24 @@ impl Pace {
         };
         time_of_last(requests).min(time_of_last(requests.div_ceil(4)) * 4)
     }
+}
+
+/// Returns whether the try needs a turn for this request.
+#[inline]
+pub fn weigh(caller: Caller, request: &Request, tries: &mut OpenTries) -> bool {
+    if caller.role != Role::Reader {
+        return true;
+    }
+    let Task::Ask(_, asked) = &request.task else { return false };
+    let extents = asked.questions.iter().flat_map(|question| match &question.query {
+        Query::Read(read) => &read.extents[..],
+        _ => &[],
+    });
+    let bytes = extents.map(|extent| usize::from(extent.len)).sum();
+    if bytes >= LARGE_BYTES {
+        tries.note_bulk_read(bytes);
+    }
+    bytes >= LARGE_BYTES
 }
 
 impl<T> Admission<T> {

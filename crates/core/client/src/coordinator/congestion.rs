@@ -14,22 +14,26 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
 /// In small tries, while nothing queues.
-const WIDEST: f32 = 1024.0;
+const WIDEST: f32 = 4096.0;
 /// A thousand programs with so many make a queue that is still shorter than a stall.
 const NARROWEST: f32 = 4.0;
 /// What may be sent after a lull, before any answer has shown that the cluster has room.
-const FIRST: f32 = 32.0;
+const FIRST: f32 = 48.0;
 /// Each so many bytes count as another try.
-const BYTES_PER_TRY: f32 = (16 << 10) as f32;
+const BYTES_PER_TRY: f32 = (4 << 10) as f32;
+/// One huge try must not hold back the small ones that follow it.
+const MOST_COUNTED_BYTES: usize = 1 << 20;
 const HALVINGS_PER_FAILOVER: f32 = 6.0;
-/// How many commits the mean of their sizes remembers, roughly.
-const COMMITS_IN_MEAN: f32 = 16.0;
+/// How many tries the mean of their sizes remembers, roughly.
+const TRIES_IN_MEAN: f32 = 16.0;
 
 /// The round trips to one leader.
 #[derive(Default)]
 pub struct Trips {
     /// The read that is being timed, by the outbox's count, and when it left.
     timed: Option<(u64, Now)>,
+    /// It is a large reader's. No vote follows that, so it stands for one.
+    is_bulk: bool,
     /// The last of each kind, and when it ended.
     read: Option<(Duration, Now)>,
     vote: Option<(Duration, Now)>,
@@ -39,8 +43,10 @@ pub struct Trips {
 impl Trips {
     /// Only for a read's first copy, since an answer does not say which it is to.
     #[inline]
-    pub fn note_read(&mut self, count: u64, now: Now) {
-        self.timed.get_or_insert((count, now));
+    pub fn note_read(&mut self, count: u64, is_bulk: bool, now: Now) {
+        if self.timed.is_none() {
+            (self.timed, self.is_bulk) = (Some((count, now)), is_bulk);
+        }
     }
 
     /// Returns the round trip, if this answers the timed read. One that is overtaken has met a lock, or is lost.
@@ -49,6 +55,9 @@ impl Trips {
         let (timed, sent_at) = self.timed.take_if(|timed| timed.0 <= count)?;
         let took = (timed == count).then(|| self.measure(sent_at, now))?;
         self.read = Some((took, now));
+        if self.is_bulk {
+            self.vote = self.read;
+        }
         Some(took)
     }
 
@@ -75,14 +84,15 @@ impl Trips {
 /// The tries that the cluster has room for.
 pub struct Window {
     tries: f32,
-    mean_bytes: f32,
+    /// How many small ones each has lately counted as.
+    weight: f32,
     /// How long the last section to be let in had waited for that.
     pub wait: Duration,
 }
 
 impl Window {
     pub fn new() -> Window {
-        Window { tries: FIRST, mean_bytes: 0.0, wait: Duration::ZERO }
+        Window { tries: FIRST, weight: 1.0, wait: Duration::ZERO }
     }
 
     #[inline]
@@ -94,19 +104,76 @@ impl Window {
         let halvings = queueing.div_duration_f32(timers.failover) * HALVINGS_PER_FAILOVER;
         // A program behind a busy gateway meets one queue more than the others, and would starve.
         let share = 1.0 + self.wait.div_duration_f32(timers.stall);
-        (WIDEST * share / halvings.exp2() / (1.0 + self.mean_bytes / BYTES_PER_TRY)).max(NARROWEST)
+        (WIDEST * share / halvings.exp2() / self.weight).max(NARROWEST)
     }
 
+    /// A try writes so much or, if it only reads, asks for so much.
     #[inline]
-    pub fn note_commit(&mut self, bytes: usize) {
-        self.mean_bytes += (bytes as f32 - self.mean_bytes) / COMMITS_IN_MEAN;
+    pub fn note_size(&mut self, bytes: usize) {
+        let room = self.tries * self.weight;
+        let weight = 1.0 + bytes.min(MOST_COUNTED_BYTES) as f32 / BYTES_PER_TRY;
+        self.weight += (weight - self.weight) / TRIES_IN_MEAN;
+        self.tries = (room / self.weight).max(NARROWEST);
     }
 
     /// Moves towards the goal, as far as the tries that have `ended` since the last call have put it to the test. A whole window of
-    /// them takes it a third of the way, in halvings, since the queues follow late. It does not stay far above the tries `in_flight`.
+    /// them takes it a quarter of the way, in halvings, since the queues follow late. It does not stay far above the tries `in_flight`.
     pub fn adapt(&mut self, ended: usize, in_flight: usize, queueing: Duration, timers: &Timers) {
-        let factor = (self.goal(queueing, timers) / self.tries).cbrt().min(2.0);
+        let factor = (self.goal(queueing, timers) / self.tries).powf(0.25).min(2.0);
         let tested = (ended as f32 / self.tries).min(1.0);
-        self.tries = (self.tries * factor.powf(tested)).min(FIRST + 2.0 * (in_flight + ended) as f32);
+        let most = (FIRST / self.weight).max(NARROWEST) + 2.0 * (in_flight + ended) as f32;
+        self.tries = (self.tries * factor.powf(tested)).min(most);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn timers() -> Timers {
+        Timers::new(200 * MS)
+    }
+
+    /// Where a window that is always full comes to rest.
+    fn rest(bytes: usize, queueing: impl Fn(usize) -> Duration) -> usize {
+        let mut window = Window::new();
+        for _ in 0..200 {
+            window.note_size(bytes);
+            window.adapt(window.tries(), window.tries(), queueing(window.tries()), &timers());
+        }
+        window.tries()
+    }
+
+    #[test]
+    fn sixteen_times_the_programs_do_not_double_the_queue() {
+        let [few, many] = [64, 1024].map(|programs| {
+            let queueing = |tries| MS / 100 * programs * tries as u32;
+            queueing(rest(0, queueing))
+        });
+        assert!(few < 150 * MS && many < few * 2, "{few:?} and {many:?}");
+    }
+
+    #[test]
+    fn large_tries_count_for_more_and_a_lull_closes_the_window() {
+        assert_eq!(rest(1 << 20, |_| Duration::ZERO), 15);
+        assert_eq!(rest(1 << 20, |_| 100 * MS), 4);
+        let mut window = Window { tries: WIDEST, ..Window::new() };
+        window.adapt(0, 0, Duration::ZERO, &timers());
+        assert_eq!(window.tries(), 48);
+    }
+
+    #[test]
+    fn neither_a_lock_nor_a_disk_nor_distance_passes_for_a_queue() {
+        let queueing = |read_ms, vote_ms| {
+            let mut trips = Trips::default();
+            trips.note_vote(Now::ZERO, 80 * MS);
+            trips.note_read(1, false, 100 * MS);
+            trips.note_answer(1, (100 + read_ms) * MS);
+            trips.note_vote(100 * MS, (100 + vote_ms) * MS);
+            trips.queueing(&timers(), 500 * MS).unwrap().as_millis()
+        };
+        assert_eq!([queueing(380_u32, 80_u32), queueing(80, 380), queueing(380, 380)], [0, 0, 300]);
     }
 }

@@ -87,6 +87,8 @@ impl<T> Rounds<T> {
                 }
             }
         }
+        let reader = round.caller.filter(|caller| caller.role == Role::Reader);
+        let is_bulk = reader.and_then(|it| tries.get(it.number)).is_some_and(|open| open.is_admitted());
         let first = router.outbox.new_request();
         for (request, question) in (first..).zip(questions) {
             if let Some(caller) = round.caller
@@ -101,7 +103,7 @@ impl<T> Rounds<T> {
             }
             send(question, request, clock, router);
             if matches!(question.query, Query::Read(_)) {
-                router.note_read(question.home, clock);
+                router.note_read(question.home, is_bulk, clock);
             }
         }
         if let Some(caller) = round.caller

@@ -1,4 +1,4 @@
-//! Counting the writing tries in flight against the [`Limit`], which contention sets, and the [`Window`], which congestion does.
+//! Counting the tries in flight against the [`Limit`], which contention sets, and the [`Window`], which congestion does.
 //!
 //! A try that is let in has a *turn*. It stops counting when it ends, stands aside or its turn lapses, so slow, stuck,
 //! queued and idle tries hold nobody up for long.
@@ -16,7 +16,7 @@ use crate::port::{Caller, Role, TryNo};
 pub struct Turns {
     /// How many turns have begun and not ended.
     in_flight: usize,
-    /// Those among them that are first tries.
+    /// Those among them that are no retries.
     first_in_flight: usize,
     limit: Limit,
     pub window: Window,
@@ -50,7 +50,7 @@ impl Turns {
 
     /// `longest_wait` is that of the first try in the queue, if there is one.
     pub fn begin(&mut self, caller: Caller, longest_wait: Option<Duration>, clock: &Clock) {
-        self.first_in_flight += usize::from(caller.role == Role::FirstTry);
+        self.first_in_flight += usize::from(caller.role != Role::Retry);
         self.in_flight += 1;
         self.window.wait = longest_wait.unwrap_or_default();
         self.limit.note_try(caller.was_beaten, self.in_flight, longest_wait, clock.timeouts.lag());
@@ -59,7 +59,7 @@ impl Turns {
 
     pub fn end(&mut self, role: Role) {
         self.in_flight = self.in_flight.checked_sub(1).expect("a turn ends only once");
-        self.first_in_flight -= usize::from(role == Role::FirstTry);
+        self.first_in_flight -= usize::from(role != Role::Retry);
     }
 
     pub fn adapt_window(&mut self, clock: &Clock) {

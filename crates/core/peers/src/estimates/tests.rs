@@ -158,3 +158,21 @@ fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
     mesh.run(2_500, |_, _| 300);
     assert_eq!(mesh.nodes[0].timeout(2), 1000 * MS);
 }
+
+#[test]
+fn work_excuses_a_saturated_node_among_busy_ones_and_a_burst_but_no_fault() {
+    let is_excused = |(wanted, got), other, trips, trip_ms| {
+        let mut link = Estimate::default();
+        (0..trips).for_each(|_| link.delay.note(MS * trip_ms));
+        let other = CoreUse { wanted: other, got: other };
+        link.is_only_busy(CoreUse { wanted, got }, other, &Timing::default().timers())
+    };
+    let (saturated, working, idle, starved) = ((95, 90), (60, 45), (10, 10), (100, 6));
+    assert!(is_excused(saturated, 60, 12, 300) && is_excused(working, 60, 5, 300));
+    assert!(!is_excused(saturated, 20, 12, 300) && !is_excused(saturated, 60, 3, 600));
+    assert!(
+        !is_excused(working, 60, 10, 120)
+            && !is_excused(idle, 60, 3, 120)
+            && !is_excused(starved, 60, 3, 120)
+    );
+}
