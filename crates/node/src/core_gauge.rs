@@ -28,11 +28,13 @@ pub(crate) struct CoreGauge {
     thread_times: [Duration; 2],
     /// Since the last sample. It leaves out polling, and includes what a hypervisor takes.
     in_rounds: Duration,
+    rounds: u32,
 }
 
 impl CoreGauge {
     pub fn note_round(&mut self, took: Duration) {
         self.in_rounds += took;
+        self.rounds += 1;
     }
 
     /// Since the last call.
@@ -41,8 +43,8 @@ impl CoreGauge {
         let [ran, waited] = thread_times().unwrap_or([ran_before + self.in_rounds, waited_before]);
         let got = ran.saturating_sub(ran_before).min(self.in_rounds);
         let wanted = self.in_rounds.max(got + waited.saturating_sub(waited_before));
-        let sample = CoreUse::new(wanted, got, now - self.sampled_at);
-        *self = CoreGauge { sampled_at: now, thread_times: [ran, waited], in_rounds: Duration::ZERO };
+        let sample = CoreUse::new(wanted, got, self.rounds, now - self.sampled_at);
+        *self = CoreGauge { sampled_at: now, thread_times: [ran, waited], ..CoreGauge::default() };
         sample
     }
 }

@@ -51,20 +51,23 @@ pub struct Probe {
     pub asks_for_tests: bool,
 }
 
-/// How busy a node's loop is, in percent of the time.
+/// How busy a node's loop is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoreUse {
-    /// It had work, whether or not it had a core.
+    /// For this percentage of the time it had work, whether or not it had a core.
     pub wanted: u8,
-    /// It worked on a core.
+    /// For this it worked on a core.
     pub got: u8,
+    /// The mean length of its rounds, with their waits for a core.
+    pub round_ms: u8,
 }
 
 impl CoreUse {
-    /// Of a loop that wanted and got a core for so much of a `period`.
-    pub fn new(wanted: Duration, got: Duration, period: Duration) -> CoreUse {
+    /// Of a loop that wanted and got a core for so much of a `period`, in so many `rounds`.
+    pub fn new(wanted: Duration, got: Duration, rounds: u32, period: Duration) -> CoreUse {
         let percent = |part: Duration| (part.div_duration_f32(period) * 100.0).min(100.0) as u8;
-        CoreUse { wanted: percent(wanted), got: percent(got) }
+        let round_ms = (wanted / rounds.max(1)).as_millis().try_into().unwrap_or(u8::MAX);
+        CoreUse { wanted: percent(wanted), got: percent(got), round_ms }
     }
 }
 

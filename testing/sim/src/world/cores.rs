@@ -47,6 +47,7 @@ struct Seat {
     sampled_at: Micros,
     wanted: Micros,
     got: Micros,
+    rounds: u32,
 }
 
 #[derive(Default)]
@@ -64,6 +65,7 @@ impl Cores {
         *busy_until = now.max(*busy_until) + cost;
         seat.wanted += *busy_until - seat.ends.max(now);
         seat.got += cost;
+        seat.rounds += u32::from(seat.began != now);
         (seat.began, seat.ends) = (now, *busy_until);
     }
 
@@ -80,7 +82,7 @@ impl Cores {
             return None;
         }
         (seat.sampled_at, seat.wanted, seat.got) = (now, 0, 0);
-        Some(CoreUse::new(wanted, got, period))
+        Some(CoreUse::new(wanted, got, std::mem::take(&mut seat.rounds), period))
     }
 
     /// How long it took, with the wait for the core.

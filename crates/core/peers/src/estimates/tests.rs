@@ -161,13 +161,17 @@ fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
 
 #[test]
 fn work_excuses_a_saturated_node_among_busy_ones_and_a_burst_but_no_fault() {
-    let is_excused = |(wanted, got), other, trips, trip_ms| {
+    let is_excused = |(wanted, got, round_ms), other, trips, trip_ms| {
         let mut link = Estimate::default();
         (0..trips).for_each(|_| link.delay.note(MS * trip_ms));
-        let other = CoreUse { wanted: other, got: other };
-        link.is_only_busy(CoreUse { wanted, got }, other, &Timing::default().timers())
+        let answer = Probe { is_answer: true, ..estimates().probe(0, &link, Now::ZERO) };
+        link.handle_probe(answer, &Timing::default().timers(), Now::ZERO, MS * trip_ms);
+        let other = CoreUse { wanted: other, got: other, round_ms: 1 };
+        link.is_only_busy(CoreUse { wanted, got, round_ms }, other, &Timing::default().timers())
     };
-    let (saturated, working, idle, starved) = ((95, 90), (60, 45), (10, 10), (100, 6));
+    let (saturated, working, idle, starved) = ((95, 90, 100), (60, 45, 1), (10, 10, 0), (100, 6, 200));
+    let saturated_and_late = (90, 20, 2);
+    assert!(!is_excused(saturated_and_late, 60, 12, 120) && !is_excused(working, 20, 3, 300));
     assert!(is_excused(saturated, 60, 12, 300) && is_excused(working, 60, 5, 300));
     assert!(!is_excused(saturated, 20, 12, 300) && !is_excused(saturated, 60, 3, 600));
     assert!(
