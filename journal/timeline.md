@@ -4,7 +4,7 @@
 We expected to find the time in the stamps and the wake-ups, and the dip of `--hot-homes` in frozen slots. **All three guesses were wrong.**
 
 ## Method
-[timeline.patch](trials/timeline.patch), for `35a40dd2`, has every process write timed events to one shared file. Its `bench/timeline` joins them by try, request and log index.
+[timeline.patch](trials/timeline.patch), for `14afbb1a`, has every process write timed events to one shared file. Its `bench/timeline` joins them by try, request and log index.
 It also lets switches take turns in slices of 115 ms. The machines were quiet, with 32 EPYC cores, and every run that is quoted verified its data.
 
 ## The stages
@@ -55,3 +55,38 @@ It begins when the files reach 8 to 11 GB, which differs from run to run, and th
 | 1.5 | 53,500 | 29 | 21 | 9.0 |
 
 **Nodes that share a disk now keep a log of twice their data.** That gives up the goal of 14 KB a section, and a disk without such a cache is only the worse for it. A restart has half as much log to read.
+
+Then, on another machine and one after the other:
+
+| one run each | limit 4 | limit 2 | limit 1 |
+|---|---|---|---|
+| the main job for 24 s: a second; p99; KB | 51,400; 32; 16 | **63,900; 19; 19** | |
+| its worst half second | 27,000 | 59,000 | |
+| `--whole-pages` for 12 s, or 10 | 5,970; 315; 218 | **8,850; 110; 272** | 6,880; 162; 326 |
+| `--hot-homes` for 16 s | | 60,200; 23; 20 | |
+| files, GB | 15.7 | 10.4 | 7.8 |
+
+`--hot-homes` never fell under 52,000, so we left the moves alone. On the first two machines 10.4 GB might still have been too much.
+
+## The program's CPU stays where it was
+It is 114 to 123 us a section, and the aim was 90. Three lanes take 41 to 45 of that whatever their work, since thinner rounds fill any time that is saved.
+The threads take 73 us on 32 cores and 39 on four, where no core halts. The yardstick's take 44 and 16. In a profile, waking and being scheduled were a quarter, copying a tenth, and no function of ours had over 2.5%.
+
+We tried what [a library had better not do](program-cpu.md#what-a-program-can-do-and-a-library-must-not), but only for as long as a thread sleeps. The system calls ate the gain.
+
+| on 32 cores, in memory | rate | the program, from 117 us |
+|---|---|---|
+| a sleeper is confined to 6 cores; to 10 | −1%; +1% | 111; 121 |
+| a sleeper is under `SCHED_BATCH` | −2% | 126 |
+| two lanes | −1% | 107 |
+
+On four cores the one lane is the limit. Each thread that it wakes may take its core, and a sixth of the cores' time goes unused. Errors are about 3 points.
+
+| on four cores, against 16,100 to 16,400 | rate |
+|---|---|
+| `SCHED_BATCH` for sleepers only; for the program's threads; for ours; for all | −3%; +7%; +5%; +11% |
+| two lanes | −4% |
+| threads wake each other, and the lane waits 20 ms for that | +7% |
+| nodes rest 1 ms; flushes are 3 ms apart; leaders gather for 4 ms; all three | +2%; +4%; +4%; +7% |
+
+A node under `SCHED_BATCH` would wait for its core beside a solver's threads, so that is left to whoever starts it.

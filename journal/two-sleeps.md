@@ -47,7 +47,7 @@ What stayed is that a lane whose help comes late does without for a while, and t
 The other 42 are the workload's and the library's code, on cold caches, and no function has over 4. Drawing a commit's salt from the kernel costs 1.6 us, crowded.
 
 ## The commit's stamp stays on the serial path
-It costs no sleep. We found no way to overlap it with the prepares, so we modelled none.
+It costs no sleep. We found no way to overlap it with the prepares, so we modelled none. [With cells we later did.](stamps-in-cells.md#one-prepare-trails)
 
 - If all prepares leave before the stamp is back, all homes may log yes, and whoever settles the try commits it, fenced or not. To prevent that, the stamp's answer would have to be logged, which takes longer than waiting for it.
 - Holding back only one prepare keeps the invariant, but that one is as late as before, and the other homes keep their locks for longer.
