@@ -90,3 +90,13 @@ On four cores the one lane is the limit. Each thread that it wakes may take its 
 | nodes rest 1 ms; flushes are 3 ms apart; leaders gather for 4 ms; all three | +2%; +4%; +4%; +7% |
 
 A node under `SCHED_BATCH` would wait for its core beside a solver's threads, so that is left to whoever starts it.
+
+A second sitting, on the disk and with cheaper nodes, undid both candidates. Two lanes lost 7% of the rate, or 3% with more help in waking. On four cores that help gained 1 to 4%, within its errors. So the lanes are unchanged.
+
+## Against the day's start
+`02fbb696` and `706ac6e4` with the patch, in turn, 14 s each. The latter also has cheaper nodes and congestion control. The host was short of cores in the first runs, and grew quieter throughout, which favours whoever ran second.
+
+| | sections a second | p99, ms | CPU, us | the program's |
+|---|---|---|---|---|
+| before | 50,750; 47,058; 59,563 | 38; 34; 20 | 293; 306; 270 | 134; 139; 127 |
+| after | 54,671; 60,915; 68,733 | 24; 20; 18 | 289; 265; 243 | 137; 128; 118 |
