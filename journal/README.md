@@ -56,6 +56,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [fast-path](fast-path.md): the common path rewritten to a budget, with every run against its targets
 - [flat-state](flat-state.md): a home's pages, locks and prepared tries rewritten to a budget, and why the helper threads stay
 - [leaders-path](leaders-path.md): flat messages, decisions that ride, and a budget that waiting for memory broke
+- [loops](loops.md): fewer instructions for a try, prefetches that were lost, and why a flush is six requests
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [rounds](rounds.md): what shapes a node's rounds, and a second thread for its links that gained little
 - [timeline](timeline.md): where a section's time goes, and a disk that slows down
