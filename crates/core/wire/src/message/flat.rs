@@ -1,6 +1,6 @@
 //! How a message lies in a packet.
 //!
-//! Nearly all messages are of five kinds. Those have a fixed layout, and the reader chooses where their payloads go. Any other is
+//! Nearly all messages are of six kinds. Those have a fixed layout, and the reader chooses where their payloads go. Any other is
 //! in postcard's encoding, which begins with a byte below 128. Numbers are little-endian, and have eight bytes unless stated. But
 //! the home, the voucher, an epoch and a map's version are nearly always small, and are varints.
 //!
@@ -13,6 +13,8 @@
 //! | 132, commit | epoch, order, tag, time |
 //!
 //! The optional fields come last, in postcard's encoding. The flags say which of them there are.
+//!
+//! A first byte of 133 begins [one of Raft's messages](super::flat_raft).
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -22,7 +24,7 @@ use smallvec::{SmallVec, smallvec};
 use super::fields::{Fields, put_varint};
 use super::{
     Claim, Decision, HomeReply, HomeRequest, Malformed, Message, Participants, Prepare, Read, RequestId,
-    Vote, When, decode, encode,
+    Vote, When, encode, flat_raft,
 };
 use crate::ids::{Age, HomeId, TryKey};
 use crate::ops::Ops;
@@ -35,6 +37,7 @@ const DATA: u8 = 129;
 const PREPARE: u8 = 130;
 const YES: u8 = 131;
 const COMMIT: u8 = 132;
+const RAFT: u8 = 133;
 
 const EXTENT_BYTES: u64 = 12;
 /// The manners of a read of the newest bytes, by their numbers. The other two follow.
@@ -87,6 +90,13 @@ impl Message {
                 put_key(key, out);
                 put!(out, time.0)
             }
+            Message::Replica(message) => match flat_raft::usual_body(message) {
+                Some(raft) => {
+                    out.push(RAFT);
+                    flat_raft::write(message, raft, out);
+                }
+                None => encode(self, out),
+            },
             other => encode(other, out),
         }
     }
@@ -96,7 +106,7 @@ impl Message {
     #[inline]
     pub fn read(rest: &mut &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, Malformed> {
         let mut fields = Fields(rest);
-        let [kind @ READ..=COMMIT, ref head @ ..] = **rest else { return read_encoded(rest) };
+        let [kind @ READ..=COMMIT, ref head @ ..] = **rest else { return read_other(rest) };
         fields.0 = head;
         let (home, voucher) = (fields.small_varint()?, Voucher(fields.varint()?));
         // Each arm ends by building its message, which the compiler then does in the caller's place for it.
@@ -129,9 +139,14 @@ impl Message {
 }
 
 #[inline(never)]
-fn read_encoded(rest: &mut &[u8]) -> Result<Message, Malformed> {
-    let message;
-    (message, *rest) = decode(rest)?;
+fn read_other(rest: &mut &[u8]) -> Result<Message, Malformed> {
+    let mut fields = Fields(rest);
+    let message = if fields.skips([RAFT]) {
+        Message::Replica(flat_raft::read(&mut fields)?)
+    } else {
+        fields.encoded()?
+    };
+    *rest = fields.0;
     Ok(message)
 }
 
@@ -365,7 +380,11 @@ mod tests {
         let requests = requests.chain([HomeRequest::Prepare(prepare)]);
         let replies = [data, HomeReply::Vote(key, Vote::Yes(Time(35))), HomeReply::Vote(key, Vote::Unsure)];
         let replies = replies.map(|reply| Message::FromHome(36, reply, Voucher::of(Time::MAX)));
-        requests.map(|request| Message::ToHome(36, request, Voucher::of(Time::MAX))).chain(replies).collect()
+        requests
+            .map(|request| Message::ToHome(36, request, Voucher::of(Time::MAX)))
+            .chain(replies)
+            .chain(flat_raft::tests::samples(mask))
+            .collect()
     }
 
     #[test]

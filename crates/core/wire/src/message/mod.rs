@@ -8,6 +8,7 @@ mod calls;
 mod control;
 pub mod fields;
 mod flat;
+mod flat_raft;
 mod message_batch;
 mod pieces;
 mod repair;
