@@ -35,7 +35,12 @@ Those two rows together, quiet, in turn, with timers in both:
 **Prefetches were being lost.** The hottest instructions were first loads of labels, bytes, locks and records that had been prefetched a moment before, with `prefetcht1`.
 With `prefetcht0` those waits went. On the leader's loop, busy, with 30 MB swept between rounds, three cores took 5,654, 8,170 and 7,682 ns before, and 4,428, 6,753 and 6,102 after. `prefetchw` was as good.
 With 3 MB the gain was 1, 12 and 30%. We infer that the processor drops hints for its second cache when it is busy, and did not confirm that with counters.
-@@ZEN3@@
+**On the quiet Zen 3 it gained nothing that showed:** 75.4, 77.2 and 75.3 thousand against 74.6, 76.7 and 75.6, in slices of three runs in memory. Nor did batches of 16 or 128 requests, or followers' tasks of a quarter of the size.
+
+**Raft's usual messages are written and read by hand.** That was not timed for rate. In one busy profile before and one after, their encoding and decoding went from 1.4 to 1.1 times the cost of handling them, which is about 1% of a loop.
+
+**A throttled disk hides it all.** One quiet host slowed its disk after two or three seconds. In runs of 12 s `02fbb696` made 37,400, 36,500 and 43,600 there. With these changes, apart from the last, and the shorter log,
+it made 57,700, and about 44,000 and 42,000 by the counts of each second.
 
 ## A second thread for the links, again
 We ran the [courier](rounds.md#a-courier-built-and-not-taken) in shuffled slices of 130 ms, quiet, before the changes above. We guessed that it had failed only because it sent thin packets, so we also spaced its sends. Thousands a second, one run for each row:
@@ -50,7 +55,6 @@ We ran the [courier](rounds.md#a-courier-built-and-not-taken) in shuffled slices
 
 **The guess was wrong, and so is the rule of 5.7 million.** On the disk the courier left the loops idle half of the time, and the rate stayed. With 625 threads that block, the rate is 625 over a section's time.
 A flush, the lanes and ten hops make most of that, and a second thread adds two hand-overs to each hop. It pays only where more is offered, and it costs 60 to 85 µs. It is still not taken.
-@@FLEET@@
 
 ## The flush is six requests, not four
 A flush took 2.4 ms: 150 µs to encode, 480 to write, 730 in `fdatasync`, 310 to write the end record, and 640 in its `fdatasync`. These machines have ext4 without a journal, where `fdatasync` also writes the inode once a write has changed its time.

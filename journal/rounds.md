@@ -41,7 +41,7 @@ With these, and the other changes up to `c0e42668`, a lone thread's median was 1
 ## A courier: built, and not taken
 Packets cost the loops about a third of their time. With [this patch](trials/courier.patch) to `c0e42668`, a busy node lends its whole endpoint to a second thread. The loops' work fell from 100 to 74 us a section.
 But the rate did not rise (from +3% to −9%, by the way of cutting entries), and the CPU rose by 120 us. We blamed the lanes, which were saturated too.
-With a cheaper program, in single runs on a quieter host, it made 67,500 sections a second with four lanes and 66,500 with seven, against 58,000 to 63,000. Some 6% was not worth 75 us and a second way to run.
+With a cheaper program, in single runs on a quieter host, it made 67,500 sections a second with four lanes and 66,500 with seven, against 58,000 to 63,000. Some 6% was not worth 75 us and a second way to run. [A later trial](loops.md#a-second-thread-for-the-links-again) found why.
 
 ## Less work in a round
 None of these was timed by itself. Together they did not move BOX, whose nodes have only seven replicas. With 300 homes and 16 threads on four shared cores,
