@@ -33,6 +33,19 @@ A copy on a cut-off machine cannot be killed, and would rejoin if the cut healed
 
 **A lost machine's copy moves** to the machine with the fewest. That may crowd it. But a program that divides its work by rank would otherwise end with a part undone.
 
+**The backup is tried five times.** It was tried once, until eight copies of the tests ran on two cores: twice the root took over 10 s to answer, and the run ended unsaved. That stall was not traced.
+
+## Measured
+Single runs of a development build, with four machines of the lab on three shared cores, and disks in memory.
+
+| | |
+|---|---|
+| A job that does nothing | 2 s |
+| The solver on New York, one machine cut off and Slurm unaware | The others' last reports gave a slowest dispatch of 0.54 s. Stopping and saving took 24 s, of which 20 are the wait for the lost copy. |
+| The next job, on four others | Verified, with 27,181 dispatches; 27,118 had been reported as confirmed. |
+| 2 GiB: saving | 5 to 11 s, against a margin of 111 s |
+| 2 GiB: starting from the disks, and from the backup | 7 s and 44 s, which is why the disks come first |
+
 ## Not built
 - Surviving the batch script's own machine. Slurm ends the job then; `salloc` from a login machine avoids that.
 - Using disks in `--dir` from other machines with no backup. That is a salvage, since a moved disk looks like a copy.

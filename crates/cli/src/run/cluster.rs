@@ -14,6 +14,7 @@ use anyhow::{Context, bail, ensure};
 use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
 use holdfast_admin::{GroupState, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
+use holdfast_wire::Peer;
 use holdfast_wire::role::Role;
 use rustix::process::Signal;
 
@@ -207,33 +208,44 @@ impl<'a> Cluster<'a> {
         self.most_used_bytes
     }
 
-    /// Waits until no program can commit any more. Returns the names of any that stay attached with other keys.
-    pub fn shut_programs_out(&mut self) -> anyhow::Result<Vec<String>> {
-        self.site.refresh();
-        ensure!(!self.site.machines().is_empty(), "the job has ended");
+    /// Shuts the programs out, and takes a backup. Returns the names of any that may have written since, with other keys.
+    pub fn back_up(&mut self, path: &Path) -> anyhow::Result<BTreeSet<String>> {
         self.revoke_programs()?;
-        let deadline = Instant::now() + FENCE_TIMEOUT;
+        let before = self.writers_after(FENCE_TIMEOUT)?;
+        // With a node's key it only reads, and so is not taken for one of them.
+        let words = ["backup".as_ref(), "--out".as_ref(), path.as_ref()];
+        self.command_with(&self.folder.join(NODES_FILE), &words, &AtomicBool::new(false))?;
+        Ok(&before | &self.writers_after(Duration::ZERO)?)
+    }
+
+    /// The programs that may write, and have not gone within the `patience`.
+    fn writers_after(&mut self, patience: Duration) -> anyhow::Result<BTreeSet<String>> {
+        let began = Instant::now();
         loop {
             self.tend();
-            match self.surveyor.status() {
-                Ok(status) if status.root.leader.is_some() && status.computes.is_empty() => {
-                    return Ok(Vec::new());
-                }
-                last if Instant::now() >= deadline => {
-                    let status = last?;
-                    ensure!(!status.computes.is_empty(), "{}", status.verdict());
-                    return Ok(status.computes.into_iter().map(|it| it.name).collect());
-                }
-                _ => thread::sleep(TICK),
+            let survey = self.surveyor.survey();
+            let status = Status::new(&self.file.layout, &survey);
+            let writers =
+                survey.view.computes.values().filter(|it| Peer::Compute(it.peer).role() != Role::ReadOnly);
+            let names = BTreeSet::from_iter(writers.map(|it| it.name.clone()));
+            if status.root.leader.is_none() {
+                ensure!(began.elapsed() < FENCE_TIMEOUT, "{}", status.verdict());
+            } else if names.is_empty() || began.elapsed() >= patience {
+                return Ok(names);
             }
+            thread::sleep(TICK);
         }
     }
 
-    /// Runs `holdfast WORDS` on this cluster, and tends the nodes meanwhile.
+    /// Runs `holdfast WORDS` as this cluster's operator, and tends the nodes meanwhile.
     pub fn command(&mut self, words: &[&OsStr], stop: &AtomicBool) -> anyhow::Result<()> {
+        self.command_with(&cluster_file_in(&self.folder), words, stop)
+    }
+
+    fn command_with(&mut self, file: &Path, words: &[&OsStr], stop: &AtomicBool) -> anyhow::Result<()> {
         let mut errors = tempfile::tempfile_in(&self.folder)?;
         let mut command = Command::new(own_path()?);
-        command.args(words).arg("--cluster").arg(cluster_file_in(&self.folder));
+        command.args(words).arg("--cluster").arg(file);
         let mut task =
             Task::spawn(tie_to_starter(&mut command).stdout(Stdio::null()).stderr(errors.try_clone()?))?;
         let name = words[0].display();

@@ -34,6 +34,9 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(10);
 const LEAST_MARGIN: Duration = Duration::from_secs(90);
 /// A seventh of what a backup to a local disk has made, since shared file systems are often busy.
 const BACKUP_BYTES_PER_S: u64 = 100_000_000;
+/// Without a backup the next job needs these very machines, so a stall or a restart is waited out. The pause grows.
+const MOST_SAVE_ATTEMPTS: u32 = 5;
+const SAVE_PAUSE: Duration = Duration::from_secs(2);
 const EXAMPLES: &str = "\
 Examples:
   holdfast run --dir state -- ./solver
@@ -119,7 +122,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     cluster.admit_programs()?;
     let outcome = supervise(&args, &site, &mut cluster, &mut copies, &stop);
     copies.stop(&mut cluster);
-    save(&mut cluster, &mut record).context(
+    save(&site, &mut cluster, &mut record).context(
         "the space was not saved. The nodes' disks have every commit, so the next run needs these machines",
     )?;
     let code = outcome?;
@@ -171,16 +174,26 @@ fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<Syste
     Some(term.end - margin)
 }
 
-fn save(cluster: &mut Cluster, record: &mut Record) -> anyhow::Result<()> {
-    let strangers = cluster.shut_programs_out()?;
-    let draft = record.prepare_draft()?;
-    cluster.command(&["backup".as_ref(), "--out".as_ref(), draft.as_ref()], &AtomicBool::new(false))?;
+fn save(site: &Site, cluster: &mut Cluster, record: &mut Record) -> anyhow::Result<()> {
+    let mut attempts = 0;
+    let (strangers, draft) = loop {
+        site.refresh();
+        ensure!(!site.machines().is_empty(), "the job has ended");
+        attempts += 1;
+        match record.prepare_draft().and_then(|draft| Ok((cluster.back_up(&draft)?, draft))) {
+            Err(error) if attempts < MOST_SAVE_ATTEMPTS => {
+                tracing::warn!("trying the backup again: {error:#}")
+            }
+            outcome => break outcome?,
+        }
+        thread::sleep(SAVE_PAUSE * attempts);
+    };
     let path = record.take_backup(&draft, strangers.is_empty())?;
     ensure!(
         strangers.is_empty(),
         "{} may lack the last commits of {}, which had not stopped",
         path.display(),
-        strangers.join(", ")
+        Vec::from_iter(strangers).join(", ")
     );
     tracing::info!("saved the space in {}", path.display());
     Ok(())

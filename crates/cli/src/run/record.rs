@@ -110,10 +110,10 @@ impl Record {
     }
 
     /// Where to write this run's backup. What an interrupted one has left there is deleted.
-    pub fn prepare_draft(&self) -> io::Result<PathBuf> {
+    pub fn prepare_draft(&self) -> anyhow::Result<PathBuf> {
         let folder = self.cluster.folder(&self.dir).join("saving");
         let _ = fs::remove_dir_all(&folder);
-        fs::create_dir(&folder)?;
+        fs::create_dir(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
         Ok(folder.join("backup"))
     }
 

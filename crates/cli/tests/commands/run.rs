@@ -132,6 +132,18 @@ fn a_backup_beside_a_program_that_has_not_stopped_is_never_taken_for_the_newest_
 }
 
 #[test]
+fn a_backup_that_fails_is_tried_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = run(folder.path(), "", "touch ${HOLDFAST_CLUSTER%/*}/saving");
+    let mut run = Background(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(run.0.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("trying the backup again")));
+    let file = fs::canonicalize(folder.path().join("state/cluster.toml")).unwrap();
+    fs::remove_file(file.with_file_name("saving")).unwrap();
+    assert_eq!(run.exit_code(), Some(0));
+}
+
+#[test]
 fn a_signal_stops_the_program_and_saves_the_space() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
