@@ -88,6 +88,8 @@ pub struct Links {
     active: Vec<Peer>,
     timers: Timers,
     silence: Duration,
+    /// A link that is seldom used gets this much longer to answer.
+    pub slack: Duration,
     pub may_sleep: bool,
     pub timetable: Timetable,
     /// What the sleeping links were last told, and when they may be told again.
@@ -106,6 +108,7 @@ impl Links {
             active: Vec::new(),
             timers: *timers,
             silence: timers.link_silence(),
+            slack: Duration::ZERO,
             may_sleep: false,
             timetable,
             offer: Offer::default(),
@@ -215,7 +218,8 @@ impl Links {
         if matches!(from, Peer::Node(_)) {
             self.timetable.hear(message_batch.clock_us, now);
         }
-        let Links { timers, silence, may_sleep, .. } = *self;
+        let Links { timers, may_sleep, .. } = *self;
+        let silence = self.silence + self.slack;
         let link = self.activate(from);
         link.heard_at = Some(now);
         // The other end is back, so the answer may as well ask.
@@ -307,7 +311,11 @@ impl Links {
         for peer in &self.active {
             if let Some(link) = self.links.get_mut(peer).filter(|link| link.watched)
                 && let Some(receipts) = &mut link.receipts
-                && let Some(sent) = receipts.take_overdue(self.listened_at, echo_delay, &self.timers)
+                && let Some(sent) = receipts.take_overdue(
+                    self.listened_at.saturating_sub(receipts.share_of(self.slack)),
+                    echo_delay,
+                    &self.timers,
+                )
             {
                 link.close_message_batch();
                 overdue.extend(sent.into_iter().chain(link.closed.drain(..)));
@@ -352,7 +360,7 @@ impl Links {
                 if link.is_asleep || link.is_roused || link.awaited.is_none() || !link.closed[0].is_empty() {
                     link.awaited = Some(now);
                 }
-                link.wake(now + self.silence);
+                link.wake(now + self.silence + self.slack);
                 link.asked_at = Some(now);
                 link.is_roused = false;
             }

@@ -88,6 +88,11 @@ impl Receipts {
         self.kept_bytes -= self.kept.drain(..arrived).map(|(_, envelopes)| envelopes.len()).sum::<usize>();
     }
 
+    /// A busy link knows its own waits, and needs no `slack`.
+    pub fn share_of(&self, slack: Duration) -> Duration {
+        if self.kept.front().is_some_and(|it| it.0 <= self.unhurried_at) { slack } else { Duration::ZERO }
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.echoed < self.stalled_at
     }

@@ -31,6 +31,9 @@ use crate::shortcuts::Shortcuts;
 use crate::stragglers::Stragglers;
 use crate::timetable::{Departures, Timetable};
 
+/// Round trips that wait in queues vary by about so much.
+const ROUND_TRIPS_OF_SLACK: u32 = 4;
+
 /// Chooses each envelope's next link, from what this node alone knows of its links.
 #[derive(Debug)]
 pub struct Router {
@@ -159,6 +162,11 @@ impl Router {
 
     fn is_up(&self, node: NodeId, now: Now) -> bool {
         self.links.offer(Peer::Node(node), now).is_some()
+    }
+
+    /// Takes this node's usual round trip to other machines. Where all are slow, a late answer says little of its link.
+    pub fn note_round_trip(&mut self, round_trip: Duration) {
+        self.links.slack = (round_trip * ROUND_TRIPS_OF_SLACK).min(self.timers.stall);
     }
 
     /// Decides whether to act as a gateway, and so which links to watch.

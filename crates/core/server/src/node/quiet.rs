@@ -12,7 +12,8 @@ use super::Node;
 
 #[derive(Default)]
 pub(super) struct Quiet {
-    /// When it last had a request, a flush or a chore.
+    /// When it last had a request for a home, and when that, a flush or a chore.
+    asked_at: Now,
     worked_at: Now,
     /// As of the last tick.
     are_all_dormant: bool,
@@ -20,6 +21,12 @@ pub(super) struct Quiet {
 }
 
 impl Node {
+    #[inline]
+    pub(super) fn note_request(&mut self) {
+        self.quiet.asked_at = self.cx.clock.now;
+        self.note_work();
+    }
+
     #[inline]
     pub(super) fn note_work(&mut self) {
         self.quiet.worked_at = self.cx.clock.now;
@@ -31,7 +38,7 @@ impl Node {
 
     pub(super) fn plan_next_tick(&mut self) {
         let cx = &mut self.cx;
-        let is_idle = cx.clock.now >= self.quiet.worked_at + cx.timers.outage;
+        let is_idle = cx.clock.now >= self.quiet.asked_at + cx.timers.outage;
         // Probes come half as often as heartbeats. Where silences must last twice as long anyway, that leaves as much slack.
         let is_patient = self.post.is_some() && cx.estimates.timeout(cx.me()) >= cx.timers.failover * 2;
         // With a short failover time, probes are too rare to stand in for anything.
@@ -42,12 +49,14 @@ impl Node {
         let sharers = if self.quiet.are_all_dormant { ..cx.me() } else { ..0 };
         cx.inputs.estimates.rely_on_probes_of(sharers);
         self.tester.set_sparing(self.quiet.are_all_dormant);
-        self.quiet.ticks_seldom = is_idle && self.quiet.are_all_dormant;
+        self.quiet.ticks_seldom = cx.budget.spares_heartbeats
+            && self.quiet.are_all_dormant
+            && cx.clock.now >= self.quiet.worked_at + cx.timers.heartbeat;
         let until_beat = cx.estimates.next_beat(cx.clock.now) - cx.clock.now;
         let interval = if self.quiet.ticks_seldom { until_beat } else { cx.timers.tick };
         cx.inputs.estimates.set_tick_interval(interval);
         self.tick_at = cx.clock.now + interval;
-        if self.quiet.ticks_seldom {
+        if self.quiet.ticks_seldom && until_beat == BEAT_INTERVAL {
             self.root.report_now();
         }
     }
