@@ -1,6 +1,6 @@
 # Making quiet cheap
 
-**The problem.** On one machine of 32 cores, 1,000 nodes of `94057aa9` filled the cores and never became healthy, and 250 made 1,700 sections a second. 125 nodes on four cores are as crowded.
+**The problem.** On one machine of 32 cores, 1,000 nodes of `94057aa9` filled the cores and were not healthy after 120 s, and 250 made 1,700 sections a second. 125 nodes on four cores are as crowded.
 There `02fbb696` was healthy after 41 s, took all four cores while idle, with 579 packets a second from each node, and made 70 sections a second. [The rules that we chose](../crates/core/server/quiet.md) are described beside the code.
 
 All figures are from `bench/many`, with one node and one home for each loopback address. Its packets include the kernel's bare acknowledgements. Each is one run unless several are given, and the four cores were noisy.
