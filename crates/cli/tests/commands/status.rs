@@ -177,10 +177,14 @@ fn a_space_whose_free_part_is_all_in_small_gaps_is_full() {
     let len = cluster.layout().space_bytes / 512;
     let alloc = |len: u64| space.run(|section| section.alloc(len as usize, Addr::NULL));
     let free = |block: &Addr| space.run(|section| section.free(*block)).unwrap();
-    let mut blocks = Vec::from_iter(std::iter::from_fn(|| alloc(len).ok()));
+    let mut blocks = Vec::from_iter(std::iter::from_fn(|| match alloc(len) {
+        Err(Error::NoSpace(_)) => None,
+        block => Some(block.unwrap()),
+    }));
     blocks.sort_by_key(|block| block.0);
     blocks.iter().step_by(2).for_each(free);
-    assert!(matches!(alloc(2 * len), Err(Error::NoSpace(_))));
+    let refused = alloc(2 * len);
+    assert!(matches!(refused, Err(Error::NoSpace(_))), "{refused:?} after {} blocks", blocks.len());
     eventually("it is full", || {
         text().starts_with("FULL: 49% of the space is allocated, and the rest is in gaps")
     });

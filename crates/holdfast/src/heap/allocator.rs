@@ -448,7 +448,11 @@ impl Allocator {
             if taken {
                 return Ok(Some(start));
             }
-            gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
+            // A peek may see only part of a block that has just committed. The rest of this gap is then still free.
+            gap = survey::find_gap(books, memory, Sight::Peek, len, align, start).await?;
+            if gap == Some(start) {
+                gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
+            }
         }
         take_turn(books, memory, 0).await?;
         let gap = survey::find_gap(books, memory, Sight::Exact, len, align, 0).await?;

@@ -68,3 +68,14 @@ fn a_block_goes_round_a_lost_home_although_another_is_late() {
         assert!(alloc_beside(Some(3)).unwrap().is_some());
     });
 }
+
+#[test]
+fn a_peek_that_sees_half_of_the_last_block_leaves_no_hole() {
+    let cluster = Cluster::new(24 * MIB, 3);
+    let process = cluster.process();
+    let alloc = || cluster.run(&process, |attempt| attempt.alloc(2 * MIB, None).unwrap());
+    assert_eq!(alloc(), 0);
+    let page = cluster.books.mark(cluster.books.leaf(2 * MIB - 1)) / 4096;
+    cluster.store.borrow_mut().stale.insert(page, vec![0; 4096]);
+    assert_eq!(alloc(), 2 * MIB);
+}

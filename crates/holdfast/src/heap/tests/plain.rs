@@ -20,6 +20,8 @@ pub struct Store {
     pub down: Option<u64>,
     /// A home that seems lost, but answers whoever waits for it.
     pub late: Option<u64>,
+    /// What peeks see in place of these pages, until a read has waited for the latest commit.
+    pub stale: Pages,
     /// The lines that tries in doubt have locked.
     in_doubt: FxHashSet<u64>,
     commits: u64,
@@ -177,6 +179,7 @@ impl Memory for PlainTry {
     async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
         self.touch(ranges)?;
         self.prefetch(ranges).await?;
+        self.store.borrow_mut().stale.clear();
         self.lines_read.extend(ranges.iter().flat_map(lines));
         Ok(gather(&[&self.own, &self.store.borrow().pages], ranges))
     }
@@ -185,7 +188,7 @@ impl Memory for PlainTry {
         self.round_trips += 1;
         self.bytes_moved += ranges.iter().map(len_of).sum::<u64>();
         (!self.is_down(ranges) && !self.is_late(ranges))
-            .then(|| gather(&[&self.store.borrow().pages], ranges))
+            .then(|| gather(&[&self.store.borrow().stale, &self.store.borrow().pages], ranges))
     }
 
     async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()> {
