@@ -37,6 +37,17 @@ By hand, with the real 0.1: its `restart` onto this release drops the first node
 A release that differs only in its number would pass whatever the code did. With the feature `next-level`, each message and each log entry has a byte that this release cannot decode, and two tests show that it cannot.
 The hooks use `cfg!`, so they are always compiled and cannot rot.
 
+## Under the main job
+`bench/upgrade` goes to the next release, back and on again, and finishes. That is 15 restarts of nodes, within a job of 60 s. Five nodes and 64 threads shared three cores of a busy machine, with 256 MiB of data.
+
+| run | the upgrades took | p99 | longest section | longest stall | verified |
+|---|---|---|---|---|---|
+| 1 | 35 s | 54 ms | 226 ms | 114 ms | yes |
+| 2 | 37 s | 52 ms | 208 ms | 107 ms | yes |
+| 3 | 35 s | 50 ms | 199 ms | 112 ms | yes |
+
+It has not been run at the full size of the main job.
+
 ## Golden bytes
 Hand-written samples of some 150 variants would have been stale within the hour. A search finds them instead: it changes one byte, pads, decodes, and keeps what prints a new pair of words.
 The first version took 253 s and wrote 2 MB, because escaped quotes made strings look like words, and each field was explored again in every value that contains it. It now takes 4 s and writes 370 kB.
