@@ -7,3 +7,4 @@ and the search went on from the end of the refused block, past nearly a whole fr
 
 **The fix.** The exact read has waited for that commit, so the allocator peeks again from the same place. It skips ahead only if it gets the same answer.
 `a_peek_that_sees_half_of_the_last_block_leaves_no_hole` stages it.
+The test of `status` had expected 49% after freeing every other block, which held only when a block was lost. It now demands all 512, and 50%.

@@ -181,12 +181,13 @@ fn a_space_whose_free_part_is_all_in_small_gaps_is_full() {
         Err(Error::NoSpace(_)) => None,
         block => Some(block.unwrap()),
     }));
+    assert_eq!(blocks.len(), 512);
     blocks.sort_by_key(|block| block.0);
     blocks.iter().step_by(2).for_each(free);
     let refused = alloc(2 * len);
-    assert!(matches!(refused, Err(Error::NoSpace(_))), "{refused:?} after {} blocks", blocks.len());
+    assert!(matches!(refused, Err(Error::NoSpace(_))), "{refused:?}");
     eventually("it is full", || {
-        text().starts_with("FULL: 49% of the space is allocated, and the rest is in gaps")
+        text().starts_with("FULL: 50% of the space is allocated, and the rest is in gaps")
     });
     eventually("it names the size", || status_json(folder)["refused_block_bytes"] == 2 * len);
     blocks[1..8].iter().step_by(2).for_each(free);
