@@ -72,6 +72,7 @@ impl<P: Port> Try<P> {
             if !policy.may_have(extent.page) {
                 return true;
             }
+            self.shared.cache.lines.whereabouts.warm(extent.into());
             let is_hot = policy.note_read(extent.into());
             is_any_hot |= is_hot;
             is_hot

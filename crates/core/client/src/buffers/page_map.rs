@@ -91,7 +91,8 @@ impl<V> PageMap<V> {
     pub fn clear(&mut self) {
         recycle(&mut self.entries);
         self.filter = Default::default();
-        self.index = Default::default();
+        self.index.clear();
+        self.index.shrink_to(self.entries.capacity());
     }
 }
 

@@ -18,6 +18,7 @@ use holdfast_wire::time::{Span, Time};
 use super::line_hash;
 use super::policy::Policy;
 use super::shard::{Contradiction, Origin, Shard};
+use super::whereabouts::Whereabouts;
 
 const BYTES_PER_SHARD: usize = 256 << 10;
 const MAX_SHARDS: usize = 1024;
@@ -40,6 +41,7 @@ pub struct LineCache {
     /// Something has had to be evicted, and not much room has come free since.
     pub is_full: AtomicBool,
     pub policy: Policy,
+    pub whereabouts: Whereabouts,
 }
 
 #[derive(Debug, Default)]
@@ -79,6 +81,7 @@ impl LineCache {
             held_bytes: CachePadded::default(),
             room_for_books: capacity_bytes / 2,
             hand: AtomicUsize::new(0),
+            whereabouts: Whereabouts::new(capacity_bytes),
             is_full: AtomicBool::new(false),
             policy: Policy::new(border, capacity_bytes),
         }
@@ -157,7 +160,7 @@ impl LineCache {
             is_there = true;
             is_fresh && span.from.max(at_least) <= span.until
         };
-        match shard.copy(lines, self.noticed(home), accept, into) {
+        match shard.copy(lines, self.noticed(home), accept, into, &self.whereabouts) {
             Some((span, were_ahead)) => {
                 self.policy.note_fetched_ahead(lines, were_ahead);
                 LineLookup::Hit(span)

@@ -15,6 +15,7 @@ mod policy;
 mod shard;
 #[cfg(test)]
 mod tests;
+mod whereabouts;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};

@@ -20,9 +20,12 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::line_hash;
+use super::whereabouts::Whereabouts;
 
 /// What a page costs beside its lines: its record, with the hash table's slack, and its place in the ring.
 const PAGE_OVERHEAD_BYTES: usize = 2 * size_of::<(PageNo, Page)>();
+/// With fewer in each shard, the whole cache fits in the processor's.
+const MANY_PAGES: usize = 8;
 
 #[derive(Debug, Default)]
 pub struct Shard {
@@ -108,8 +111,12 @@ impl Shard {
         noticed: Time,
         accept: impl FnOnce(Span) -> bool,
         into: &mut Vec<u8>,
+        whereabouts: &Whereabouts,
     ) -> Option<(Span, u32)> {
-        let page = self.pages.get(&lines.page)?;
+        let (number, page) = self.pages.get_key_value(&lines.page)?;
+        if page.slots == LineMask::MAX && self.pages.len() >= MANY_PAGES {
+            whereabouts.note(lines.page, std::ptr::from_ref(number).cast(), page.bytes.as_ptr().cast());
+        }
         let span = page.span_of(lines.mask, noticed).filter(|&span| accept(span))?;
         each_line(lines.mask).for_each(|line| into.extend_from_slice(&page.bytes[page.rank(line)]));
         let mut were_ahead = 0;
