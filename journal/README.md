@@ -66,7 +66,8 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [nonce](nonce.md): the cipher's library
 - [contention](contention.md): queueing, backing off, and how many tries to let in
 - [fair-waiting](fair-waiting.md): a busy line holds up only those who need it
-- [crowd](crowd.md): what twenty busy lines can serve
+- [crowd](crowd.md): what twenty busy lines can serve, the nodes' rests, and the scheduler
+- [cached-walks](cached-walks.md): false heat, and waiting for notices
 - [hung-threads](hung-threads.md): claims that lapse and double, sections that starved, and timeouts that were not kept
 - [large-homes](large-homes.md): no step of a node grows with its data
 - [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale

@@ -61,4 +61,31 @@ We have no profile from BOX, so these come from the four cores.
 - A section of `queues --calls` costs 620 µs over all processes on BOX, and the executor's thread had under a tenth of the whole here. Four calls in ten run in their callers, with about seven round trips each. So look there first.
 - The executor fetches 11 lines for each call, has 0.5 recalled, and misses 0.6 times. A lower bar for a busy line would trade those against its own thread.
 - With `--one`, a quarter of its time is reads that miss the processor's cache twice: in the index, and at the line. And a batch's first round of votes could overlap its predecessor's last.
-- Two batches in flight for each home gained 7 to 11% in the simulator, and were not timed on BOX.
+
+## Where a call's time goes on BOX
+Timers in the executor, from [trials/scheduler.patch](trials/scheduler.patch). In `queues --calls` a sent call spends 28 ms there: 6 until its stamp is vouched for, 5 on misses, 8 behind the batch before, and 9 in its own.
+A batch waits 2 ms to be sent, and the rest is two rounds of votes. The executor's thread is 80% busy at 17,000 calls a second.
+
+| single runs, callers not subscribing | sections a second |
+|---|---|
+| one batch in flight for each home | 28,700 |
+| four | 30,600 |
+| one, and a line is busy from 30 calls a second | 29,100 |
+
+A further batch now goes once it has three calls for each that is in flight, so a light load still makes few batches.
+FINALCALLS
+
+## A cold executor that never warmed up
+One run of `queues --one --calls` on starved cores made 2 calls a second, and its calls took 135 s. The executor had dropped 260 calls after a second each.
+On two cores we saw why: calls that had met another busy line of the same queue, such as its first entry, made a small crowd of their own, and were sent back as having waited for their turn.
+They had been waiting for lines. As plain sections they then recall what the executor has fetched. Such calls now stay. We saw the collapse only once, so this cause is likely, and not proven.
+
+## Four slow seeds
+| seed | what its trace shows |
+|---|---|
+| `--calls --limps` 882045030 | The slow call is the starved program's own, in its own executor, at 72 ms a step. |
+| `--calls --limps` 882017037 | Plain reads wait for 1.4 s at a leader whose link has become narrow, until it is replaced: [narrow-leader](bug-narrow-leader.md). |
+| `--calls --cells` 882117043 | Sections and two executors fight over the same four lines, at about 80 ms for a round trip. Commits go on, slowly. |
+| `--calls --replaced` 882054088 | Only its set-up was read: cells with a packet every 3.4 ms, as in [calls-through-slow-cells](bug-calls-through-slow-cells.md). |
+
+Nothing that we read there points to batches side by side.

@@ -9,6 +9,6 @@ It writes 1.3 busy lines on average and reads more, so only a few can run side b
 
 **Why it is open.** The mean passes 2 s at about 45 ms for a commit, and the slowest at about 25 ms. Each busy line is written 22 times a second, so it is in useful hands for about half of the time. A scheduler that knew every section's lines in advance might gain up to a factor of two. The library learns them only by running the section. Beyond that it is [one-busy-line](bug-one-busy-line.md).
 
-[The crowd](crowd.md) has later figures, the limits of each order, and the rules that were tried.
+[The crowd](crowd.md) has later figures, and the scheduler, which has moved the limit by about half. The test's commits of 60 ms are still beyond it.
 
 **Test.** `crowd::and_so_they_do_on_slow_machines`. It is expected to fail.

@@ -10,4 +10,4 @@ The program went on claiming busy lines for 3.3 s, before it found that it limps
 **Why it is open.** Two other causes of such seeds are fixed: [an excuse without a heritage](bug-excuse-without-heritage.md), and [a relay behind its backlog](bug-relay-behind-its-backlog.md). No fix has been tried for this one.
 A lower limit only moves it. The home would have to judge the claimant, by the time for which all of one program's tries together keep others waiting.
 
-**Test.** `open::a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound`. It is expected to fail. Since a section [sleeps only twice](two-sleeps.md), waits of 80 and 100 ms show it, and those of 120 to 180 ms do not.
+**Test.** `open::a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound`. It is expected to fail. Since a section [sleeps only twice](two-sleeps.md), waits of 80 and 100 ms show it, and so did [most from 110 to 140 ms](crowd.md#what-is-left).

@@ -1,9 +1,9 @@
 # The crowd: what twenty busy lines can serve
 
 With 200 programs on 12 homes, 3% of sections took over 2 s on real processes, and up to 7.7 s, nearly all of it waiting for two dozen lines.
-**That is not cured.** One small change saved a quarter of the tries and raised the rate by 4%, and was taken out again. [few-busy-lines](bug-few-busy-lines.md) stays open.
+**The main cause was the nodes' pacing,** and the order by age was the lesser one. See [the cure](#the-cure). On slow machines [few-busy-lines](bug-few-busy-lines.md) stays open.
 
-Every figure below is simulated, so processors take no time. The load is that of `testing/sim/tests/suite/crowd.rs`, with 1.25 to 2.5 ms each way and flushes of 4 to 8 ms.
+Every figure before that section is simulated, so processors take no time. The load is that of `testing/sim/tests/suite/crowd.rs`, with 1.25 to 2.5 ms each way and flushes of 4 to 8 ms.
 [trials/crowd.patch](trials/crowd.patch) applies to `a9594b47`. It has the switches, the program that measures, and the ideal scheduler.
 
 ## Why the waits are so far above the mean
@@ -75,8 +75,55 @@ With it, a bystander in the case of [limping-seeds](bug-limping-seeds.md) at 120
 - **That robbing a younger section wastes its turn.** It does, but waiting for it idles all the older one's lines, which is worse.
 - **That plain optimism would come near the order that reserves nothing.** It gained nothing, probably because a program learns of a free line a round trip late, and a losing prepare locks its other lines.
 
-## What could cure it
-Neither has been built.
-- **Start a section only when all its lines are free.** That takes one place which knows all the busy lines and who wants them. An overtaken section knows its lines from its last try, and could ask there for advice. At a round trip more for each hold,
-  the table suggests twice the rate, and a slowest section of 0.7 times today's. An executor is such a place already, for [calls](../docs/guides/calls.md).
-- **Shorten the hold.** Every figure scales with it. Passing a line on before its write is durable would hide the flush, but changes what a failing try may see: see [contention](contention.md#releasing-locks-early).
+## The cure
+[trials/scheduler.patch](trials/scheduler.patch) applies to `722cc118`. It has the switches, and [trials/scheduler.cpp](trials/scheduler.cpp) is a second ideal scheduler.
+
+### Nodes rested for 10 ms a round
+We had only simulated the crowd. On 16 quiet cores, half of them idle, a stamp took 6 to 10 ms. A node with many peers rests once it has sent more packets than its allowance, so that the next ones are fuller.
+But 200 programs that each wait for one small answer fill no packet, however long it rests. So a packet below 1,000 bytes now counts in proportion, and at least a quarter.
+We kept that floor for networks that charge by the packet, and did not time it on one.
+
+### A scheduler
+[protocol.md](../crates/core/protocol.md#the-scheduler) describes it. The first ideal scheduler ran in rounds, where all lines come free together. With holds of random length, large sections starve unless some reserve:
+
+| who reserves its lines | sections a hold | slowest, in holds |
+|---|---|---|
+| nobody | 14.0 | 1,850 |
+| whoever is first in line for all its lines | 13.2 | 98 |
+| whoever has been overtaken 16 times | 8.5 | 72 |
+| **the first in line, and anybody against those that have waited under 0.7 times as long** | 10.0 | 58 |
+
+Quick sections that overtake freely come back as large ones, so the large ones' line grows. Holding them back costs rate, and shortens the tail.
+
+| simulated, objects in several parts, one run each | sections a second | tries | slowest ms |
+|---|---|---|---|
+| no scheduler | 311 | 5.6 | 1,787 |
+| from the first loss | 517 | 2.4 | 1,200 |
+| **that, if it has met several busy lines** | 492 | 2.5 | 1,378 |
+| from the second loss | 498 | 3.0 | 1,272 |
+| without the rehearsal | 374 | 2.5 | 1,680 |
+| without the rule about those that have waited longer | 579 | 2.5 | 1,542 |
+| the next start when the commit has ended, not when its prepares leave | 385 | 2.3 | 1,774 |
+
+We chose the third, since sections on one busy line then take their turns as before.
+
+### Each change by itself, on real processes
+The same load over loopback, on 16 cores of BOX, for 9 s from a cold start. These are timings, and their records were not checked.
+
+| one run each | writing sections a second | slowest ms |
+|---|---|---|
+| before; again | 134; 146 | 3,514; 2,704 |
+| the scheduler alone, from the second loss; again | 164; 193 | 4,183; 3,293 |
+| the pacing alone | 344 | 1,306 |
+| both, from the second loss, while the host was busy | 462 | 2,007 |
+| both, from the first loss | 587 | 815 |
+| both, from the second loss, with no floor under a packet's count | 623 | 776 |
+FINALCROWD
+
+Alone, the scheduler made the tail worse. It was on the root's node then, which rested most. It is now the last home's leader.
+
+### What is left
+- A cold allocation takes five round trips in a row, while the try holds its lines. A scheduled try now uses the stripe that its process took last. That was not timed by itself.
+- On four cores the crowd collapsed before these changes, with most of the time in the programs' I/O threads. We did not run that again.
+- The test of a program that waits 120 ms for its core failed again. It had passed by luck: without the scheduler, six of eight waits from 110 to 140 ms failed.
+  The program kept being cleared of limping. It is now cleared only below 50 ms. The test passes, and the other waits were not run again.
