@@ -41,6 +41,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [cells](cells.md): batching and control traffic at a thousand nodes
 
 ## Disk, network and speed
+- [refill](refill.md): an empty disk takes copies from several machines, each as fast as its parts are acknowledged
 - [locked-directory](locked-directory.md): a volume that was mounted late lost its log's end, so files are reached by the handle
 - [kinds-of-full](kinds-of-full.md): disks that copy on write, and disks without inodes
 - [log](log.md): one log for a node, and its checkpoint files
