@@ -26,6 +26,19 @@ On three shared cores, with 1 GiB and 2,000 sections a second, before the smalle
 
 The first 5.6 s is from the node's log, since that run's report was not kept.
 
+On a quiet machine, with 1 GiB and 5,000 sections a second. The four ran side by side, on eight cores each:
+
+| | refill, s | p99, ms | slowest, ms |
+|---|---|---|---|
+| several senders alone | 8.4, 8.4, 8.4 | 24 to 27 | 90 |
+| a part whenever none is on its way, alone | 9.2, 8.5, 9.4 | 18 to 23 | 71 |
+| both | 4.8, 4.8, 4.5 | 20 to 22 | 47 |
+| both, links of 1,600 Mbit/s | 6.9, 6.7, 6.9 | 24 to 32 | 143 |
+
+The old code's turns there gave no figure. We had picked a commit whose script still ran `heap` beside the loader, which cannot be verified. Its pace alone needs 14.6 s for 1 GiB.
+
+A full link bounds the gain: at 1,000 Mbit/s, 512 MiB took 5.5 s on the shared cores, against over 9 s before.
+
 ## A node with 12 GiB
 One run on 32 cores, in memory-backed directories, at 15,000 sections a second:
 
