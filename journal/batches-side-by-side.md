@@ -73,7 +73,7 @@ A batch waits 2 ms to be sent, and the rest is two rounds of votes. The executor
 | one, and a line is busy from 30 calls a second | 29,100 |
 
 A further batch now goes once it has three calls for each that is in flight, so a light load still makes few batches.
-FINALCALLS
+**That has shown no gain yet:** single runs then made 25,000, and 26,700 with `--one`, so both targets are still missed. Charging a process's credit for cached lines that others change saved 9% of the CPU in one noisy pair, and is not built.
 
 ## A cold executor that never warmed up
 One run of `queues --one --calls` on starved cores made 2 calls a second, and its calls took 135 s. The executor had dropped 260 calls after a second each.

@@ -118,7 +118,7 @@ The same load over loopback, on 16 cores of BOX, for 9 s from a cold start. Thes
 | both, from the second loss, while the host was busy | 462 | 2,007 |
 | both, from the first loss | 587 | 815 |
 | both, from the second loss, with no floor under a packet's count | 623 | 776 |
-FINALCROWD
+| **as built,** with that day's other work, three seeds | 632; 573; 594 | 776; 803; 766 |
 
 Alone, the scheduler made the tail worse. It was on the root's node then, which rested most. It is now the last home's leader.
 
