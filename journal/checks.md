@@ -652,3 +652,10 @@ The same faults passed on twelve cores at ordinary priority, in a build that sti
 
 **`a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes` failed once in its set-up:** none of eight clusters got the placement that it needs. Run alone, six times, it needed one to three.
 It now sets up at most forty. A model that did not write that found it as strict, since the fault and the assertions still run once. Load probably skews the placement, and the planner's changes are not ruled out. A staging that needs no luck would be better.
+
+## The promises at `abd6ee0f`
+On 2027-01-08 a model that had written none of the code repeated the check with new seeds, and added eleven promises, most of them about keys, upgrades and jobs ([the data](../bench/results/checks/2027-01-08-promises-3.json)).
+Among 1.28 million commits that wrote, nothing was lost and no answer was wrong. Under single faults the slowest call took 1.71 s. Of the 150 cases 148 held, and two could not stage their faults.
+**The run with storms failed, and was not run again.** A node came back from an image that was older than its new replica, that home's leader restarted, and the home waited for `give-up`.
+That wait is by design, but two checks in a row have now met it. The recorder gives the operator's word only for an empty disk, and the documents count such an image as one, so one of the two has to change.
+Two releases side by side, Slurm and the simulator were no part of this check.
