@@ -53,7 +53,8 @@ impl Allowances {
             (Some(_), _) => {
                 of_links.max(SETTLE_DELAY_STEP * self.usual.unwrap_or(0).into()).min(cx.timers.outage)
             }
-            (None, Some(_)) => of_links.min(cx.timers.stall),
+            // The trips are made during the usual wait, and not after it.
+            (None, Some(_)) => of_links.saturating_sub(self.usual_wait).min(cx.timers.stall),
             (None, None) => Duration::ZERO,
         }
     }
