@@ -88,3 +88,8 @@ It came too late to be taken, and has not run on real machines.
 
 The third run of the new code failed a check of recovery, as two of the old did, and was not traced. Two longer runs of the new code failed too, with 4.8 and 2.6 s, and with cells 2.2 and 1.9 s.
 In the first the late node was found only after 5 s, although it had no excuse. We suppose that the others' jitter hid it.
+
+## The wait for queues was added twice
+A home first added four round trips to a try's usual wait before settling it. Beside a starved machine, a section of that machine's program then took 2.07 s in the simulator.
+Over 12 seeds the slowest was 2.07 s with that addition, and 1.65 s without it. The window, the later repeats and the excuses for busy nodes made no difference.
+The round trips now count within the usual wait, so only their excess is added. All 12 seeds keep the 2 s.
