@@ -659,3 +659,28 @@ Among 1.28 million commits that wrote, nothing was lost and no answer was wrong.
 **The run with storms failed, and was not run again.** A node came back from an image that was older than its new replica, that home's leader restarted, and the home waited for `give-up`.
 That wait is by design, but two checks in a row have now met it. The recorder gives the operator's word only for an empty disk, and the documents count such an image as one, so one of the two has to change.
 Two releases side by side, Slurm and the simulator were no part of this check.
+
+## Changed tests after `02fbb696`
+A model that had written none of the changes read each against its old form, up to `be02e3e53`. It ran none of them.
+**None accepts lost or wrong data.** No limit or seed was changed, and no planted bug, stored sample or older golden value. Three cover other cases than before, and were **not** put back.
+
+| test | verdict |
+|---|---|
+| The simulator's `slabs::back_up` | **Another workload,** with the same checks. Every backup there now has a second try that carries reads, so this load no longer runs a backup on one lane. |
+| The heap's `costs.rs` | **Another size,** with the same bounds. It follows `MAX_SPACE_BYTES` to 16 TiB, and no longer counts at 2 TiB. The heap's model has both. |
+| `the_readme` | **Another program,** in C++, and only on x86-64. `from_git.rs` still runs the Rust one, but once, where this ran it twice. |
+| `nor_is_it_left_in_doubt_there` (`1efb34480`) | Changed after it failed. It still passes only if no run fails. But as an expected failure it is looser: other failures may now come before the doubt. By its author's account, four runs end as unavailable since groups lie dormant, and the cause is only inferred. |
+| `a_space_whose_free_part_is_all_in_small_gaps_is_full` (`f7bac1fe6`) | Stricter. The fill must end with `NoSpace` after exactly 512 blocks. Half of those are 50%, and the former 49% came from [a bug](bug-peek-leaves-hole.md). |
+| `the_core_has_few_constant_durations_and_each_has_its_reason` (`9ce516dbe`) | As strict. It skips plain files in `crates/core`, and still reads every crate. |
+| The structure's `crates` (`6cc45b14b`) | One more exception: `holdfast-golden`, only as a dependency of tests. |
+| `a_program_cannot_pass_for_a_node` | Stricter: no longer expected to fail, with three impostors and a control. |
+| `a_dialler_that_trusts_us_but_lacks_the_secret_is_told_nothing` | As strict. The same two forgeries, with certificates. |
+| `refuses_nonsense_and_writes_nothing`, `a_broken_file_says_what_to_do_and_keeps_the_secret` | As strict. Each value is still one beyond the largest. |
+| The crowd's `demand_bound` | As strict. The same time, load and bound, in two parts. |
+| The simulator's cores, roles and levels | As strict. Rounds take time only where a test gives them costs. |
+| The loader in `format_19.rs` | As strict. The same saved bytes, read by their eight fields. |
+| `write-sample`'s timeout of 120 s | It writes samples, and judges no older test. But the new tests of upgrades use it, so its timeout bounds no stall there. |
+| `overload`, `load-causes-failover` | Unchanged, and still expected to fail. They moved from the open bugs to the limits, and were not fixed. |
+| All others | As strict. They follow a new field, argument, name or path, or have more cases. |
+
+A search of the new tests found none without an assertion or a call of a checking function. They were not all read.

@@ -36,7 +36,7 @@ A copy on a cut-off machine cannot be killed, and would rejoin if the cut healed
 **The backup is tried five times.** It was tried once, until eight copies of the tests ran on two cores: twice the root took over 10 s to answer, and the run ended unsaved. That stall was not traced. It also shows with the disks in memory.
 
 ## Measured
-Single runs of a development build, with four machines of the lab on three shared cores, and disks in memory.
+Single runs of a development build, with four machines of `scripts/slurm-lab` on three shared cores, and disks in memory.
 
 | | |
 |---|---|
