@@ -74,6 +74,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale
 - [congestion](congestion.md): how overload fed itself, and the window that ends it
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
+- [earlier-figures](earlier-figures.md): the tables and plots of earlier versions, and other systems beside them
 - [runs-box](runs-box.md), [runs-contention](runs-contention.md), [runs-scale](runs-scale.md): the story of the runs in [bench/results](../bench/results)
 
 ## The program's side
@@ -113,6 +114,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [shared-disks](shared-disks.md): several nodes on one small disk
 - [room](room.md): memory and disks that fill up, and tables that grow during an outage
 - [backup](backup.md): one moment of a space that is being written
+- [large-backups](large-backups.md): backup and restore in bounded memory, with the same file
 - [forced-root](forced-root.md): after twelve readings, a forced root takes a census and believes nothing of its own
 - [restores](restores.md): a command is a stale writer too
 - [host-names](host-names.md): names with several addresses, names that move, and look-ups that fail
