@@ -56,7 +56,7 @@ We ran the [courier](rounds.md#a-courier-built-and-not-taken) in shuffled slices
 **The guess was wrong, and so is the rule of 5.7 million.** On the disk the courier left the loops idle half of the time, and the rate stayed. With 625 threads that block, the rate is 625 over a section's time.
 A flush, the lanes and ten hops make most of that, and a second thread adds two hand-overs to each hop. It pays only where more is offered, and it costs 60 to 85 µs. It is still not taken.
 
-One run on FLEET, with threads that think for 300 ms, agreed. The courier took the loops from 62 to 45% busy, and the median from 89 to 101 ms.
+One run of [this patch](trials/second-link-thread.patch) on FLEET, with threads that think for 300 ms, agreed. The courier took the loops from 62 to 45% busy, and the median from 89 to 101 ms.
 
 ## The flush is six requests, not four
 A flush took 2.4 ms: 150 µs to encode, 480 to write, 730 in `fdatasync`, 310 to write the end record, and 640 in its `fdatasync`. These machines have ext4 without a journal, where `fdatasync` also writes the inode once a write has changed its time.
