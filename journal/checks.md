@@ -670,6 +670,7 @@ A model that had written none of the changes read each against its old form, up 
 | The heap's `costs.rs` | **Another size,** with the same bounds. It follows `MAX_SPACE_BYTES` to 16 TiB, and no longer counts at 2 TiB. The heap's model has both. |
 | `the_readme` | **Another program,** in C++, and only on x86-64. `from_git.rs` still runs the Rust one, but once, where this ran it twice. |
 | `nor_is_it_left_in_doubt_there` (`1efb34480`) | Changed after it failed. It still passes only if no run fails. But as an expected failure it is looser: other failures may now come before the doubt. By its author's account, four runs end as unavailable since groups lie dormant, and the cause is only inferred. |
+| `a_former_member_with_the_same_log_does_not_hide_whom_the_root_waits_for` (`21bebb3dd`) | Its set-up gained 20 writes after its staging assertion failed. Faults and assertions are the same, so it is as strict for its stated case. A former member that mends itself from its own log is no longer staged there. |
 | `a_space_whose_free_part_is_all_in_small_gaps_is_full` (`f7bac1fe6`) | Stricter. The fill must end with `NoSpace` after exactly 512 blocks. Half of those are 50%, and the former 49% came from [a bug](bug-peek-leaves-hole.md). |
 | `the_core_has_few_constant_durations_and_each_has_its_reason` (`9ce516dbe`) | As strict. It skips plain files in `crates/core`, and still reads every crate. |
 | The structure's `crates` (`6cc45b14b`) | One more exception: `holdfast-golden`, only as a dependency of tests. |
