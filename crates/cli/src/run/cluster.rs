@@ -15,6 +15,7 @@ use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
 use holdfast_admin::{GroupState, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::Peer;
+use holdfast_wire::keys::KeyId;
 use holdfast_wire::role::Role;
 use rustix::process::Signal;
 
@@ -117,8 +118,20 @@ impl<'a> Cluster<'a> {
     }
 
     fn revoke_programs(&mut self) -> anyhow::Result<()> {
-        let keys = ClusterFile::load(self.program_file())?.keys();
-        crate::keys::withdraw(&mut self.surveyor, &keys.iter().map(|key| key.id).collect())
+        let ids = self.program_keys()?;
+        crate::keys::withdraw(&mut self.surveyor, &ids)
+    }
+
+    fn program_keys(&self) -> anyhow::Result<BTreeSet<KeyId>> {
+        Ok(ClusterFile::load(self.program_file())?.keys().iter().map(|key| key.id).collect())
+    }
+
+    /// Fails if the disks are older than the last run's backup. That run revoked its programs' key first, so current disks say so.
+    pub fn check_not_put_back(&mut self) -> anyhow::Result<()> {
+        let ids = self.program_keys()?;
+        let is_known = self.surveyor.survey_keys()?.reports.values().any(|it| it.saved.is_superset(&ids));
+        ensure!(is_known, "they are older than its backup");
+        Ok(())
     }
 
     /// Returns the machines whose nodes have ended since the last call.

@@ -44,7 +44,7 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
         (Some(chosen), _) => found(args, site, Some(&file.layout), Some(chosen), stop)?,
         (None, Some(backup)) => {
             let resumed = match suits(args, site, &last.cluster, &file) {
-                true => resume(args, site, &last.cluster, false, stop)?.ok(),
+                true => resume(args, site, &last.cluster, false, stop)?.ok().and_then(unless_put_back),
                 false => None,
             };
             resumed.map_or_else(|| found(args, site, Some(&file.layout), Some(&backup), stop), Ok)?
@@ -65,6 +65,14 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
         delete(site, dir, &last.cluster, &machines_of(&file));
     }
     Ok((cluster, record))
+}
+
+fn unless_put_back(mut cluster: Cluster<'_>) -> Option<Cluster<'_>> {
+    let checked = cluster.check_not_put_back();
+    checked
+        .inspect_err(|error| tracing::warn!("the last run's disks are not used after all: {error:#}"))
+        .ok()?;
+    Some(cluster)
 }
 
 /// False if the folder was only moved, with or without a link in its place.

@@ -40,6 +40,10 @@ fn count_and_kill(folder: &Path, more: u64) -> u64 {
     total
 }
 
+fn shell(folder: &Path, line: &str) {
+    assert!(Command::new("sh").args(["-ec", line]).current_dir(folder).status().unwrap().success());
+}
+
 #[track_caller]
 fn assert_refused(folder: &Path, options: &str, advice: &str) {
     let output = run(folder, options, "echo started").output().unwrap();
@@ -75,18 +79,46 @@ fn each_run_goes_on_from_the_last_and_never_from_an_older_state_unasked() {
 fn a_copy_of_the_folder_leaves_the_originals_disks_alone() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let shell = |line| {
-        assert!(Command::new("sh").args(["-ec", line]).current_dir(folder).status().unwrap().success())
-    };
     let (copy, same_disks) = (folder.join("copy"), format!("--disks {}/disks", folder.display()));
     count_in_run(folder, "--disks disks", 1);
-    shell("mkdir copy; cp -a state copy");
+    shell(folder, "mkdir copy; cp -a state copy");
     count_and_kill(folder, 10);
     assert_eq!(count_in_run(&copy, &same_disks, 100), 101);
-    shell("rm -r copy/state; cp -a state copy");
+    shell(folder, "rm -r copy/state; cp -a state copy");
     assert_refused(&copy, &same_disks, "was copied from");
-    shell("rm -r state");
+    shell(folder, "rm -r state");
     assert_eq!(count_in_run(&copy, &same_disks, 0), 11, "it was only moved");
+}
+
+#[test]
+fn a_copy_of_the_folder_leaves_the_disks_of_a_moved_original_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (copy, moved) = (folder.join("copy"), folder.join("moved"));
+    count_and_kill(folder, 1);
+    shell(folder, "mkdir copy moved; cp -a state copy; mv state moved");
+    count_and_kill(&moved, 10);
+    for _ in 0..2 {
+        run(&copy, "--disks others", "true").output().unwrap();
+    }
+    holdfast_known::known_issue("two-folders-share-disks", "the original's disks are gone", || {
+        assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the original's disks are gone");
+        assert_eq!(count_in_run(&moved, "", 0), 11);
+    });
+}
+
+#[test]
+fn disks_that_were_put_back_give_way_to_the_newer_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let cluster = || fs::canonicalize(folder.join("state/cluster.toml")).unwrap();
+    count_in_run(folder, "--disks disks", 1);
+    let first = cluster();
+    shell(folder, "cp -a disks old");
+    count_in_run(folder, "--disks disks", 10);
+    assert_eq!(cluster(), first, "current disks are used");
+    shell(folder, "rm -r disks; mv old disks");
+    assert_eq!(count_in_run(folder, "--disks disks", 0), 11);
 }
 
 #[test]
