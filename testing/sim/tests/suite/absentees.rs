@@ -954,7 +954,7 @@ fn the_root_goes_on_without_half_of_the_other_nodes_on_the_operators_word() {
 fn a_former_member_with_the_same_log_does_not_hide_whom_the_root_waits_for() {
     let (mut world, a) = stage_four();
     // So that the checkpoint frees the file with the root's first entries, or node 2 would mend itself from those.
-    (0..20).for_each(|_| _ = write(&mut world, a, X, 1));
+    (0..20).for_each(|_| write(&mut world, a, X, 1));
     world.ask_for_checkpoint(2, GroupId::Root);
     world.run_for(SECOND);
     resize(&mut world, 0, &[2]);
