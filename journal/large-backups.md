@@ -16,3 +16,18 @@
 - A restore has 48 writers instead of 16. With 96 it peaked at 741 MiB for 512 MiB of data, which is too near the aim of 1 GiB.
 
 **These changes were not timed one by one.**
+
+## Figures
+`bench/backup/run` on a quiet machine of 32 cores backs up 12 homes, restores into 18, and checks every object. The runs of 1 GiB were made in turn, on the disk. That of 8 GiB had its directories in memory.
+
+| | backup, s | its peak, MiB | restore, s | its peak, MiB |
+|---|---|---|---|---|
+| `94057aa9`, 1 GiB | 1.6; 1.2; 1.1 | 456; 425; 460 | 7.3; 7.2; 7.1 | 614; 605; 601 |
+| `e7fc1332`, 1 GiB | 1.5; 1.3; 1.5 | 203; 203; 206 | 3.8; 4.1; 4.2 | 325; 327; 328 |
+| `e7fc1332`, 8 GiB | 29.9 | 203 | 25.3 | 346 |
+
+Memory hardly grows with the data now, and is well under the aim.
+
+**The aim of a restore three times as fast is missed:** it is 1.8 times at 1 GiB, and that includes all that the nodes gained between those commits. The old code was not run with 8 GiB.
+
+**A backup is no quicker,** for all its lanes. With eight times the data it took twenty times as long, in that one run. We did not trace why.
