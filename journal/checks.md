@@ -685,3 +685,10 @@ A model that had written none of the changes read each against its old form, up 
 | All others | As strict. They follow a new field, argument, name or path, or have more cases. |
 
 A search of the new tests found none without an assertion or a call of a checking function. They were not all read.
+## An operator's check, 2027-01-08
+By someone who wrote none of the code, with real processes on four cores, tmpfs, and 64 to 128 MiB of data.
+**`holdfast run`, without Slurm:** 334 rounds with kills at random moments, changing options and two runs at once never started stale. But with all of `--disks` put back from an older copy, a saved run started stale and replaced the newer backup.
+It now asks the nodes for the revocation that preceded that backup, and restores if none has it. [two-folders-share-disks](bug-two-folders-share-disks.md) is open. Inside a run, `rotate --finish` needs `--force`, since `run` holds the old key.
+**Backups:** seven under the main job with hot homes, four lanes allowed and a kill during or just after each, verified in other shapes and in 16 TiB. So did the main job through a kill in 16 TiB, and a backup and directories of `94057aa9`.
+**Keys:** three granted roles met 21 commands as documented. Six rotations, with a node down or the command killed, and two rolling restarts kept all 40,000 sections, at 500 a second; the slowest took 0.6 s. CRLF and a byte order mark are read, and UTF-16 is refused clearly.
+**`init --machines`** took or clearly refused 18 inputs. No cluster from it was run: three loopback hosts need `HOLDFAST_MACHINE`, which the trial left out.
