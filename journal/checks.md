@@ -692,3 +692,25 @@ It now asks the nodes for the revocation that preceded that backup, and restores
 **Backups:** seven under the main job with hot homes, four lanes allowed and a kill during or just after each, verified in other shapes and in 16 TiB. So did the main job through a kill in 16 TiB, and a backup and directories of `94057aa9`.
 **Keys:** three granted roles met 21 commands as documented. Six rotations, with a node down or the command killed, and two rolling restarts kept all 40,000 sections, at 500 a second; the slowest took 0.6 s. CRLF and a byte order mark are read, and UTF-16 is refused clearly.
 **`init --machines`** took or clearly refused 18 inputs. No cluster from it was run: three loopback hosts need `HOLDFAST_MACHINE`, which the trial left out.
+
+## Fresh seeds on trailing prepares and dormant groups
+2027-01-08, by someone who wrote none of the code. 26,940 seeds from 884000000 ran on `be02e3e53`, and 77,524 from 884300000 on `e7fc13328`, in 21 modes:
+plain, each of the simulator's switches for a kind of run but `--steps` alone, and `--cells` with each of `--copies`, `--calls`, `--limps`, `--wide`, `--steps` and `--nodes 30`.
+**None lost data or gave a wrong answer. Fifteen failed on time or progress.** None of those was fixed, or given a test.
+
+| mode | seeds on `be02e3e53` | seeds on `e7fc13328` | failure |
+|---|---|---|---|
+| `--cells` | 884020987 | | 2.14 s, with a node cut off from the others. The same on the later commit |
+| `--limps` | 884041056 | 884341514 | 2.15 and 2.33 s, beside a limping machine. The first is the same on the later commit |
+| `--cells --limps` | | 884411297, 884412658 | 2.12 and 3.05 s, beside a limping machine |
+| `--cells --calls` | | 884401071 | 2.01 s, with a slow disk |
+| `--cells --nodes 30` | 884210034, 884210049 | 884510051, 884510076, 884510243, 884510254, 884510272, 884510274 | Not whole 30 s after a storm |
+| `--cells` | | 884321865 | The root of two nodes stays without a leader |
+
+- The six slow sections were not traced, so the day's changes are not ruled out. With `--regime one-at-a-time`, 1,000 seeds each of `--cells` and `--limps` from 884600000 passed on both `02fbb696` and `e7fc13328`. That is too few to compare misses this rare.
+- In the first two runs of 30 nodes, all homes were being moved to six new nodes, and the last few were under way. 884210049 fails with the same message on `02fbb696`. The other six were not traced.
+- The pair's trace matches [half-refilled-pair-waits](bug-half-refilled-pair-waits.md): one node was killed between a copy and the entry that would admit it, and then counted as empty.
+
+Reading found no fault in the trailing prepare and its count of orders, dormancy, a gateway's own asks and joins, early parts of copies, Raft's flat messages, or the wait for notices.
+A rehearsal keeps the span that the home gave for its snapshot, so its commit is validated like any other. The leader's shorter path was read only in part.
+The closing of unused links, the congestion window and the home's scheduler were not read. No new fault was staged, and nothing ran on real processes.
