@@ -19,6 +19,7 @@ use holdfast_wire::keys::KeyId;
 use holdfast_wire::role::Role;
 use rustix::process::Signal;
 
+use super::disks::Marks;
 use super::record::Location;
 use super::site::{self, Site, Task};
 use crate::folder::TICK;
@@ -42,6 +43,7 @@ pub struct Cluster<'a> {
     pub location: Location,
     folder: PathBuf,
     data: PathBuf,
+    marks: Marks,
     file: ClusterFile,
     surveyor: Surveyor,
     /// Those of the cluster's that the site has.
@@ -64,22 +66,22 @@ pub enum Start {
 }
 
 impl<'a> Cluster<'a> {
-    pub fn start(site: &'a Site, dir: &Path, location: &Location) -> anyhow::Result<Cluster<'a>> {
+    pub fn start(
+        site: &'a Site,
+        dir: &Path,
+        location: &Location,
+        marks: &Marks,
+    ) -> anyhow::Result<Cluster<'a>> {
         let folder = location.folder(dir);
         let file = ClusterFile::load(cluster_file_in(&folder))?;
-        let mut surveyor = Surveyor::new(&file)?;
-        ensure!(
-            surveyor.survey().statuses().next().is_none(),
-            "the nodes of {} are running already, in another job or from a copy of the folder. Stop them first",
-            dir.display()
-        );
+        let surveyor = Surveyor::new(&file)?;
         let roles = Vec::from_iter((0..).take(file.nodes().len()).map(Role::Node));
         file.grant(&roles)?.save(folder.join(NODES_FILE))?;
         let names = BTreeSet::from_iter(file.nodes().iter().map(|node| node.machine().to_owned()));
         let (location, data) = (location.clone(), location.data(dir));
-        let machines = BTreeMap::new();
+        let (marks, machines) = (marks.clone(), BTreeMap::new());
         let mut cluster =
-            Cluster { site, location, folder, data, file, surveyor, machines, most_used_bytes: 0 };
+            Cluster { site, location, folder, data, marks, file, surveyor, machines, most_used_bytes: 0 };
         for name in names.into_iter().filter(|name| site.has(name)) {
             let nodes = Some(cluster.start_nodes(&name)?);
             cluster
@@ -93,7 +95,10 @@ impl<'a> Cluster<'a> {
         let path = self.log(machine);
         let log = File::options().create(true).append(true).open(&path);
         let log = log.with_context(|| format!("cannot write {}", path.display()))?;
-        let mut command = self.site.command(machine, "nodes", own_path()?);
+        let mut command = match self.location.disks {
+            Some(_) => self.marks.claim(self.site, machine, &self.data, own_path()?),
+            None => self.site.command(machine, "nodes", own_path()?),
+        };
         command.arg("node").arg("--cluster").arg(self.folder.join(NODES_FILE)).arg("--dir").arg(&self.data);
         // The markers are in the cluster's folder, and none is to outlast that in the user's home.
         command.env("XDG_STATE_HOME", "/dev/null");

@@ -4,6 +4,7 @@
 
 mod cluster;
 mod copies;
+mod disks;
 mod record;
 mod site;
 mod slurm;

@@ -12,10 +12,13 @@ use anyhow::{Context, ensure};
 use holdfast_admin::local::cluster_file_in;
 use serde::{Deserialize, Serialize};
 
+use super::disks::Marks;
 use crate::folder::record_path;
 
 const VERSION: u32 = 1;
 pub const CLUSTER_PREFIX: &str = "cluster-";
+/// A machine that has missed more runs than this counts as absent.
+const MARKS_KEPT: usize = 100;
 
 /// Where a cluster's files are.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -58,6 +61,12 @@ pub struct Record {
     /// The run that made the latest backup.
     backup: Option<u64>,
     pub is_saved: bool,
+    /// That run's mark on the disks.
+    #[serde(default)]
+    mark: String,
+    /// Those of all runs that may have started nodes.
+    #[serde(default)]
+    marks: Vec<String>,
 }
 
 impl Record {
@@ -81,11 +90,27 @@ impl Record {
         Ok(Some(Record { dir: dir.into(), ..record }))
     }
 
+    pub fn draw_mark(&self) -> Marks {
+        Marks::draw(&self.mark, &self.marks)
+    }
+
+    /// Must come before the last run's disks get the new mark.
+    pub fn note(&mut self, marks: &Marks) -> anyhow::Result<()> {
+        ensure!(
+            Record::load(&self.dir)?.as_ref() == Some(self),
+            "another run is using {}",
+            self.dir.display()
+        );
+        self.marks = marks.known.clone();
+        self.write()
+    }
+
     /// Says that programs are about to write to `cluster`. Unless it `continues` the last run, that one's backup is left alone.
     pub fn begin(
         dir: &Path,
         last: Option<&Record>,
         cluster: &Location,
+        marks: &Marks,
         continues: bool,
     ) -> anyhow::Result<Record> {
         // Some shared file systems keep their locks to one machine.
@@ -97,6 +122,8 @@ impl Record {
             cluster: Location { owner: dir.into(), ..cluster.clone() },
             backup: last.filter(|_| continues).and_then(|it| it.backup),
             is_saved: false,
+            mark: marks.own.clone(),
+            marks: marks.known[marks.known.len().saturating_sub(MARKS_KEPT)..].to_vec(),
         };
         record.write()?;
         let link = cluster_file_in(dir);

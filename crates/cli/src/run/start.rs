@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use holdfast_admin::Surveyor;
 use holdfast_admin::local::{self, PORTS_PER_NODE, cluster_file_in};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::Layout;
@@ -16,6 +17,7 @@ use holdfast_wire::layout::NodeInfo;
 
 use super::Args;
 use super::cluster::{Cluster, Start};
+use super::disks::Marks;
 use super::record::{self, CLUSTER_PREFIX, Location, Record};
 use super::site::{self, HERE, Site};
 use crate::folder::record_path;
@@ -33,36 +35,40 @@ const PORTS_PER_JOB: usize = 40;
 /// Also records that the cluster is about to be written to.
 pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::Result<(Cluster<'a>, Record)> {
     let dir = &args.dir;
-    let Some(last) = Record::load(dir)? else {
+    let Some(mut last) = Record::load(dir)? else {
         record::check_unused(dir)?;
-        let cluster = found(args, site, None, args.from.as_deref(), stop)?;
-        let record = Record::begin(dir, None, &cluster.location, false)?;
+        let marks = Marks::draw("", &[]);
+        let cluster = found(args, site, &marks, None, args.from.as_deref(), stop)?;
+        let record = Record::begin(dir, None, &cluster.location, &marks, false)?;
         return Ok((cluster, record));
     };
     let file = ClusterFile::load(cluster_file_in(&last.cluster.folder(dir)))?;
+    let marks = last.draw_mark();
     let cluster = match (&args.from, last.backup().filter(|_| last.is_saved)) {
-        (Some(chosen), _) => found(args, site, Some(&file.layout), Some(chosen), stop)?,
+        (Some(chosen), _) => found(args, site, &marks, Some(&file.layout), Some(chosen), stop)?,
         (None, Some(backup)) => {
             let resumed = match suits(args, site, &last.cluster, &file) {
-                true => resume(args, site, &last.cluster, false, stop)?.ok().and_then(unless_put_back),
+                true => {
+                    resume(args, site, &marks, &mut last, &file, false, stop)?.ok().and_then(unless_put_back)
+                }
                 false => None,
             };
-            resumed.map_or_else(|| found(args, site, Some(&file.layout), Some(&backup), stop), Ok)?
+            resumed.map_or_else(|| found(args, site, &marks, Some(&file.layout), Some(&backup), stop), Ok)?
         }
         (None, None) if !last.cluster.belongs_to(dir) && is_another_run(&last.cluster.owner, dir) => bail!(
             "this folder was copied from {} before that had saved its space, and the nodes' disks are that one's. Let a \
              run there end, and copy it again",
             last.cluster.owner.display()
         ),
-        (None, None) => match resume(args, site, &last.cluster, args.accept_loss, stop)? {
+        (None, None) => match resume(args, site, &marks, &mut last, &file, args.accept_loss, stop)? {
             Ok(cluster) => cluster,
             Err(lack) => bail!(refusal(site, &last, &file, &lack)),
         },
     };
     let continues = args.from.is_none();
-    let record = Record::begin(dir, Some(&last), &cluster.location, continues)?;
+    let record = Record::begin(dir, Some(&last), &cluster.location, &marks, continues)?;
     if continues && cluster.location != last.cluster {
-        delete(site, dir, &last.cluster, &machines_of(&file));
+        delete(site, dir, &marks, &last.cluster, &machines_of(&file));
     }
     Ok((cluster, record))
 }
@@ -109,11 +115,19 @@ struct Lack {
 fn resume<'a>(
     args: &Args,
     site: &'a Site,
-    location: &Location,
+    marks: &Marks,
+    last: &mut Record,
+    file: &ClusterFile,
     accept_loss: bool,
     stop: &AtomicBool,
 ) -> anyhow::Result<Result<Cluster<'a>, Lack>> {
-    let mut cluster = Cluster::start(site, &args.dir, location)?;
+    ensure!(
+        Surveyor::new(file)?.survey().statuses().next().is_none(),
+        "the nodes of {} are running already, in another job or from a copy of the folder. Stop them first",
+        args.dir.display()
+    );
+    last.note(marks)?;
+    let mut cluster = Cluster::start(site, &args.dir, &last.cluster, marks)?;
     let mut given_up = BTreeSet::new();
     while let Start::Lacking(status) = cluster.wait(false, REPLAY_TIMEOUT, stop)? {
         let is_majority = !status.emptied && status.missing.is_empty() && !status.awaited.is_empty();
@@ -160,6 +174,7 @@ fn refusal(site: &Site, last: &Record, file: &ClusterFile, lack: &Lack) -> Strin
 fn found<'a>(
     args: &Args,
     site: &'a Site,
+    marks: &Marks,
     last: Option<&Layout>,
     backup: Option<&Path>,
     stop: &AtomicBool,
@@ -177,12 +192,12 @@ fn found<'a>(
         file.save(cluster_file_in(folder.path()))?;
         let name = folder.keep().file_name().expect("it has a prefix").display().to_string();
         let location = Location { name, disks: args.disks.clone(), owner: args.dir.clone() };
-        let mut cluster = Cluster::start(site, &args.dir, &location)?;
+        let mut cluster = Cluster::start(site, &args.dir, &location, marks)?;
         let Err(error) = fill(&mut cluster, backup, args.accept_loss, stop) else { return Ok(cluster) };
         let failed = cluster.silent_machines();
         drop(cluster);
         machines.retain(|it| !failed.contains(it));
-        delete(site, &args.dir, &location, &machines_of(&file));
+        delete(site, &args.dir, marks, &location, &machines_of(&file));
         if failed.is_empty() || machines.len() < file.layout.replicas as usize || stop.load(Ordering::Relaxed)
         {
             return Err(error);
@@ -235,12 +250,11 @@ fn lay_out(args: &Args, site: &Site, machines: &[String], last: Option<&Layout>)
 }
 
 /// Deletes a cluster that nothing needs any more, as far as the site has its machines.
-fn delete(site: &Site, dir: &Path, location: &Location, machines: &BTreeSet<String>) {
+fn delete(site: &Site, dir: &Path, marks: &Marks, location: &Location, machines: &BTreeSet<String>) {
     let has_own_disks = location.disks.is_some() && location.belongs_to(dir);
     let with_data = machines.iter().filter(|it| has_own_disks && site.has(it));
-    let tasks = with_data.filter_map(|machine| {
-        site.spawn(site.command(machine, "delete", "rm").args(["-rf", "--"]).arg(location.data(dir))).ok()
-    });
+    let tasks = with_data
+        .filter_map(|machine| site.spawn(&mut marks.delete(site, machine, &location.data(dir))).ok());
     site::finish(tasks.collect(), DELETE_TIMEOUT, || {});
     let _ = fs::remove_dir_all(location.folder(dir));
 }

@@ -99,12 +99,28 @@ fn a_copy_of_the_folder_leaves_the_disks_of_a_moved_original_alone() {
     shell(folder, "mkdir copy moved; cp -a state copy; mv state moved");
     count_and_kill(&moved, 10);
     for _ in 0..2 {
-        run(&copy, "--disks others", "true").output().unwrap();
+        assert_refused(&copy, "--disks others", "another copy of --dir");
     }
-    holdfast_known::known_issue("two-folders-share-disks", "the original's disks are gone", || {
-        assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the original's disks are gone");
-        assert_eq!(count_in_run(&moved, "", 0), 11);
-    });
+    assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the original's disks are gone");
+    assert_eq!(count_in_run(&moved, "", 0), 11);
+}
+
+#[test]
+fn so_does_a_saved_copy_at_the_originals_own_path() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = &folder.path().join("it's $a run-*");
+    fs::create_dir(folder).unwrap();
+    count_in_run(folder, "--disks disks", 1);
+    shell(folder, "cp -a state saved");
+    count_and_kill(folder, 10);
+    shell(folder, "mv state original");
+    for options in ["--disks disks", "--disks others"] {
+        shell(folder, "cp -a saved state");
+        assert_eq!(count_in_run(folder, options, 100), 101);
+        shell(folder, "rm -r state");
+    }
+    shell(folder, "mv original state");
+    assert_eq!(count_in_run(folder, "--disks disks", 0), 11);
 }
 
 #[test]
