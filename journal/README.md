@@ -170,7 +170,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
-[narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [reader-forges-time](bug-reader-forges-time.md),
+[narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
@@ -212,7 +212,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
 [fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [five-before-they-know](bug-five-before-they-know.md),
 [force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
-[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
+[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md), [reader-forges-time](bug-reader-forges-time.md),
 [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
 [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
 [freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),

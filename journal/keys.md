@@ -13,7 +13,7 @@ The cost is two of a name's 44 random bits. A relay takes beats and asks for sta
 
 Going through what a read-only key must be able to send found four ways to harm a writer without writing. Each is closed:
 a `Leave` or a `Beat` with a writer's epoch; a hello with a writer's name, which every view shows, and which ended that link or joined it as a hedge; taking its followers' reports; and an envelope addressed to another program.
-One is open: [a forged time](bug-reader-forges-time.md).
+A fifth was closed later: [a forged time](bug-reader-forges-time.md).
 
 ## Where revocations live
 The first design put them in the view and in each node's note. That changes two stored formats and the root's hash, and cannot revoke while the root is down, which is when one may most want to.

@@ -109,8 +109,8 @@ impl Relay {
             && self.listeners.len() < MAX_WAITING;
         match (address.peer(), request) {
             (Peer::Compute(_), RootRequest::AskStamp { above, .. }) if above.is_wild_beside(self.latest) => {}
-            (_, RootRequest::AskStamp { ask, epoch, above }) if self.askers.len() < MAX_WAITING => {
-                self.above = self.above.max(above);
+            (peer, RootRequest::AskStamp { ask, epoch, above }) if self.askers.len() < MAX_WAITING => {
+                self.above = self.above.max(peer.stamp_floor(above));
                 self.askers.push(Asker { address, ask, epoch });
             }
             (peer @ Peer::Compute(_), RootRequest::Beat(mut beat)) if has_room => {

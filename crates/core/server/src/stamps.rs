@@ -46,3 +46,43 @@ impl StampAsk {
         None
     }
 }
+
+/// Things that each wait for a stamp which was asked for after they came. Beyond `MAX` they are dropped, and their senders repeat them.
+pub(crate) struct StampQueue<T, const MAX: usize> {
+    waiting: Vec<T>,
+    /// It was asked for after the first so many.
+    stamp: Option<(StampAsk, usize)>,
+}
+
+impl<T, const MAX: usize> Default for StampQueue<T, MAX> {
+    fn default() -> Self {
+        StampQueue { waiting: Vec::new(), stamp: None }
+    }
+}
+
+impl<T, const MAX: usize> StampQueue<T, MAX> {
+    pub fn push(&mut self, item: T) {
+        if self.waiting.len() < MAX {
+            self.waiting.push(item);
+        }
+    }
+
+    pub fn handle_stamp(&mut self, from: NodeId, ask: u64, mandate: Mandate, grant: Option<Grant>) {
+        if let Some((stamp, _)) = &mut self.stamp {
+            stamp.handle_answer(from, ask, mandate, grant);
+        }
+    }
+
+    /// A stamp, and those that both it and the node's view are newer than.
+    #[inline]
+    pub fn take_due(&mut self, cx: &mut Host) -> Option<(Time, Vec<T>)> {
+        let StampQueue { waiting, stamp } = self;
+        if waiting.is_empty() {
+            return None;
+        }
+        let (ask, count) = stamp.get_or_insert_with(|| (StampAsk::new(Time::ZERO, cx), waiting.len()));
+        let due = (ask.poll(cx)?, waiting.drain(..*count).collect());
+        *stamp = None;
+        Some(due)
+    }
+}

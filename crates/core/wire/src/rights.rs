@@ -3,6 +3,7 @@
 use crate::ids::Peer;
 use crate::message::{HomeRequest, Message, RootRequest, When};
 use crate::role::Role;
+use crate::time::Time;
 use crate::view::View;
 use crate::view::restores::Purpose;
 
@@ -28,6 +29,18 @@ impl Peer {
             }
             Role::ReadOnly => rank_of(message) == Rank::ReadOnly && !may_speak_for_writer(message, view),
         }
+    }
+
+    /// Whether its word on a time or a delay is believed. One that may write can do worse than lie about those.
+    #[inline]
+    pub fn is_trusted(self) -> bool {
+        self.role() != Role::ReadOnly
+    }
+
+    /// How far the stamps leap if it asks for one `above` this time. Any new stamp is above a true time without a leap.
+    #[inline]
+    pub fn stamp_floor(self, above: Time) -> Time {
+        if self.is_trusted() { above } else { Time::ZERO }
     }
 }
 

@@ -8,7 +8,8 @@
 //! A node drops a request whose time the voucher does not cover, as if it were lost. Only nodes make vouchers, for the root's
 //! stamps and for times that they have followed, so by induction no home is ever ahead of the root.
 //!
-//! The check word has no key. It stops accidents, and not a holder of the cluster file who means harm.
+//! The check word has no key. It stops accidents, and not a writer who means harm. A read-only key's vouchers count for nothing:
+//! the node checks its times with the root.
 
 use serde::{Deserialize, Serialize};
 

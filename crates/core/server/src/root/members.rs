@@ -119,10 +119,16 @@ impl Members {
         self.silences.note_applied();
     }
 
-    pub fn handle_beat(&mut self, beat: Beat, issuer: &mut Issuer, state: &State, cx: &Host) {
-        if state.view.computes.contains_key(&beat.epoch)
+    pub fn handle_beat(&mut self, mut beat: Beat, issuer: &mut Issuer, state: &State, cx: &Host) {
+        if let Some(compute) = state.view.computes.get(&beat.epoch)
             && !beat.readers.horizon.is_wild_beside(issuer.latest())
         {
+            if !Peer::Compute(compute.peer).is_trusted() {
+                // All of this reaches the others in the pulse, and a home's horizon never goes back.
+                beat.readers.horizon = beat.readers.horizon.min(issuer.latest());
+                beat.readers.older.truncate(Readers::MAX_OLDER);
+                beat.delay = None;
+            }
             issuer.hear(beat.epoch, beat.readers.horizon);
             self.silences.hear(beat.epoch, beat.sent_at_ms, cx.clock.now);
             let member = self.members.entry(beat.epoch).or_default();

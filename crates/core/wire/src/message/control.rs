@@ -189,6 +189,11 @@ pub struct Readers {
     pub older: Vec<Time>,
 }
 
+impl Readers {
+    /// Stamps listed one by one in a beat. With more readers than that, the horizon waits for them.
+    pub const MAX_OLDER: usize = 256;
+}
+
 /// A node's sign of life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {

@@ -16,13 +16,15 @@ use rustc_hash::FxHashMap;
 
 use super::acks::UnloggedAcks;
 use super::reply;
-use super::strangers::Strangers;
 use super::tries::Tries;
 use super::unapplied::Unapplied;
 use crate::home::claims::Waiter;
 use crate::home::command::{Command, Yes};
 use crate::home::state::State;
 use crate::host::Host;
+use crate::stamps::StampQueue;
+
+const MAX_STRANGERS: usize = 1024;
 
 const MAX_ASKERS_OF_ONE_TRY: usize = 16;
 
@@ -34,7 +36,9 @@ pub(super) struct Witness {
     askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
     /// No commit here has a later time. Outcomes are kept without their times, so this goes with each in its place.
     latest_commit: Time,
-    pub strangers: Strangers,
+    /// Questions about epochs that this leader has not heard of. Closing an invented id would leave a record that never ages,
+    /// so each waits for a view that is newer than itself. An epoch that this view still lacks had not begun.
+    pub strangers: StampQueue<(Waiter, TryId), MAX_STRANGERS>,
     pub acks: UnloggedAcks,
 }
 
@@ -46,7 +50,7 @@ impl Witness {
             witnessed: FxHashMap::default(),
             askers: BTreeMap::new(),
             latest_commit: stamp,
-            strangers: Strangers::default(),
+            strangers: StampQueue::default(),
             acks: UnloggedAcks::default(),
         }
     }
@@ -156,7 +160,7 @@ impl Witness {
             return None;
         }
         if open.is_none() && epoch >= cx.view.next_epoch {
-            self.strangers.push(asker, id);
+            self.strangers.push((asker, id));
             return None;
         }
         let askers = self.askers.entry((epoch, serial)).or_default();
