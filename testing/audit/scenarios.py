@@ -294,6 +294,71 @@ def give_up_of_five(run):
     lose_a_disk_with_the_power(run)
 
 
+def outages_with_no_operator(run):
+    cluster, rng = run.cluster, run.rng
+
+    def bring_back(*nodes):
+        began = now()
+        cluster.start(*nodes)
+        leaders = lambda status: [group["leader"] for group in [status["root"], *status["homes"]]] if status else [None]
+        cluster.until("every group has a leader", lambda: None not in leaders(cluster.status()))
+        run.load.goes_on()
+        seconds = (now() - began) / SECOND
+        run.lab.say(f"    the job went on within {seconds:.1f} s")
+        run.lab.expect(seconds < 15, "recovers", f"with trusted disks, the job went on only after {seconds:.1f} s")
+
+    def lose_power(dark):
+        bring_back(*(node for node in run.kill_all() if node != dark))
+
+    def moves():
+        return sum(log.read_text().count("reconfiguring") for log in cluster.folder.glob("node*.log"))
+
+    for _ in range(2):
+        with run.fault(f"kill every node, and {(dark := run.any_node())} stays dark", single=False):
+            lose_power(dark)
+            cluster.start(dark)
+        dead, rebooted = rng.sample(rng.choice(cluster.status()["homes"])["replicas"], 2)
+        with run.fault(f"kill node {dead}, and then restart node {rebooted}", single=False):
+            cluster.kill(dead)
+            sleep(rng.uniform(0, 4))
+            cluster.kill(rebooted)
+            sleep(rng.choice([0, 3]))
+            bring_back(rebooted)
+            cluster.start(dead)
+        with run.fault(f"node {(lost := run.any_node())} loses its disk, and every node is killed in the rebuild", single=False):
+            cluster.kill(lost)
+            shutil.rmtree(cluster.directory(lost))
+            if len(cluster.nodes) < 3:
+                cluster.start(lost)
+                sleep(rng.uniform(0.1, 0.8))
+            else:
+                before = moves()
+                cluster.until("the rebuild begins", lambda: moves() > before)
+            lose_power(None)
+            if lost not in cluster.nodes:
+                cluster.start(lost)
+
+
+@scenario(3, "--trust-disks")
+def trust_of_three(run):
+    """With trusted disks: a dark machine, a reboot beside a dead one, and a kill of all in a rebuild. No operator helps."""
+    outages_with_no_operator(run)
+
+
+@scenario(5, "--repair-ms", 4000)
+def trust_of_five(run):
+    """The same with five nodes, which are told to trust their disks under load."""
+    with run.fault("trust the disks"):
+        run.cluster.must("trust-disks", "on")
+    outages_with_no_operator(run)
+
+
+@scenario(12, "--trust-disks", "--repair-ms", 4000)
+def trust_of_twelve(run):
+    """The same with twelve nodes."""
+    outages_with_no_operator(run)
+
+
 def spoil(run, node, how, kinds=("log-", "checkpoint-", "end-", "note")):
     """Damages one file. A running node may delete it meanwhile."""
     kind = run.rng.choice(kinds)
