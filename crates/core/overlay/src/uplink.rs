@@ -167,7 +167,10 @@ impl Uplink {
     fn sound_out(&mut self, last: Option<(NodeId, Now)>, among: usize, now: Now) {
         let (node, since) = match last {
             Some((node, since)) if now < since + self.timers.stall / 2 => (node, since),
-            _ => (self.after(last.map_or(self.node, |it| it.0), among), now),
+            _ => {
+                let next = self.after(last.map_or(self.node, |it| it.0), among);
+                (if next == self.node { self.after(next, among) } else { next }, now)
+            }
         };
         self.links.watch(Peer::Node(node), now);
         self.candidate = Some((node, since));
@@ -218,6 +221,12 @@ mod tests {
 
     /// The nodes that are used over five seconds, if each of three answers heartbeats with this offer, or is dead.
     fn used(offers: [Option<Offer>; 3]) -> Vec<NodeId> {
+        let mut used = used_every_10_ms(|_| offers);
+        used.dedup();
+        used
+    }
+
+    fn used_every_10_ms(offers_at: impl Fn(Now) -> [Option<Offer>; 3]) -> Vec<NodeId> {
         let node = |id| NodeInfo { address: format!("m{id}:1"), domain: String::new() };
         let layout = Layout { cells: 2, ..Layout::new((0..3).map(node).collect(), 3, 3, 1 << 30) };
         let mut uplink = Uplink::new(&layout, &View::initial(&layout), Some(0), 0, Now::ZERO).unwrap();
@@ -227,7 +236,7 @@ mod tests {
             uplink.pack(&mut sent, now);
             for (to, message) in sent {
                 if let (Peer::Node(node), Message::MessageBatch(message_batch)) = (to, message)
-                    && let Some(offer) = offers[node as usize]
+                    && let Some(offer) = offers_at(now)[node as usize]
                 {
                     uplink.hear(
                         to,
@@ -239,8 +248,18 @@ mod tests {
             used.push(uplink.node);
             uplink.review(now);
         }
-        used.dedup();
         used
+    }
+
+    #[test]
+    fn a_useless_gateway_gets_no_turn_among_those_that_might_replace_it() {
+        let offer = |gateway| Some(Offer { gateway, ..Offer::default() });
+        for sound_from in (100..200).step_by(3) {
+            let is_sound = |now| now >= Now::from_millis(10 * sound_from as u64);
+            let used = used_every_10_ms(|now| [offer(false), offer(false), offer(is_sound(now))]);
+            // The other candidate's turn, and the heartbeats before and after it.
+            assert_eq!(used[sound_from + 40], 2, "from {sound_from}");
+        }
     }
 
     #[test]
