@@ -12,3 +12,6 @@ Where the old log ended is kept only in memory. After a restart in between, the 
 **Staging it** took four tries. A bad entry is mended from the peer, and so is a ruined checkpoint. With all repair messages lost, the replica stays withdrawn. It needs lost parts of the state, and then a copy whose following appends are lost.
 
 **Test.** `a_pair_goes_on_when_its_half_refilled_replica_restarts`, in the simulator's `disks/ends.rs`. It also shows that the pair goes on by itself without the restart, and that the word loses nothing.
+
+**Fixes with no new record,** looked at for `--cells` 884321865, the second such seed. A base under a blank replica does not show that it once knew its end, since an empty disk that took a copy has one too.
+Nor does the directory's id, which an image from before the replica shares. So neither can end the wait safely.

@@ -707,7 +707,7 @@ plain, each of the simulator's switches for a kind of run but `--steps` alone, a
 | `--cells --nodes 30` | 884210034, 884210049 | 884510051, 884510076, 884510243, 884510254, 884510272, 884510274 | Not whole 30 s after a storm |
 | `--cells` | | 884321865 | The root of two nodes stays without a leader |
 
-- The six slow sections were not traced, so the day's changes are not ruled out. With `--regime one-at-a-time`, 1,000 seeds each of `--cells` and `--limps` from 884600000 passed on both `02fbb696` and `e7fc13328`. That is too few to compare misses this rare.
+- The six slow sections were [traced later](bug-starved-leader.md). With `--regime one-at-a-time`, 1,000 seeds each of `--cells` and `--limps` from 884600000 passed on both `02fbb696` and `e7fc13328`. That is too few to compare misses this rare.
 - In the first two runs of 30 nodes, all homes were being moved to six new nodes, and the last few were under way. 884210049 fails with the same message on `02fbb696`. The other six were not traced.
 - The pair's trace matches [half-refilled-pair-waits](bug-half-refilled-pair-waits.md): one node was killed between a copy and the entry that would admit it, and then counted as empty.
 
