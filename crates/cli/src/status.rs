@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_admin::Surveyor;
+use holdfast_admin::{Status, Surveyor};
 
 use crate::options::ClusterOption;
 
@@ -12,8 +12,8 @@ Examples:
   holdfast status --cluster cluster.toml --json | jq .healthy
   holdfast status --cluster cluster.toml --wait 60 && echo 'safe to restart the next node'
 
-Exits 0 if it reached the cluster, healthy or not; with --wait, only if it became healthy, with no restore
-under way.";
+Exits 0 if it reached the cluster, healthy or not; with --wait, only if every group has a leader and all its
+replicas, with no restore under way. It may still be full.";
 
 /// Say whether the cluster is healthy, how many more machines may fail, and what is wrong
 #[derive(clap::Args)]
@@ -54,8 +54,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     status.file_name = args.cluster.path.display().to_string();
     crate::print(&match (args.json, args.all) {
-        (true, _) => serde_json::to_string(&status)? + "\n",
+        (true, _) => format!("{}\n", json_of(&status)?),
         (false, true) => format!("{status:#}"),
         (false, false) => format!("{status}"),
     })
+}
+
+/// Scripts go by `healthy`, so it is false while programs are refused room, like the verdict.
+fn json_of(status: &Status) -> serde_json::Result<serde_json::Value> {
+    let mut json = serde_json::to_value(status)?;
+    json["whole"] = status.healthy.into();
+    json["healthy"] = (status.healthy && status.refusal().is_none()).into();
+    Ok(json)
 }

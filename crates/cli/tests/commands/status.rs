@@ -164,9 +164,12 @@ fn a_space_that_is_all_allocated_is_full_though_nothing_is_written() {
         while !matches!(alloc(len), Err(Error::NoSpace(_))) {}
     }
     eventually("it is full", || text().starts_with("FULL: 100% of the space is allocated"));
-    eventually("its replicas are still caught up", || status_json(folder)["healthy"] == true);
+    eventually("its replicas are still caught up", || {
+        let status = status_json(folder);
+        status["whole"] == true && status["healthy"] == false
+    });
     space.run(|section| section.free(block)).unwrap();
-    eventually("it is healthy", || text().starts_with("HEALTHY"));
+    eventually("it is healthy", || text().starts_with("HEALTHY") && status_json(folder)["healthy"] == true);
 }
 
 #[test]

@@ -4,6 +4,8 @@ use serde::Deserialize;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
+    /// Though it may be full.
+    #[serde(rename = "whole")]
     pub healthy: bool,
     /// The nodes on which the operator's word would end a wait.
     pub awaited: Vec<usize>,
