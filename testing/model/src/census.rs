@@ -12,6 +12,8 @@
 
 use stateright::{Model, Property};
 
+use crate::steps::{after, only_if};
+
 /// A write is lost only if a home that has had the slot since then is forced on afterwards. Forcing the root loses none.
 pub const WRITE_STAYS: &str = "a write stays";
 /// No two homes serve the slot at once.
@@ -313,7 +315,6 @@ impl Scope {
 
     /// None if the step cannot be taken.
     fn take(&self, world: &mut World, step: Step) -> Option<()> {
-        let only_if = |condition: bool| condition.then_some(());
         match step {
             Step::Write(home) => {
                 only_if(world.serves(home))?;
@@ -458,10 +459,7 @@ impl Model for Scope {
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
-        let mut next = world.clone();
-        self.take(&mut next, step)?;
-        self.tidy(&mut next);
-        (next != *world).then_some(next)
+        after(world, |next| self.take(next, step).map(|()| self.tidy(next)))
     }
 
     fn properties(&self) -> Vec<Property<Scope>> {

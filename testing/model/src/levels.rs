@@ -5,6 +5,8 @@
 
 use stateright::{Model, Property};
 
+use crate::steps::{after, only_if};
+
 /// No node writes the new level on a link to the old release.
 pub const LINKS_ARE_READABLE: &str = "links are readable";
 /// The old release never runs on a directory that holds the new level. This needs disks that are not lost meanwhile.
@@ -99,7 +101,6 @@ impl Scope {
 
     /// None if the step cannot be taken.
     fn take(&self, world: &mut World, step: Step) -> Option<()> {
-        let only_if = |condition: bool| condition.then_some(());
         match step {
             Step::Advance if world.root == Stage::Old => world.root = Stage::Required,
             Step::Advance => {
@@ -159,9 +160,7 @@ impl Model for Scope {
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
-        let mut next = world.clone();
-        self.take(&mut next, step)?;
-        (next != *world).then_some(next)
+        after(world, |next| self.take(next, step))
     }
 
     fn properties(&self) -> Vec<Property<Scope>> {

@@ -35,6 +35,7 @@ pub mod reads;
 pub mod recovery;
 pub mod stamps;
 
+mod steps;
 mod verdict;
 
 pub use self::verdict::{Counterexample, Verdict, check};

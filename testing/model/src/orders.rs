@@ -6,6 +6,8 @@
 
 use stateright::{Model, Property};
 
+use crate::steps::{after, only_if};
+
 /// Unless the order took effect under the root that gave it, the survivor never displaces the others.
 pub const FAILED_ORDER_COSTS_NOTHING: &str = "a failed order costs nothing";
 /// What the survivor has served is lost only if the others answer a root that has forgotten the order.
@@ -109,7 +111,6 @@ impl Scope {
 
     /// None if the step cannot be taken.
     fn take(&self, world: &mut World, step: Step) -> Option<()> {
-        let only_if = |condition: bool| condition.then_some(());
         let is_forgotten = |view: View| view.history > 0 && view.fate == Fate::Unknown;
         let is_open = world.root.fate == Fate::Pending || is_forgotten(world.root);
         let is_alive = world.has_obeyed && !world.is_survivor_dropped;
@@ -183,9 +184,7 @@ impl Model for Scope {
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
-        let mut next = world.clone();
-        self.take(&mut next, step)?;
-        (next != *world).then_some(next)
+        after(world, |next| self.take(next, step))
     }
 
     fn properties(&self) -> Vec<Property<Scope>> {
