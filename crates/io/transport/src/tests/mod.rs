@@ -27,8 +27,8 @@ use crate::{ClusterFile, Endpoint, Event};
 /// Generous, since it only bounds a test that is failing.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Counts up, so that no two tests get the same port.
-static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(10_000..29_000).into());
+/// Counts up, so that no two tests get the same port. Local clusters reserve those below, and the kernel hands out those above.
+static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(30_000..32_000).into());
 
 fn cluster(nodes: usize) -> ClusterFile {
     let free = |_| loop {
