@@ -34,6 +34,8 @@ const VERDICT_TIME: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Ample for the root to fence a program that was killed, even across an election.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Well within the time for which `rotate --finish` waits.
+const ROTATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const LOG_LINES_SHOWN: usize = 5;
 const NODES_FILE: &str = "nodes.toml";
 const PROGRAM_FILE: &str = "program.toml";
@@ -45,6 +47,7 @@ pub struct Cluster<'a> {
     data: PathBuf,
     marks: Marks,
     file: ClusterFile,
+    file_read_at: Instant,
     surveyor: Surveyor,
     /// Those of the cluster's that the site has.
     machines: BTreeMap<String, Machine>,
@@ -80,8 +83,18 @@ impl<'a> Cluster<'a> {
         let names = BTreeSet::from_iter(file.nodes().iter().map(|node| node.machine().to_owned()));
         let (location, data) = (location.clone(), location.data(dir));
         let (marks, machines) = (marks.clone(), BTreeMap::new());
-        let mut cluster =
-            Cluster { site, location, folder, data, marks, file, surveyor, machines, most_used_bytes: 0 };
+        let mut cluster = Cluster {
+            site,
+            location,
+            folder,
+            data,
+            marks,
+            file,
+            file_read_at: Instant::now(),
+            surveyor,
+            machines,
+            most_used_bytes: 0,
+        };
         for name in names.into_iter().filter(|name| site.has(name)) {
             let nodes = Some(cluster.start_nodes(&name)?);
             cluster
@@ -122,6 +135,24 @@ impl<'a> Cluster<'a> {
         Ok(self.file.grant(&[Role::Program])?.save(self.program_file())?)
     }
 
+    /// Once a rotation has begun, gives the nodes, the programs and this process new keys.
+    fn follow_rotation(&mut self) -> anyhow::Result<()> {
+        if self.file_read_at.elapsed() < ROTATION_LOOK_INTERVAL {
+            return Ok(());
+        }
+        self.file_read_at = Instant::now();
+        let file = ClusterFile::load(cluster_file_in(&self.folder))?;
+        if file.keys()[0].authority == self.file.keys()[0].authority {
+            return Ok(());
+        }
+        for path in [self.folder.join(NODES_FILE), self.program_file()].into_iter().filter(|it| it.exists()) {
+            file.renew(&ClusterFile::load(&path)?)?.save(&path)?;
+        }
+        (self.surveyor, self.file) = (Surveyor::new(&file)?, file);
+        tracing::info!("granted the nodes and the program new keys");
+        Ok(())
+    }
+
     fn revoke_programs(&mut self) -> anyhow::Result<()> {
         let ids = self.program_keys()?;
         crate::keys::withdraw(&mut self.surveyor, &ids)
@@ -154,8 +185,11 @@ impl<'a> Cluster<'a> {
         ended
     }
 
-    /// Starts again the nodes that have ended, on the machines that the site still has.
+    /// Starts again the nodes that have ended, on the machines that the site still has. Also follows a rotation.
     pub fn tend(&mut self) {
+        if let Err(error) = self.follow_rotation() {
+            tracing::warn!("keeping the keys in use: {error:#}");
+        }
         for name in self.reap() {
             tracing::warn!("the nodes on {name} have ended; their log is {}", self.log(&name).display());
         }

@@ -168,6 +168,26 @@ fn a_program_of_an_earlier_run_cannot_write_and_none_can_give_orders() {
 }
 
 #[test]
+fn a_run_follows_a_rotation_by_itself() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let cluster = || fs::canonicalize(folder.join("state/cluster.toml")).unwrap();
+    let (mut run, file) = start(folder, "");
+    let (first, space) = (cluster(), Space::attach(&file).unwrap());
+    count(&space, 1);
+    fs::copy(&file, folder.join("old.toml")).unwrap();
+    succeeds(folder, "rotate --cluster state/cluster.toml");
+    eventually("no old key is in use", || {
+        command(folder, "rotate --finish --cluster state/cluster.toml").status().unwrap().success()
+    });
+    assert_contains(&Space::attach(folder.join("old.toml")).err().unwrap().to_string(), "retired");
+    assert_eq!(count(&space, 1), 2);
+    drop(space);
+    assert!(run.0.wait().unwrap().success());
+    assert_eq!((count_in_run(folder, "", 1), cluster()), (3, first));
+}
+
+#[test]
 fn a_backup_beside_a_program_that_has_not_stopped_is_never_taken_for_the_newest_state() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

@@ -69,9 +69,18 @@ impl ClusterFile {
 
     /// A file with a new key that has these roles alone. During a rotation, both authorities certify it.
     pub fn grant(&self, roles: &[Role]) -> Result<ClusterFile, KeyError> {
+        self.grant_as(seal_id(&self.id.0, rand::random()), roles)
+    }
+
+    /// A file with a new key that has the roles and the id of a `granted` one, so that one revocation withdraws both.
+    pub fn renew(&self, granted: &ClusterFile) -> Result<ClusterFile, KeyError> {
+        self.grant_as(granted.keys()[0].id, &granted.roles())
+    }
+
+    fn grant_as(&self, id: KeyId, roles: &[Role]) -> Result<ClusterFile, KeyError> {
         assert!(!roles.is_empty(), "a key has a role");
         self.require_authority()?;
-        let grant = self.certify(Secret::random(), Some(seal_id(&self.id.0, rand::random())), roles);
+        let grant = self.certify(Secret::random(), Some(id), roles);
         Ok(ClusterFile { secret: None, former_secret: None, grant: Some(grant), path: None, ..self.clone() })
     }
 
