@@ -18,7 +18,7 @@ use tempfile::NamedTempFile;
 
 use crate::destination;
 use crate::options::ClusterOption;
-use crate::progress::meter;
+use crate::progress::{READY_TIMEOUT, meter};
 
 const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -211,6 +211,29 @@ fn has_begun(view: &View, checksum: u64) -> Result<bool, String> {
     }
 }
 
+/// Returns a view once the cluster is healthy and empty, or holds part of this backup.
+fn await_readiness(operator: &mut Operator, checksum: u64) -> anyhow::Result<View> {
+    let mut waited = Duration::ZERO;
+    loop {
+        let began = Instant::now();
+        let (Survey { view, .. }, status) = operator.look()?;
+        if has_begun(&view, checksum).map_err(Error::msg)? {
+            return Ok(view);
+        }
+        ensure!(status.used_bytes == 0, NOT_EMPTY);
+        if status.healthy {
+            return Ok(view);
+        }
+        // The last look's own time does not count: if this process stood still in it, all nodes seem silent.
+        ensure!(waited < READY_TIMEOUT, "the cluster is not healthy, so it may not be empty:\n{status}");
+        if waited.is_zero() {
+            holdfast_cli::say!("Waiting up to {READY_TIMEOUT:?} for the cluster to be healthy.");
+        }
+        std::thread::sleep(LOOK_INTERVAL);
+        waited += began.elapsed();
+    }
+}
+
 /// Waits until an earlier restore has been fenced. It also refuses a cluster that is plainly in use without disturbing it.
 /// Nothing rests on that, since it is all checked again once the turn is taken.
 fn take_turn(
@@ -220,15 +243,16 @@ fn take_turn(
     timeout: Duration,
 ) -> anyhow::Result<Turn> {
     let began = Instant::now();
+    let mut is_waiting = false;
     loop {
-        let (Survey { view, .. }, status) = operator.look()?;
-        if !has_begun(&view, checksum).map_err(Error::msg)? {
-            ensure!(status.healthy, "the cluster is not healthy, so it may not be empty:\n{status}");
-            ensure!(status.used_bytes == 0, NOT_EMPTY);
-        }
+        let view = await_readiness(operator, checksum)?;
         match view.computes.first_key_value() {
             Some((&epoch, other)) if view.is_restorer(epoch) => {
                 ensure!(began.elapsed() < timeout, "another restore is running: {}", other.name);
+                if !is_waiting {
+                    holdfast_cli::say!("Waiting for another restore to end: {}", other.name);
+                    is_waiting = true;
+                }
             }
             Some((_, other)) => {
                 ensure!(

@@ -10,7 +10,7 @@ use holdfast_wire::View;
 use holdfast_wire::view::orders::Step;
 
 /// A healthy cluster is not so for a moment whenever the root moves a replica or a leader.
-const READY_TIMEOUT: Duration = Duration::from_secs(10);
+pub const READY_TIMEOUT: Duration = Duration::from_secs(10);
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PRINT_INTERVAL: Duration = Duration::from_secs(1);
 
