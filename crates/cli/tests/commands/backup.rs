@@ -303,7 +303,7 @@ fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out(
     assert!(target.status().used_bytes == 0 && !target.status().restoring);
 
     // What a restore leaves if it dies before its last step: a closed cluster, with data in it.
-    Stepped::until(&folder, &restore_words(&file), || target.status().used_bytes > 0).kill();
+    Stepped::until_status(&target, &restore_words(&file), |status| status.used_bytes > 0).kill();
     count(&attach(source.folder()), 1);
     succeeds(source.folder(), "backup --cluster cluster.toml --out b.backup");
     fails(&folder, &restore_words(&source.folder().join("b.backup")), "another backup");
@@ -327,7 +327,7 @@ fn a_salvage_of_a_half_restored_cluster_yields_no_backup() {
     let mut target = Cluster::start(3, 3);
     let folder = target.folder().to_owned();
     let words = restore_words(&source.folder().join("a.backup"));
-    Stepped::until(&folder, &words, || target.status().used_bytes > 0).kill();
+    Stepped::until_status(&target, &words, |status| status.used_bytes > 0).kill();
     target.wait_for("the restore's fence", |status| status.healthy && status.computes.is_empty());
 
     let salvage = Salvage::begin(&mut target, &[1, 2]);

@@ -232,23 +232,29 @@ fn a_program_from_before_a_restore_is_refused_and_so_are_its_ids() {
     assert_eq!(get(&new), Ok(2));
 }
 
-/// None if the root has evened out the nodes by moving one home wholly, and left the other beside its own replicas. That is as good a
-/// placement, and which it makes depends on how soon each move ends.
-fn with_each_home_on_an_added_node() -> Option<Cluster> {
-    let mut cluster = Cluster::start_with(6, 2, |layout| layout.nodes = on_three_machines(6));
-    put(&attach(cluster.folder()), 7);
-    resize(&mut cluster, "replace --id 3,4,5 --with", on_three_machines(3));
-    (3..6).for_each(|node| cluster.wipe(node));
-    await_quiet(&mut cluster);
-
-    let status = cluster.status();
-    let is_spared = |node: &NodeId| *node >= 6 && !status.root.replicas.contains(node);
-    status.homes.iter().all(|home| home.replicas.iter().any(is_spared)).then_some(cluster)
-}
-
 #[test]
 fn a_root_that_is_forced_on_from_empty_disks_finds_the_homes_on_added_nodes() {
-    let mut cluster = (0..40).find_map(|_| with_each_home_on_an_added_node()).expect("it can be staged");
+    let mut cluster = Cluster::start_with(6, 2, |layout| layout.nodes = on_three_machines(6));
+    let folder = &cluster.folder().to_owned();
+    put(&attach(folder), 7);
+    resize(&mut cluster, "replace --id 3,4,5 --with", on_three_machines(3));
+    (3..6).for_each(|node| cluster.wipe(node));
+    // While node 0 is away, its machine has an added node for each home. Only the root has a reason to go back.
+    resize(&mut cluster, "add --nodes", on_three_machines(1));
+    succeeds(folder, "remove --cluster cluster.toml --id 0 --timeout 120");
+    let is_staged = |status: &Status| {
+        let has_a_home = |node: &NodeId| status.homes.iter().any(|home| home.replicas.contains(node));
+        status.healthy
+            && status.groups().all(|(_, it)| it.replicas.len() == 3)
+            && [6, 9].iter().all(has_a_home)
+    };
+    cluster.wait_for("a home on each of those", is_staged);
+    let first = &cluster.layout().nodes[0].address;
+    succeeds(folder, &format!("add --cluster cluster.toml --nodes {first} --timeout 120"));
+    cluster.wait_for("the root's return", |status| {
+        is_staged(status) && status.root.replicas.iter().all(|&node| node < 3) && status.computes.is_empty()
+    });
+
     let root = cluster.status().root.replicas;
     root.iter().for_each(|&node| cluster.wipe(node));
     root.iter().for_each(|&node| cluster.start_node(node));

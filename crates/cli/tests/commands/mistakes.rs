@@ -1,10 +1,13 @@
 //! Commands that are paused, repeated, raced, or woken long after they were wanted.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 
 use holdfast::SPACE_BASE;
-use holdfast_testbed::Cluster;
+use holdfast_admin::Surveyor;
+use holdfast_testbed::{Cluster, Status};
+use holdfast_transport::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::*;
@@ -12,6 +15,7 @@ use crate::*;
 /// More than a restore has under way at once.
 const MIBS: u64 = 48;
 const MIB: u64 = 1 << 20;
+const STEP: Duration = Duration::from_millis(1);
 
 /// A command that is stopped, as by Ctrl-Z.
 pub struct Stepped(Background);
@@ -28,9 +32,49 @@ impl Stepped {
             }
             assert!(Instant::now() < deadline, "`holdfast {words}` did not get far enough");
             assert!(stepped.0.0.try_wait().unwrap().is_none(), "`holdfast {words}` ended too soon");
-            stepped.signal(Signal::CONT);
-            std::thread::sleep(Duration::from_millis(1));
+            stepped.step();
         }
+    }
+
+    /// The same, by the cluster's status. It keeps its connections, or the command would stand still for a handshake in each step.
+    pub fn until_status(cluster: &Cluster, words: &str, reached: impl Fn(Status) -> bool) -> Stepped {
+        let mut surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
+        Stepped::until(cluster.folder(), words, || surveyor.status().is_ok_and(&reached))
+    }
+
+    /// Runs it until it says that it is waiting for something.
+    pub fn until_it_says(folder: &Path, words: &str, part: &str) -> Stepped {
+        let mut stepped = Stepped(Background(command(folder, words).stderr(Stdio::piped()).spawn().unwrap()));
+        let mut lines = BufReader::new(stepped.0.0.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains(part)), "`holdfast {words}` ended too soon");
+        stepped.signal(Signal::STOP);
+        stepped
+    }
+
+    /// Time in which it only waits for a core does not count, or a busy machine would leave it too little to stay attached.
+    fn step(&self) {
+        let enough = self.cpu_time() + STEP;
+        self.signal(Signal::CONT);
+        std::thread::sleep(STEP);
+        while self.cpu_time() < enough && self.wants_a_core() {
+            std::thread::sleep(STEP);
+        }
+    }
+
+    fn cpu_time(&self) -> Duration {
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: each call writes only to the variable that it is given.
+        let failure = unsafe {
+            libc::clock_getcpuclockid(self.0.0.id() as libc::pid_t, &mut clock)
+                | libc::clock_gettime(clock, &mut time)
+        };
+        assert_eq!(failure, 0);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    fn wants_a_core(&self) -> bool {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", self.0.0.id())).unwrap().flatten();
+        threads.any(|it| fs::read_to_string(it.path().join("stat")).is_ok_and(|stat| stat.contains(") R ")))
     }
 
     fn signal(&self, signal: Signal) {
@@ -38,7 +82,7 @@ impl Stepped {
     }
 
     /// Lets it run to its end, and returns whether it succeeded.
-    fn wake(mut self) -> bool {
+    pub fn wake(mut self) -> bool {
         self.signal(Signal::CONT);
         eventually("the woken command ends", || self.0.0.try_wait().unwrap().is_some());
         self.0.0.wait().unwrap().success()
@@ -94,7 +138,7 @@ fn assert_words(folder: &Path, first_mib: u64, value: u64) {
 fn a_restore_that_wakes_after_another_has_finished_writes_nothing() {
     let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
     let folder = target.folder();
-    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes >= MIB);
+    let first = Stepped::until_status(&target, &ones.restore(), |status| status.used_bytes >= MIB);
     succeeds(folder, &ones.restore());
     put(folder, 2);
     first.wake();
@@ -105,13 +149,8 @@ fn a_restore_that_wakes_after_another_has_finished_writes_nothing() {
 fn a_restore_that_waited_for_another_does_not_write_into_the_open_cluster() {
     let (ones, target) = (Ones::from(0), Cluster::start_with(3, 3, |layout| layout.timing.fence_ms = 20_000));
     let folder = target.folder();
-    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes >= MIB);
-    // Long enough to check the file, and to find the first at work.
-    let mut steps = 0;
-    let second = Stepped::until(folder, &ones.restore(), || {
-        steps += 1;
-        steps > 1500
-    });
+    let first = Stepped::until_status(&target, &ones.restore(), |status| status.used_bytes >= MIB);
+    let second = Stepped::until_it_says(folder, &ones.restore(), "Waiting for another restore");
     assert!(first.wake());
     put(folder, 2);
     assert!(!second.wake());
@@ -122,9 +161,9 @@ fn a_restore_that_waited_for_another_does_not_write_into_the_open_cluster() {
 fn a_restore_that_gives_up_does_not_open_the_cluster() {
     let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
     let folder = target.folder();
-    let first = Stepped::until(folder, &ones.restore(), || target.status().restoring);
+    let first = Stepped::until_status(&target, &ones.restore(), |status| status.restoring);
     let before = target.status().used_bytes;
-    Stepped::until(folder, &ones.restore(), || target.status().used_bytes >= before + MIB).kill();
+    Stepped::until_status(&target, &ones.restore(), |status| status.used_bytes >= before + MIB).kill();
     assert!(!first.wake());
     assert!(target.status().restoring);
     assert!(matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(_))));
@@ -137,8 +176,7 @@ fn what_a_restore_read_from_an_overwritten_file_does_not_stay() {
     let (ones, others, target) = (Ones::from(0), Ones::from(MIBS), Cluster::start(3, 3));
     let (folder, right_bytes) = (target.folder(), fs::read(&ones.file).unwrap());
     let other_bytes = fs::read(&others.file).unwrap();
-    let first = Stepped::until(folder, &ones.restore(), || {
-        let status = target.status();
+    let first = Stepped::until_status(&target, &ones.restore(), |status| {
         status.restoring || !status.computes.is_empty()
     });
     fs::write(&ones.file, other_bytes).unwrap();
@@ -158,11 +196,22 @@ fn a_restore_leaves_a_cluster_alone_that_a_program_has_used_since_it_looked() {
     drop(space);
     await_vacancy(&target);
     // It has found the cluster empty and has joined, and is fenced before it has closed it.
-    let restore = Stepped::until(folder, &ones.restore(), || !target.status().computes.is_empty());
+    let restore = Stepped::until_status(&target, &ones.restore(), |status| !status.computes.is_empty());
     await_vacancy(&target);
     put(folder, 2);
     assert!(!restore.wake());
     assert_words(folder, 0, 2);
+}
+
+#[test]
+fn a_restore_waits_for_a_cluster_that_is_not_healthy_yet() {
+    let (ones, mut target) = (Ones::from(0), Cluster::start(3, 3));
+    target.kill(2);
+    let restore = Stepped::until_it_says(target.folder(), &ones.restore(), "to be healthy");
+    target.start_node(2);
+    target.wait_healthy();
+    assert!(restore.wake());
+    assert_words(target.folder(), 0, 1);
 }
 
 fn await_vacancy(target: &Cluster) {

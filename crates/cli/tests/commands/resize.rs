@@ -12,6 +12,7 @@ use holdfast_wire::view::orders::{Duty, Step};
 use rustix::fs::{FlockOperation, flock};
 
 use crate::load::{audit, under_load};
+use crate::mistakes::Stepped;
 use crate::*;
 
 /// For each node, how many homes it holds and how many it leads.
@@ -465,17 +466,20 @@ fn a_node_keeps_trying_to_write_its_note_and_restarts_only_then() {
     let cluster = Cluster::start(3, 3);
     let obstacles = [0, 1, 2].map(|node| cluster.dir(node).join("note.new"));
     let count = |words| (0..3).map(|node| cluster.log(node).matches(words).count()).sum::<usize>();
-    obstacles.iter().for_each(|path| fs::create_dir(path).unwrap());
+    obstacles.iter().for_each(|path| eventually("no note is being written", || fs::create_dir(path).is_ok()));
     // A new node is something to note.
     let newcomer = addresses(1);
     succeeds(cluster.folder(), &format!("add --cluster cluster.toml --nodes {newcomer} --no-wait"));
     eventually("every node has failed", || count("will keep trying") >= 3);
-    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --no-wait");
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --no-wait --timeout 120");
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(count("listening"), 3);
 
+    // If it began any later, it might find the restart done, and order another.
+    let watch = "restart --cluster cluster.toml --id 0,1,2 --timeout 120";
+    let watch = Stepped::until_it_says(cluster.folder(), watch, "The cluster has the order");
     obstacles.iter().for_each(|path| fs::remove_dir(path).unwrap());
-    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --timeout 120");
+    assert!(watch.wake());
     assert_eq!((count("written at last"), count("listening")), (3, 6));
     for node in 0..3 {
         assert_contains(
