@@ -13,6 +13,7 @@ mod loads;
 mod memory;
 mod rules;
 mod snapshots;
+mod waking;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
