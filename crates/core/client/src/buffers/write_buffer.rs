@@ -81,6 +81,12 @@ pub fn runs(mut bits: u64) -> impl Iterator<Item = Range<usize>> {
     })
 }
 
+#[inline]
+fn only_run_of(bits: u64) -> Option<Range<usize>> {
+    let filled = bits | bits.checked_sub(1)?;
+    (filled & filled.wrapping_add(1) == 0).then(|| bits.trailing_zeros() as usize..bits.ilog2() as usize + 1)
+}
+
 impl WriteBuffer {
     pub fn is_empty(&self) -> bool {
         self.pages.len() == 0 && self.zeroed.is_empty()
@@ -233,6 +239,13 @@ impl Store {
     fn put(&mut self, entry: &mut Entry, start: usize, from: &[u8]) {
         let (first, end) = (start / LINE_BYTES, (start + from.len()).div_ceil(LINE_BYTES));
         let lines = entry.lines | (u64::MAX << first) & (u64::MAX >> (64 - end));
+        if entry.room == 0
+            && let (0, (whole, [])) = (start % LINE_BYTES, from.as_chunks())
+        {
+            (entry.lines, entry.first, entry.room) = (lines, self.bytes.len() as u32, whole.len() as u32);
+            self.bytes.extend_from_slice(whole);
+            return self.written.resize(self.bytes.len(), u64::MAX);
+        }
         if lines != entry.lines {
             self.grow(entry, lines);
         }
@@ -325,21 +338,39 @@ impl Page<'_> {
             }
             was_read
         };
-        if self.count_runs() >= SCATTERED_RUNS {
+        let mut push_run = |start: usize, bytes: &[u8]| {
+            let extent = Extent { page, start: start as u16, len: bytes.len() as u16 };
+            ops.push(Op::Write { page, start: extent.start, read: say_read(extent.lines()), bytes });
+        };
+        if let Some((start, bytes)) = self.only_run() {
+            push_run(start, bytes);
+        } else if self.count_runs() < SCATTERED_RUNS {
+            self.each_run(push_run);
+        } else {
             let mut runs = RunsBuilder::default();
             self.each_run(|start, bytes| runs.push(start, bytes));
             let lines = Lines { page, mask: self.entry.lines };
             ops.push(Op::Scatter { lines, read: say_read(lines.mask), runs: runs.runs() });
-        } else {
-            self.each_run(|start, bytes| {
-                let extent = Extent { page, start: start as u16, len: bytes.len() as u16 };
-                ops.push(Op::Write { page, start: extent.start, read: say_read(extent.lines()), bytes });
-            });
         }
         self.entry.steps.pack(page, ops);
         if unsaid != 0 {
             ops.push(Op::Read(Lines { page, mask: unsaid }));
         }
+    }
+
+    /// Where the written bytes start, and those bytes, if there is no gap between them.
+    fn only_run(&self) -> Option<(usize, &[u8])> {
+        let lines = only_run_of(self.entry.lines)?;
+        let (head, tail) = match self.written[..lines.len()] {
+            [only] => only_run_of(only).map(|run| (run.start, run.end))?,
+            [first, ref between @ .., last] if between.iter().all(|&bits| bits == u64::MAX) => (
+                only_run_of(first).filter(|run| run.end == LINE_BYTES)?.start,
+                only_run_of(last).filter(|run| run.start == 0)?.end,
+            ),
+            _ => return None,
+        };
+        let bytes = self.bytes[self.entry.first as usize..].as_flattened();
+        Some((lines.start * LINE_BYTES + head, &bytes[head..(lines.len() - 1) * LINE_BYTES + tail]))
     }
 
     fn count_runs(&self) -> u32 {
@@ -376,5 +407,33 @@ impl Page<'_> {
     /// A little more than [`Page::pack`] usually needs.
     pub fn packed_bytes(&self) -> usize {
         self.entry.lines.count_ones() as usize * LINE_BYTES + (self.entry.steps.len() + 2) * 2 * WORD
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_two_writes_near_the_ends_of_lines_are_packed_as_the_bytes_that_they_leave() {
+        let ends = [0, 1, 63, 64, 65, 127, 128, 192, 256, 4032, 4095, 4096];
+        let ranges = ends.iter().flat_map(|&start| ends.map(|end| start..end)).filter(|it| !it.is_empty());
+        for pair in ranges.clone().flat_map(|one| ranges.clone().map(move |other| [one.clone(), other])) {
+            let (mut writes, mut ops) = (WriteBuffer::default(), OpsBuilder::default());
+            let (mut expected, mut found) = ([0; PAGE_BYTES], [0; PAGE_BYTES]);
+            for (nth, range) in (1..).zip(pair.clone()) {
+                range.clone().for_each(|at: usize| expected[at] = (at % 251) as u8 + nth);
+                let extent = Extent { page: 7, start: range.start as u16, len: range.len() as u16 };
+                writes.write(Extent { page: nth.into(), ..extent }, &[255; PAGE_BYTES][range.clone()]);
+                writes.write(extent, &expected[range]);
+            }
+            writes.page(7).unwrap().pack(7, 0, &mut ops);
+            for op in ops.finish().iter() {
+                let Op::Write { page: 7, start, bytes, read: false } = op else { panic!("{op:?}") };
+                assert!(!bytes.contains(&0), "{pair:?} overwrite a byte between them");
+                found[start.into()..][..bytes.len()].copy_from_slice(bytes);
+            }
+            assert!(found == expected, "{pair:?}");
+        }
     }
 }
