@@ -110,7 +110,7 @@ impl<P: Port> Try<P> {
     pub(super) fn keep_page(&mut self, data: Data, optional: bool) {
         let page = data.read.extents[0].page;
         // A copy, so that the page does not keep alive the larger buffer that it may have arrived in.
-        let bytes = Bytes::copy_from_slice(&data.bytes);
+        let bytes = Bytes::copy_from_slice(data.bytes);
         if !optional {
             self.this.pinned.insert(page, bytes.clone());
         }

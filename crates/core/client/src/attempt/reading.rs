@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use super::{Mode, OUT_OF_MEMORY, PAGE_RECORD_BYTES, Progress, Try, UNCHECKED_BYTES};
 use crate::buffers::read_set::{ALWAYS, Held};
-use crate::buffers::recycle;
+use crate::buffers::{push_made, recycle};
 use crate::port::{Failure, Port, Query, Question, Questions, Task};
 
 /// The most that a try asks for at once.
@@ -101,24 +101,24 @@ impl<P: Port> Try<P> {
         }
         let (reads, writes) = (&mut self.this.reads, &self.this.writes);
         let unsettled = writes.unsettled(extent);
-        if unsettled != 0 && !reads.join(Lines { page: extent.page, mask: unsettled }) {
-            return false;
-        }
-        let base = |extent: Extent, into: &mut [u8]| match unsettled {
-            0 => into.fill(0),
-            _ => reads.copy(extent, unsettled, into),
+        let mut read_base = |extent: Extent, into: &mut [u8]| {
+            if unsettled == 0 {
+                into.fill(0);
+            }
+            unsettled == 0 || reads.join(extent, unsettled, into)
         };
-        let Some(page) = writes.page(extent.page) else {
-            base(extent, into);
-            return true;
-        };
+        let Some(page) = writes.page(extent.page) else { return read_base(extent, into) };
         let wide = page.widen(extent.bytes());
         if wide == extent.bytes() {
-            base(extent, into);
+            if !read_base(extent, into) {
+                return false;
+            }
             page.overlay(wide.start, into);
         } else {
             let mut words = vec![0; wide.len()];
-            base(Extent { page: extent.page, start: wide.start as u16, len: wide.len() as u16 }, &mut words);
+            if !read_base(Extent { start: wide.start as u16, len: wide.len() as u16, ..extent }, &mut words) {
+                return false;
+            }
             page.overlay(wide.start, &mut words);
             into.copy_from_slice(&words[extent.bytes().start - wide.start..][..into.len()]);
         }
@@ -371,7 +371,7 @@ impl<P: Port> Try<P> {
             let held = self.this.reads.hold_gathered(gathered, extents.len());
             self.this.writes.expect(extents.len(), gathered_bytes);
             questions = asked.questions;
-            for question in questions.drain(..) {
+            for question in &questions {
                 let optional = question.optional;
                 let held = question.gathered.as_ref().map(|gathered| held.skip(gathered.start as usize));
                 match Data::of(question) {
@@ -424,10 +424,10 @@ impl<P: Port> Try<P> {
         order.sort_unstable_by_key(|&(home, rank, _)| u64::from(home) << 8 | u64::from(rank));
         let alike = order.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
         for group in alike.flat_map(|alike| alike.chunks(MAX_EXTENTS_PER_READ)) {
-            let extents: SmallVec<[Extent; 3]> =
-                group.iter().map(|&(.., place)| extents[place as usize]).collect();
-            let read = Read::new(when(extents[0].into()), extents);
-            questions.push(Question::new(group[0].0, Query::Read(read)));
+            let mut its = SmallVec::<[Extent; 3]>::with_capacity(group.len());
+            group.iter().for_each(|&(.., place)| its.push(extents[place as usize]));
+            let when = when(its[0].into());
+            push_made(&mut questions, || Question::new(group[0].0, Query::Read(Read::new(when, its))));
         }
         questions
     }
@@ -449,7 +449,7 @@ impl<P: Port> Try<P> {
             When::Snapshot(_) | When::Latest { .. } => data.span,
             When::Peek => return Err(GARBLED),
         };
-        let mut held = gathered.unwrap_or_else(|| self.this.reads.hold(data.bytes));
+        let mut held = gathered.unwrap_or_else(|| self.this.reads.hold(data.bytes.clone()));
         for &extent in &data.read.extents {
             self.this.reads.insert(extent, held, span);
             if data.read.subscriber.is_some() {
@@ -467,7 +467,10 @@ impl<P: Port> Try<P> {
 }
 
 fn count_lines(extents: &[Extent]) -> u64 {
-    extents.iter().map(|extent| u64::from(extent.lines().count_ones())).sum()
+    extents
+        .iter()
+        .map(|it| (it.bytes().end.div_ceil(LINE_BYTES) - it.bytes().start / LINE_BYTES) as u64)
+        .sum()
 }
 
 /// The shortest run of whole lines that covers these.
@@ -477,33 +480,34 @@ pub fn covering(Lines { page, mask }: Lines) -> Extent {
 }
 
 /// A read with its answer.
-pub struct Data {
+pub struct Data<'a> {
     pub home: HomeId,
-    pub read: Read,
+    pub read: &'a Read,
     /// Empty if they were gathered in `Questions::gathered`.
-    pub bytes: Bytes,
+    pub bytes: &'a Bytes,
     pub span: Span,
     pub cursor: Option<FeedCursor>,
-    pub extras: Option<Box<IdleLines>>,
+    pub extras: Option<&'a IdleLines>,
 }
 
-impl Data {
-    pub fn of(question: Question) -> Option<Data> {
+impl Data<'_> {
+    #[inline]
+    pub fn of(question: &Question) -> Option<Data<'_>> {
         let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, extras, .. })) =
-            (question.query, question.answer)
+            (&question.query, &question.answer)
         else {
             return None;
         };
-        let span = Span::from(span);
+        let span = Span::from(*span);
         let asked_bytes: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
-        let len = question.gathered.map_or(bytes.len(), |gathered| gathered.len());
+        let len = question.gathered.as_ref().map_or(bytes.len(), |gathered| gathered.len());
         (len == asked_bytes && span.from <= span.until).then_some(Data {
             home: question.home,
             read,
             bytes,
             span,
-            cursor,
-            extras,
+            cursor: *cursor,
+            extras: extras.as_deref(),
         })
     }
 }

@@ -57,7 +57,7 @@ impl<P: Port> Try<P> {
             });
             match self.ask(questions.collect()).await {
                 Ok(answers) => {
-                    let pieces = answers.into_iter().map(|question| Some(Data::of(question)?.bytes));
+                    let pieces = answers.into_iter().map(|question| Some(Data::of(&question)?.bytes.clone()));
                     return Some(pieces.collect::<Option<Vec<_>>>()?.concat());
                 }
                 Err(Failure::Unavailable(_) | Failure::Overloaded) => {}

@@ -19,6 +19,14 @@ pub fn recycle<T>(buffer: &mut Vec<T>) {
     }
 }
 
+/// Makes room first, so that a large item is built in its place. `push` would build it aside, and copy all of it.
+#[inline(always)]
+pub fn push_made<T>(list: &mut Vec<T>, make: impl FnOnce() -> T) {
+    list.reserve(1);
+    assert!(list.len() < list.capacity());
+    list.push(make());
+}
+
 /// Takes some items out, in their order. Neither list has to grow again, which would copy the items several times.
 pub fn take_where<T>(list: &mut Vec<T>, is_taken: impl FnMut(&mut T) -> bool) -> Vec<T> {
     let mut taken = Vec::with_capacity(list.len());

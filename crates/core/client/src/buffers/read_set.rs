@@ -97,6 +97,20 @@ impl Page {
     fn fetched(&self) -> LineMask {
         self.pieces.iter().fold(0, |mask, piece| mask | piece.lines)
     }
+
+    #[inline]
+    fn copy(&self, extent: Extent, lines: LineMask, (gathered, large): (&[u8], &[Bytes]), into: &mut [u8]) {
+        let wanted = extent.bytes();
+        for piece in &self.pieces {
+            let bytes = piece.held.large.map_or(gathered, |nth| &large[nth as usize]);
+            for run in runs(lines & piece.lines) {
+                let (from, to) =
+                    ((run.start * LINE_BYTES).max(wanted.start), (run.end * LINE_BYTES).min(wanted.end));
+                let source = &bytes[piece.held.at as usize + from - usize::from(piece.start)..][..to - from];
+                into[from - wanted.start..to - wanted.start].copy_from_slice(source);
+            }
+        }
+    }
 }
 
 impl ReadSet {
@@ -151,6 +165,7 @@ impl ReadSet {
     }
 
     /// The page's lines that are at hand, and how often it has been fetched from.
+    #[inline]
     pub fn fetched(&self, page: PageNo) -> (LineMask, u8) {
         self.pages.get(page).map_or((0, 0), |page| (page.fetched(), page.fetches))
     }
@@ -227,9 +242,10 @@ impl ReadSet {
         }
     }
 
-    /// Adds the lines to the read set. False if some are not at hand, or their span does not meet the try's or ends before the leap.
-    pub fn join(&mut self, Lines { page, mask }: Lines) -> bool {
-        let Some(page) = self.pages.get_mut(page).filter(|page| mask & !page.fetched() == 0) else {
+    /// Adds the lines to the read set, and [copies](ReadSet::copy) them. False if some are not at hand, or their span does not meet
+    /// the try's or ends before the leap.
+    pub fn join(&mut self, extent: Extent, mask: LineMask, into: &mut [u8]) -> bool {
+        let Some(page) = self.pages.get_mut(extent.page).filter(|page| mask & !page.fetched() == 0) else {
             return false;
         };
         for piece in page.pieces.iter_mut().filter(|piece| mask & piece.lines & !piece.joined != 0) {
@@ -245,20 +261,14 @@ impl ReadSet {
             page.read |= piece.joined;
             page.until = page.until.min(piece.span.until);
         }
+        page.copy(extent, mask, (&self.gathered, &self.large), into);
         true
     }
 
     /// Copies what lies on `lines`, which are at hand, into the same place of `into`, which stands for `extent`.
     pub fn copy(&self, extent: Extent, lines: LineMask, into: &mut [u8]) {
-        let wanted = extent.bytes();
-        for piece in self.pages.get(extent.page).into_iter().flat_map(|page| &page.pieces) {
-            let bytes = piece.held.large.map_or(&self.gathered[..], |large| &self.large[large as usize]);
-            for run in runs(lines & piece.lines) {
-                let (from, to) =
-                    ((run.start * LINE_BYTES).max(wanted.start), (run.end * LINE_BYTES).min(wanted.end));
-                let source = &bytes[piece.held.at as usize + from - usize::from(piece.start)..][..to - from];
-                into[from - wanted.start..to - wanted.start].copy_from_slice(source);
-            }
+        if let Some(page) = self.pages.get(extent.page) {
+            page.copy(extent, lines, (&self.gathered, &self.large), into);
         }
     }
 
