@@ -21,7 +21,8 @@ const COPIES_ON_THE_WAY: usize = 3;
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {
     Zeroed(Range<PageNo>),
-    Written(PageNo, Page<'a>),
+    /// With what was read of the page.
+    Written(Lines, Page<'a>),
     OnlyRead(Lines),
 }
 
@@ -182,12 +183,18 @@ impl<P: Port> Try<P> {
             homes.dedup();
             parts.extend(homes.into_iter().map(|home| (home, Part::Zeroed(pages.clone()))));
         }
-        parts.extend(
-            writes.pages().map(|(number, page)| (slot_map.home_of(number), Part::Written(number, page))),
-        );
-        let only_read = reads.read().filter(|lines| writes.page(lines.page).is_none());
-        parts.extend(only_read.map(|lines| (slot_map.home_of(lines.page), Part::OnlyRead(lines))));
-        parts.sort_by_key(|&(home, _)| home);
+        let mut read_and_written = 0;
+        for (number, page) in writes.pages() {
+            let read = Lines { page: number, mask: reads.read_lines(number) };
+            read_and_written += usize::from(read.mask != 0);
+            parts.push((slot_map.home_of(number), Part::Written(read, page)));
+        }
+        if read_and_written < reads.page_count() {
+            let only_read = reads.read().filter(|lines| writes.page(lines.page).is_none());
+            parts.extend(only_read.map(|lines| (slot_map.home_of(lines.page), Part::OnlyRead(lines))));
+        }
+        let mut by_home = SmallVec::<[_; 24]>::from_iter(&parts);
+        by_home.sort_by_key(|&&(home, _)| home);
 
         let size =
             |(_, part): &(_, Part)| if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 };
@@ -195,14 +202,14 @@ impl<P: Port> Try<P> {
             .try_reserve(parts.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES))
             .map_err(|_| OUT_OF_MEMORY)?;
         let (mut shares, mut ops) = (Shares::new(), OpsBuilder::within(buffer));
-        for share in parts.chunk_by(|a, b| a.0 == b.0) {
+        for share in by_home.chunk_by(|a, b| a.0 == b.0) {
             let start = ops.len_bytes();
             for (_, part) in share {
                 match *part {
                     Part::Zeroed(Range { start, end }) => {
                         ops.push(Op::Zero { first: start, count: end - start })
                     }
-                    Part::Written(number, page) => page.pack(number, reads.read_lines(number), &mut ops),
+                    Part::Written(read, page) => page.pack(read.page, read.mask, &mut ops),
                     Part::OnlyRead(lines) => ops.push(Op::Read(lines)),
                 }
             }
