@@ -3,13 +3,18 @@
 //! The coordinator does no I/O: a round's messages gather here until its owner drains them. In a cluster with cells they
 //! are then packed into message batches for a gateway, so that a compute node needs a few connections and not one to each node.
 
+use std::vec::Drain;
+
 use holdfast_overlay::{Bypasses, Uplink};
-use holdfast_wire::ids::{NodeId, Peer};
-use holdfast_wire::message::{Message, RequestId};
+use holdfast_wire::ids::{HomeId, NodeId, Peer};
+use holdfast_wire::message::{HomeRequest, Message, RequestId};
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
+use holdfast_wire::voucher::Voucher;
 
 use super::backlog::Backlog;
+use crate::Cache;
+use crate::buffers::push_made;
 use crate::port::MAX_QUESTIONS;
 
 pub struct Outbox {
@@ -64,6 +69,21 @@ impl Outbox {
         self.messages.push((Peer::Node(to), message));
     }
 
+    /// A message is as large as a prepare, so a request is made where it waits, and is never moved.
+    #[inline(always)]
+    pub fn send_to_home(
+        &mut self,
+        to: NodeId,
+        home: HomeId,
+        make: impl FnOnce() -> HomeRequest,
+        cache: &Cache,
+    ) {
+        push_made(&mut self.messages, || (Peer::Node(to), Message::ToHome(home, make(), Voucher::NONE)));
+        if let Some((_, Message::ToHome(_, request, voucher))) = self.messages.last_mut() {
+            *voucher = cache.voucher_for(request.followed_time());
+        }
+    }
+
     pub fn send_past_cells(&mut self, to: NodeId, message: Message) {
         self.direct_messages.push((Peer::Node(to), message));
     }
@@ -73,7 +93,7 @@ impl Outbox {
         self.backlog.abandon(&mut self.messages);
     }
 
-    pub fn drain(&mut self, now: Now) -> impl Iterator<Item = (Peer, Message)> {
+    pub fn drain(&mut self, now: Now) -> Drain<'_, (Peer, Message)> {
         self.backlog.pace(&mut self.messages, || next_request(&mut self.requests, self.random), now);
         match &mut self.uplink {
             Some(uplink) => uplink.pack(&mut self.messages, now),

@@ -15,6 +15,7 @@ use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_WATCH, Read, Req
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use self::watches::Kept;
 use super::clock::Clock;
@@ -379,7 +380,14 @@ impl<T> Round<T> {
 
 #[inline]
 fn send(question: &mut Question, request: RequestId, clock: &Clock, router: &mut Router) {
-    question.sent_on = router.send(question.home, question.query.to_request(request), clock);
+    question.sent_on = match &question.query {
+        Query::Read(read) => {
+            let (extents, extras) = (SmallVec::from_slice(&read.extents), read.extras.clone());
+            let copy = || HomeRequest::Read(request, Read { extents, extras, ..*read });
+            router.send_made(question.home, copy, clock)
+        }
+        query => router.send(question.home, query.to_request(request), clock),
+    };
     question.sent_after = router.outbox.request_count();
     question.is_overdue = false;
 }

@@ -26,6 +26,7 @@ impl HeldBack {
     }
 
     /// Sends the prepare, now or later. Returns the generation of the route for which it was made.
+    #[inline(always)]
     pub fn send(
         &mut self,
         home: HomeId,
@@ -36,7 +37,7 @@ impl HeldBack {
         let votes_last = prepare.batch.as_ref().is_some_and(|batch| batch.votes_last);
         let awaits_votes = votes_last && prepare.participants.iter().any(|other| other.home != home);
         if !votes_last || (!awaits_votes && !self.delays(home)) {
-            return router.send(home, HomeRequest::Prepare(prepare), clock);
+            return router.send_made(home, || HomeRequest::Prepare(prepare), clock);
         }
         self.0.push(Held { home, prepare, awaits_votes });
         Some(router.generation(home))
