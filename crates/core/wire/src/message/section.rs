@@ -502,9 +502,16 @@ fn take_participant(packed: &[u8]) -> Option<(Participant, &[u8])> {
 
 impl FromIterator<Participant> for Participants {
     fn from_iter<I: IntoIterator<Item = Participant>>(participants: I) -> Participants {
-        let encode =
-            |list, participant| postcard::to_extend(&participant, list).expect("a list has no limit");
-        Participants(participants.into_iter().fold(SmallVec::new(), encode))
+        let mut list = SmallVec::new();
+        for participant in participants {
+            if let Participant { home: home @ ..128, term: term @ ..128 } = participant {
+                list.push(home as u8);
+                list.push(term as u8);
+            } else {
+                list = postcard::to_extend(&participant, list).expect("a list has no limit");
+            }
+        }
+        Participants(list)
     }
 }
 

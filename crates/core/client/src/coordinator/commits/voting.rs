@@ -191,7 +191,7 @@ impl<T> Voting<T> {
             let awaited_ask = trailing_ask.filter(|_| nearest == Some(home));
             let prepare = Prepare {
                 key,
-                participants: participants.clone(),
+                participants: Participants::from_packed(participants.packed()),
                 after,
                 lease,
                 echo: router.readings(home).echo(stamper).filter(|_| echoes),
@@ -247,7 +247,11 @@ impl<T> Voting<T> {
         key
     }
 
+    #[inline]
     fn subscription(&self, home: HomeId, kept: &[(HomeId, Lines)]) -> Option<Box<Subscription>> {
+        if kept.is_empty() {
+            return None;
+        }
         let lines: Vec<Lines> = kept.iter().filter(|it| it.0 == home).map(|&(_, lines)| lines).collect();
         let subscriber = || self.shared.cache.subscriber().expect("a try commits only in an epoch");
         (!lines.is_empty()).then(|| Box::new(Subscription { subscriber: subscriber(), lines }))
@@ -326,10 +330,12 @@ impl<T> Voting<T> {
         }
         self.is_narrow &= !sent.is_large;
         let time = sent.time;
-        let buffer = Vec::from(std::mem::take(&mut sent.buffer));
+        // Turning it back while it is full would copy all of it.
+        let mut buffer = std::mem::take(&mut sent.buffer).try_into_mut().unwrap_or_default();
+        buffer.clear();
         clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
         self.shared.learn_time(time);
-        self.decide(key, Decision::Commit(time), Ok(Done::Committed(time, buffer)), clock, router)
+        self.decide(key, Decision::Commit(time), Ok(Done::Committed(time, buffer.into())), clock, router)
     }
 
     /// Any no aborts it.
