@@ -51,6 +51,9 @@ impl Clock {
 
     #[inline]
     pub fn set(&mut self, now: Now) {
+        if now == self.now {
+            return;
+        }
         let step = now.saturating_sub(self.now);
         self.awake += step.min(PAUSE);
         if step > PAUSE {

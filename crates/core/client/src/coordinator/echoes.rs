@@ -38,7 +38,8 @@ impl Readings {
 
     #[inline]
     fn vouched_count(&self, stamper: &Stamper) -> usize {
-        self.0.partition_point(|&(_, first_ask)| first_ask <= stamper.spared_ask())
+        let is_vouched = |&(_, first_ask): &(Reading, u64)| first_ask <= stamper.spared_ask();
+        if self.0.back().is_none_or(is_vouched) { self.0.len() } else { self.0.partition_point(is_vouched) }
     }
 
     /// The latest that is vouched for.

@@ -22,10 +22,16 @@ const MOST_EXTRA_BEFORE_SETTLING: Duration = Duration::from_secs(1);
 pub struct Timeouts {
     timers: Timers,
     lag: Duration,
+    /// Follows from the lag. Every prepare needs it.
+    alive_for: Duration,
     cap: Duration,
     cap_until: Now,
     /// At the home where [that](super::congestion) is worst. One home among many hardly shows in the lag.
     pub queueing: Duration,
+}
+
+fn alive_for(lag: Duration, timers: &Timers) -> Duration {
+    (lag * 6).max(timers.failover * 2)
 }
 
 impl Timeouts {
@@ -33,6 +39,7 @@ impl Timeouts {
         Timeouts {
             timers,
             lag: Duration::ZERO,
+            alive_for: alive_for(Duration::ZERO, &timers),
             cap: Duration::ZERO,
             cap_until: Now::ZERO,
             queueing: Duration::ZERO,
@@ -50,6 +57,7 @@ impl Timeouts {
             self.cap_until = now + self.timers.stall / 2;
         }
         self.lag = (self.lag * (COMMITS_IN_MEAN - 1) + took.min(self.cap)) / COMMITS_IN_MEAN;
+        self.alive_for = alive_for(self.lag, &self.timers);
     }
 
     /// A commit would have taken no less. Without this, a cluster so swamped that no try gets through its reads would seem quick.
@@ -78,8 +86,9 @@ impl Timeouts {
     }
 
     /// A leader counts as alive for this long after its last word.
+    #[inline]
     pub fn alive_for(&self) -> Duration {
-        self.lags(6, self.timers.failover * 2)
+        self.alive_for
     }
 
     /// A try that has waited this long for a silent group stands aside.
