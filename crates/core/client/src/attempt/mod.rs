@@ -630,10 +630,13 @@ impl<P: Port> Try<P> {
         let result = {
             let mut completion = pin!(self.port.call(Request { deadline, task }));
             // The thread wakes to cold caches. It asks for all that it will need at once, rather than miss one buffer after another.
+            let mut has_slept = false;
             let woken = poll_fn(|context| {
-                buffers.into_iter().flatten().for_each(|buffer| prefetch(without_provenance::<u8>(buffer)));
-                self.this.reads.warm();
-                self.this.writes.warm();
+                if let Some(buffers) = buffers.filter(|_| std::mem::replace(&mut has_slept, true)) {
+                    buffers.into_iter().for_each(|buffer| prefetch(without_provenance::<u8>(buffer)));
+                    self.this.reads.warm();
+                    self.this.writes.warm();
+                }
                 completion.as_mut().poll(context)
             });
             woken.await.0

@@ -88,6 +88,13 @@ impl<V> PageMap<V> {
         warm(&self.entries, self.len()..self.len() + pages);
     }
 
+    /// For entries that own no memory. By the end of a commit they are cold, and dropping each would fetch it.
+    pub fn clear_unseen(&mut self) {
+        // SAFETY: no entry is left that could be invalid.
+        unsafe { self.entries.set_len(0) };
+        self.clear();
+    }
+
     pub fn clear(&mut self) {
         recycle(&mut self.entries);
         self.filter = Default::default();

@@ -30,6 +30,7 @@ pub struct ReadSet {
     pub newest: Time,
     /// No further line joins with a span that ends before this.
     pub leapt_at: Time,
+    /// Zero only if no page has a piece.
     pub held_bytes: usize,
     /// The process was seen to have the memory for the try to hold this much.
     pub checked_bytes: usize,
@@ -115,7 +116,11 @@ impl Page {
 
 impl ReadSet {
     pub fn clear(&mut self) {
-        self.pages.clear();
+        if self.held_bytes == 0 {
+            self.pages.clear_unseen()
+        } else {
+            self.pages.clear()
+        }
         self.drop_pieces();
         recycle(&mut self.gathered);
         recycle(&mut self.spare);
@@ -322,7 +327,7 @@ impl ReadSet {
 
     /// Lets go of the bytes. What is read again is fetched again, and must join again.
     pub fn drop_pieces(&mut self) {
-        self.pages.iter_mut().for_each(|(_, page)| page.pieces.clear());
+        self.pages.iter_mut().for_each(|(_, page)| page.pieces = SmallVec::new());
         self.gathered.clear();
         self.large.clear();
         self.held_bytes = 0;

@@ -28,6 +28,8 @@ pub struct WriteBuffer {
     /// First page to end, neither overlapping nor touching.
     zeroed: BTreeMap<PageNo, PageNo>,
     step_bytes: usize,
+    /// Otherwise no page has ever had steps.
+    has_added: bool,
     written_bytes: usize,
     /// The process was seen to have memory to spare when the buffer held this much.
     pub checked_bytes: usize,
@@ -114,7 +116,11 @@ impl WriteBuffer {
     pub fn clear(&mut self) {
         self.written_bytes = 0;
         self.checked_bytes = 0;
-        self.pages.clear();
+        if std::mem::take(&mut self.has_added) {
+            self.pages.clear()
+        } else {
+            self.pages.clear_unseen()
+        }
         recycle(&mut self.store.bytes);
         recycle(&mut self.store.written);
         self.zeroed = Default::default();
@@ -170,6 +176,7 @@ impl WriteBuffer {
 
     pub fn add(&mut self, word: Extent, delta: i64) {
         self.written_bytes += WORD;
+        self.has_added = true;
         let at = word.bytes().start;
         self.change(word.page, |entry, store| {
             let written = store.page(entry).map_or(0, |page| page.written_in(at / LINE_BYTES));
