@@ -24,10 +24,23 @@ pub(crate) fn rng() -> SmallRng {
     SmallRng::seed_from_u64(NEXT_SEED.fetch_add(1, Relaxed))
 }
 
-/// Bits that a copy of this process would not draw, so nothing in its memory goes into them. The kernel reseeds when it is told
-/// that its machine was resumed. Where it is not told, the clock's nanoseconds have to do.
+/// Bits that a copy of this process would not draw, so nothing in its memory goes into them. No snapshot holds the processor's
+/// generator. Without one the kernel's serves, which reseeds when it is told that its machine was resumed. Where it is not told, the
+/// clock's nanoseconds have to do.
 pub(crate) fn unshared() -> u64 {
     let nanos =
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_else(|before| before.duration()).as_nanos();
-    holdfast_transport::unique_number() ^ nanos as u64
+    from_processor().unwrap_or_else(holdfast_transport::unique_number) ^ nanos as u64
+}
+
+fn from_processor() -> Option<u64> {
+    #[cfg(target_arch = "x86_64")]
+    if std::arch::is_x86_feature_detected!("rdrand") {
+        let mut number = 0;
+        // SAFETY: the processor has the instruction.
+        let has_drawn = unsafe { std::arch::x86_64::_rdrand64_step(&mut number) } == 1;
+        // Some faulty ones give nothing but ones.
+        return (has_drawn && number != u64::MAX).then_some(number);
+    }
+    None
 }
