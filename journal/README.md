@@ -60,6 +60,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [loops](loops.md): fewer instructions for a try, prefetches that were lost, and why a flush is six requests
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [rounds](rounds.md): what shapes a node's rounds, and a second thread for its links that gained little
+- [long-beat](long-beat.md): fewer entries, flushes and rounds where a machine is short of cores
 - [quiet](quiet.md): what an idle node costs, and starting a thousand on one machine
 - [timeline](timeline.md): where a section's time goes, and a disk that slows down
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss

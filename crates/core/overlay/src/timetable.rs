@@ -41,6 +41,11 @@ pub struct Departures {
 }
 
 impl Departures {
+    /// At each multiple of the period, by a clock that is so far `ahead` of the node's own.
+    pub fn every(period: Duration, ahead: Duration) -> Departures {
+        Departures { period_us: period.as_micros() as u64, shift_us: ahead.as_micros() as u64 }
+    }
+
     /// The first departure after `at`.
     pub fn after(self, at: Now) -> Now {
         let at_us = at.as_micros() as u64;

@@ -16,6 +16,8 @@ const WAITS_IN_VAIN: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct Framing {
+    /// With a [long beat](super::long_beat), the wait is that part of the beat instead.
+    pub long_beat: Option<Duration>,
     /// Since the first records found the log idle.
     moment: std::ops::Range<Now>,
     waits_left: u8,
@@ -34,7 +36,8 @@ impl Framing {
         }
         let is_idle = self.unflushed.is_none();
         if is_idle && self.held_records == 0 {
-            self.moment = now..now + (self.flush_time / WAITS_PER_FLUSH).min(BEAT);
+            let usual = (self.flush_time / WAITS_PER_FLUSH).min(BEAT);
+            self.moment = now..now + self.long_beat.map_or(usual, |beat| beat / WAITS_PER_FLUSH);
             self.waits_left = self.waits_left.saturating_sub(1);
         } else if records > self.held_records && self.moment.start < now && now <= self.moment.end {
             self.waits_left = WAITS_IN_VAIN + 1;

@@ -16,7 +16,7 @@ const MAX_HOLDUPS: usize = 8;
 pub(super) struct Statistics {
     /// The accesses prepared on each slot since the last report.
     load: FxHashMap<SlotId, u32>,
-    commits: u64,
+    pub commits: u64,
     conflicts: u64,
     /// Conflicts by the line's offset. At most [`MAX_HOT_LINES`].
     hot_lines: FxHashMap<u64, u64>,

@@ -1,0 +1,43 @@
+# A long beat where cores are short
+
+**The problem.** With all of BOX on four cores a section takes 35 ms, nearly all of it waiting for a core. Yet each node ran 1,400 rounds and 330 flushes a second, as if it were in a hurry.
+In a profile the logs' threads took a seventh of all the CPU, and the loops' system calls a ninth. [Earlier trials](timeline.md#the-programs-cpu-stays-where-it-was) of resting, gathering and spacing had gained 7% together.
+
+## Method
+[These switches](trials/beat-switches.patch) took turns in shuffled slices of 100 to 200 ms, within verified runs on a quiet machine of 32 EPYC cores.
+Each column is one run. Standard errors are 2 to 4%. Figures are thousands of sections a second, and the nodes' microseconds for each.
+
+| | four cores, one lane | four cores, two lanes | eight cores |
+|---|---|---|---|
+| as it was | 17.5; 120 | 15.7; 153 | 24.9; 169 |
+| the nodes under `SCHED_BATCH` | 18.2; 111 | 17.0; 137 | 25.2; 164 |
+| no helper threads | 16.6; 123 | 16.0; 149 | 24.8; 165 |
+| a shared beat of 4 ms | 17.2; 118 | 17.4; 135 | 27.5; 146 |
+| that, and rounds 0.5 ms apart | | | **27.6; 137** |
+| a shared beat of 8 ms | 18.2; 104 | 19.7; 112 | 27.1; 131 |
+| that, under `SCHED_BATCH` and without helpers | 16.9; 105 | 19.2; 109 | |
+| those, and rounds 1 ms apart | 17.6; 100 | **20.2; 101** | |
+| a beat of 8 ms, no helpers, and `sched_yield` after each round | 18.3; 101 | 18.8; 114 | |
+| a beat of 12 ms, under `SCHED_BATCH` and without helpers | 17.0; 98 | 19.5; 105 | |
+
+With a *shared beat*, every leader appends only at multiples of the period, by the machine's clock, and a log waits a sixth of it for the others' entries. At 8 ms that took the flushes from 2,470 a second to 920.
+
+**The earlier trials had two blind spots.** One lane is the limit whatever the nodes do: it left a sixth of the cores idle. And each node kept its own phase, so a log met other leaders' entries at all times.
+On a busy machine, with errors of 4 to 7%, a beat of 10 ms made 14.9 thousand and 750 flushes if it was shared. With each node's own phase and flushes 6 ms apart it made 13.8 and 950.
+Gathering only behind an entry that is on its way made 13.8 and 1,250.
+
+## When it pays
+| | no beat | 2 ms | 4 ms | 8 ms |
+|---|---|---|---|---|
+| 32 cores, on a throttled disk, with errors of 6% | 45.1 | 44.4 | 41.9 | |
+| four cores, 160 threads | 10.0 | 9.5 | 10.7 | 10.0 |
+| four cores, 16 threads | 2.06 | 1.92 | | |
+
+So the beat needs a shortage of cores and many open tries, and is best at about a quarter of a section's time. A node cannot see that time. It goes by how long tries are open at its leaders,
+which is their number over their rate, and takes the longest of 2, 4 and 8 ms that is within four fifths of that.
+
+- **The shortage cannot set the length.** A loop wanted its core about twice as long as it had it, in every row for four cores, because the nodes all wake at the beat.
+- **Nor can the number of open tries.** It is the same on four cores and on eight.
+- **It is only for a cluster on one machine.** Others share no clock, and those with cells have the [timetable](timetable.md).
+
+`SCHED_BATCH`, yielding and doing without helpers added nothing to the beat, and were not taken.
