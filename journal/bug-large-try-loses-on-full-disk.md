@@ -25,3 +25,12 @@ While it keeps asking, the small ones mostly wait too: at 100 KiB/s sixteen thre
 They typically get about half, so any one run may be lucky: 26 of 84 showed it, with four timings at each speed.
 
 **Cost.** Where a log has been full for half a second, and for as long as it is nearly so, younger writers at that node also wait for that section's next try, for [0.5 to 2.5 s](bug-gone-from-the-line.md) if it never comes, and for up to 20 s if it keeps losing elsewhere.
+
+## A hand-over that left no leader
+That test was loosened in `1efb3448`, when four runs ended as unavailable, and dormant groups were blamed. With other timings 5 runs of 35 still ended so, and all five traces show another cause, which 0.1 has too.
+A leader with a full log handed over to the node with the larger disk. Its election needed a vote in one of the two full logs, so in one trace the home had no leader for 10 s, and answered no read.
+
+Such a leader now stays unless a majority of the others are well. Demanding only that they are fit was not enough, since a log counts as fit for its first half second of being full.
+`room::no_home_is_handed_over_to_an_election_that_must_wait_for_a_full_log` has those 35 runs.
+
+The larger disk so no longer gathers all homes, and none of the twelve old runs ends in doubt. The test again takes the first failure of any kind, and goes on to sections over just the homes that this disk leads.

@@ -455,34 +455,55 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
 }
 
 /// No machine fails, so however long it waits, it must learn what became of each try. Among equal disks it takes luck for
-/// a leader to have room while both followers have none. Where one disk is larger, that is the rule.
+/// every leader to have room while both followers have none. That is the rule at the homes that a larger disk leads.
 #[test]
 fn nor_is_it_left_in_doubt_there() {
-    let cases = [true, false].into_iter().flat_map(|it| [95, 107, 100, 80, 60, 40].map(|speed| (it, speed)));
-    let results = cases.map(|(has_a_larger_disk, kibibytes_per_s)| {
+    let kinds = [(true, true), (false, true), (true, false)];
+    let cases = kinds.into_iter().flat_map(|it| [95, 107, 100, 80, 60, 40].map(|speed| (it, speed)));
+    let results = cases.map(|((has_a_larger_disk, is_over_all_homes), kibibytes_per_s)| {
         let (mut world, a) = with_logs_kept_full(kibibytes_per_s << 10);
         if has_a_larger_disk {
             world.disk(0).set_capacity(1 << 30);
         }
+        let is_written = |page: &PageNo| {
+            is_over_all_homes || world.leader(GroupId::Home((page / PAGES_PER_RUN) as u32)) == Some(0)
+        };
+        let pages = Vec::from_iter((0..96).step_by(4).filter(is_written));
         let large = world.spawn(a, async move |program| {
+            let write = async |it: &mut Try<Program>| {
+                pages.iter().try_for_each(|page| it.write(page * PAGE, &[2; 512]))
+            };
             loop {
-                if let Err(failure) = run(&program, Mode::Writing, spread_out).await {
+                if let Err(failure) = run(&program, Mode::Writing, write).await {
                     return failure;
                 }
             }
         });
         world.run_until(120 * SECOND, |_| large.is_done()).then(|| world.finish(large))
     });
-    // A home may also lose its leader while no follower can log a vote. That must not hide the doubt.
-    let mut other = None;
-    let doubt = results.flatten().find(|failure| {
-        other.get_or_insert(*failure);
-        *failure == Failure::Unknown
-    });
-    let failure = doubt.or(other);
+    let failure = results.flatten().next();
     holdfast_known::known_issue("large-try-loses-on-full-disk", "Some(Unknown)", || {
         assert_eq!(failure, None)
     });
+}
+
+/// The node with the larger disk would be a better leader, but its election needs a vote in one of the full logs.
+#[test]
+fn no_home_is_handed_over_to_an_election_that_must_wait_for_a_full_log() {
+    for kibibytes_per_s in (40..110).step_by(2) {
+        let (mut world, a) = with_logs_kept_full(kibibytes_per_s << 10);
+        world.run_for(kibibytes_per_s * 7919 % 1000 * MILLI);
+        world.disk(kibibytes_per_s as NodeId % 3).set_capacity(1 << 30);
+        world.spawn(a, async move |program| while run(&program, Mode::Writing, spread_out).await.is_ok() {});
+        let mut led_at = [world.now(); 6];
+        for _ in 0..50 {
+            world.run_for(100 * MILLI);
+            for (home, led_at) in (0..).zip(&mut led_at) {
+                *led_at = world.leader(GroupId::Home(home)).map_or(*led_at, |_| world.now());
+                assert!(world.now() < *led_at + 2 * SECOND, "home {home}, at {kibibytes_per_s} KiB/s");
+            }
+        }
+    }
 }
 
 /// They need none of its lines. They get at least half as far as without it. At any one speed of the disks they are lucky
