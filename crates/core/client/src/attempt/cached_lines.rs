@@ -66,6 +66,7 @@ impl<P: Port> Try<P> {
     pub(super) fn take_from_cache(&mut self, extents: &mut Extents) -> Option<Subscriber> {
         // What it read before it queued for its turn would be that much staler when it commits.
         let must_queue = self.this.round_trips == 0 && self.shared.freshness.is_queueing();
+        let is_alone = extents.len() == 1;
         let mut is_any_hot = false;
         extents.retain(|&mut extent| {
             let policy = &self.shared.cache.lines.policy;
@@ -79,8 +80,8 @@ impl<P: Port> Try<P> {
                 || must_queue
                 // Another thread may have cached the lines since the try looked.
                 || self.lacks_stamp()
-                || self.history.was_queued_for(extent.into())
-                || self.history.needs_claim(extent.into())
+                || self.history.must_take_turn(extent.into())
+                || self.history.needs_claim(extent.into(), is_alone)
                 || !self.take_cached(extent)
         });
         if extents.is_empty() {
@@ -255,7 +256,8 @@ impl<P: Port> Try<P> {
                 let is_cached =
                     || self.shared.cache.lines.holds_until(home, extent.into(), Time::MAX).is_some();
                 // It may not need them after all, and must not wait for a home that is down.
-                if self.shared.is_reachable(home) && (self.history.needs_claim(extent.into()) || !is_cached())
+                if self.shared.is_reachable(home)
+                    && (self.history.needs_claim(extent.into(), false) || !is_cached())
                 {
                     self.find_missing(extent.offset(), extent.len.into(), missing);
                 }

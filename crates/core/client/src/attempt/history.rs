@@ -30,6 +30,10 @@ const LONGEST_CHANCES: Duration = Duration::from_millis(150);
 const CHANCES_FOR_ADDS: u32 = 4;
 /// Until then a section that the cache serves claims only the lines that it writes or has lost on.
 const LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED: u32 = 2;
+/// A try that the cache saves so many round trips is walking a large structure.
+const TRIPS_OF_LONG_WALK: usize = 32;
+/// Until then such a section spends no round trip on the claim of one cached line.
+const LOSSES_BEFORE_EACH_STEP_IS_CLAIMED: u32 = 8;
 /// One loss after a wait in line is to be expected, since what was read before it has gone stale.
 const LOSSES_BEFORE_OVERTAKEN: u32 = 2;
 /// A try that needed lines this often was following pointers.
@@ -67,6 +71,7 @@ pub struct History {
     last_reads: Vec<Lines>,
     /// The cache served most of the last try's reads.
     was_cached: bool,
+    walks_far: bool,
     follows_pointers: bool,
     lost_on_blind_write: bool,
     losses_on_adds: u32,
@@ -79,7 +84,7 @@ pub struct History {
 #[derive(Clone, Copy, Default)]
 struct Use {
     written: LineMask,
-    /// Known only of a try that got as far as its commit.
+    /// Known of a try that got as far as its commit, and presumed of one that the cache served.
     only_read: LineMask,
 }
 
@@ -115,13 +120,22 @@ impl History {
 
     /// The try that failed needed lines so many times, and the cache had them so many.
     pub fn remember_reads(&mut self, reads: &ReadSet, steps: u32, saved_trips: u32) {
-        self.was_cached = saved_trips > steps / 2;
+        self.was_cached = self.walks_far || saved_trips > steps / 2;
+        // One change near the root of a tree beats all who are walking it. With exclusive claims they would then pass one by one.
+        for lost in self.lost.iter().filter(|_| self.was_cached) {
+            self.uses.entry(lost.page).or_default().only_read |= reads.read_lines(lost.page);
+        }
         // A try that has fetched its forerunner's reads takes few steps.
         self.follows_pointers |= steps >= DEPENDENT_STEPS;
         self.last_reads.clear();
         if self.follows_pointers || self.is_overtaken() {
             self.last_reads.extend(reads.read().take(MAX_REFETCHED_PAGES));
         }
+    }
+
+    /// The cache has saved the try that failed so many round trips, or usually does.
+    pub fn note_saved_trips(&mut self, count: usize) {
+        self.walks_far |= count >= TRIPS_OF_LONG_WALK;
     }
 
     pub fn has_last_reads(&self) -> bool {
@@ -132,11 +146,15 @@ impl History {
         std::mem::take(&mut self.last_reads)
     }
 
-    /// Whether the lines must come from their home, since only that can grant a claim.
+    /// Whether the lines must come from their home, since only that can grant a claim. `are_alone`: no others would share that
+    /// round trip. A long walk would take hundreds, and hold up everybody who waits for its first claims.
     #[inline]
-    pub fn needs_claim(&self, lines: Lines) -> bool {
-        let spares_cached_lines =
-            self.was_cached && self.failed_tries < LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED;
+    pub fn needs_claim(&self, lines: Lines, are_alone: bool) -> bool {
+        let spared_losses = match are_alone && self.walks_far {
+            true => LOSSES_BEFORE_EACH_STEP_IS_CLAIMED,
+            false => LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED,
+        };
+        let spares_cached_lines = self.was_cached && self.failed_tries < spared_losses;
         self.claims
             && (!spares_cached_lines || self.has_lost_on(lines) || self.claim(lines) == Claim::Exclusive)
     }
@@ -156,7 +174,13 @@ impl History {
         }
     }
 
-    /// If so, it must take its turn for them at their home. With a cached copy it would jump the line, and lose.
+    /// With a cached copy it would jump the line, and lose. But a long walk is queued with hundreds of lines at once, and the few
+    /// among them that others want are not in the cache.
+    #[inline]
+    pub fn must_take_turn(&self, lines: Lines) -> bool {
+        !self.walks_far && self.was_queued_for(lines)
+    }
+
     #[inline]
     pub fn was_queued_for(&self, Lines { page, mask }: Lines) -> bool {
         self.awaited.iter().any(|awaited| awaited.page == page && awaited.mask & mask != 0)

@@ -538,6 +538,8 @@ impl<P: Port> Try<P> {
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
+            let usual_trips = self.shared.cache.lines.policy.usual_saved_trips();
+            self.history.note_saved_trips(usual_trips.max(self.this.lines.saved_trips as usize));
             self.history.remember_reads(&self.this.reads, self.this.lines.steps, self.this.lines.saved_trips);
             // What a try has read goes stale while it is queued. Neither claims nor fewer tries in flight would have helped.
             if !self.this.was_queued {

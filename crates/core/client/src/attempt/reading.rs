@@ -276,9 +276,6 @@ impl<P: Port> Try<P> {
         if self.mode() == Mode::ReadOnly {
             return self.fetch_snapshot(extents, cacheable).await;
         }
-        if self.history.schedule.is_rehearsing() && Box::pin(self.fetch_for_rehearsal(extents)).await? {
-            return Ok(());
-        }
         // A cache, or a deposed leader, has bytes that were true once. Only the stamp tells whether that was before the try began.
         // If the cache has none of them, the coordinator waits for it instead.
         if self.lacks_stamp() && cacheable && self.may_be_cached(extents) {
@@ -293,6 +290,9 @@ impl<P: Port> Try<P> {
         self.this.stats.cache_hits += wanted - count_lines(extents);
         self.this.stats.cache_misses += count_lines(extents);
         if extents.is_empty() {
+            return Ok(());
+        }
+        if self.history.schedule.is_rehearsing() && Box::pin(self.fetch_for_rehearsal(extents)).await? {
             return Ok(());
         }
         warm(&self.this.questions, 0..extents.len());
