@@ -11,3 +11,17 @@ The program went on claiming busy lines for 3.3 s, before it found that it limps
 A lower limit only moves it. The home would have to judge the claimant, by the time for which all of one program's tries together keep others waiting.
 
 **Test.** `open::a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound`. It is expected to fail. Since a section [sleeps only twice](two-sleeps.md), waits of 80 and 100 ms show it, and so did [most from 110 to 140 ms](crowd.md#what-is-left).
+
+## With calls
+The seeds that earlier checks had listed all pass at `bd537ca0`, since a seed's run shifts. Of 300 fresh ones of `--calls --limps --regime one-at-a-time`, from 885500000, seven missed the 2 s, with up to 3.6 s.
+
+| seeds, by their last digits | what the trace shows |
+|---|---|
+| 073, 225, 238 | A program waits 67 to 103 ms for its core, and is handed calls. |
+| 164 | The same, with packets that are 63 ms late. |
+| 174, 295 | The same, with 15 and 18% of them lost. |
+| 234 | No limp, but [slow cells](bug-calls-through-slow-cells.md). |
+
+While those six sections waited, no executor told its homes that it limps. So the cause is the one above, and each of its misses costs everybody's calls a slow round trip.
+We left the limit alone: a successor starts cold, and a loaded executor's stamps are that late too.
+`calls::gathering::an_executor_that_is_a_little_late_holds_up_no_other_programs_call` stages it, and is expected to fail.

@@ -1,6 +1,7 @@
 //! A call gathers its lines one round trip at a time, while other sections want some of them.
 
 use holdfast_sim::Setup;
+use holdfast_sim::world::Limp;
 use holdfast_wire::message::{FromExecutor, Order};
 use holdfast_wire::space::SPACE_BASE;
 
@@ -61,6 +62,25 @@ fn a_slow_call_and_a_younger_section_that_needs_all_its_lines_at_once_both_end()
     });
     assert!(world.run_until(SECOND, |_| call.is_done() && section.is_done()));
     assert_eq!((world.finish(call), world.finish(section)), (Ok(Some(1)), Ok(())));
+}
+
+/// It is not late enough to count as limping, so it keeps everybody's calls.
+#[test]
+fn an_executor_that_is_a_little_late_holds_up_no_other_programs_call() {
+    let (mut world, executor, other) = stage();
+    start_executor(&mut world, executor);
+    let keep_busy = async |program: Program| while send_bump(program.clone(), || {}).await.is_ok() {};
+    world.spawn(other, keep_busy);
+    world.limp(&[executor], Limp::Late(70 * MILLI));
+    world.run_for(5 * SECOND);
+    start_executor(&mut world, other);
+    let (began, call) = (world.now(), send_walk(&mut world, other));
+    assert_eq!(world.finish(call), Ok(Some(1)));
+    // A call with twice the lines must keep the bound.
+    let took = world.now() - began;
+    holdfast_known::known_issue("limping-seeds", "the call took", || {
+        assert!(took < SECOND, "the call took {took} µs")
+    });
 }
 
 /// The executor's word that it keeps a line from a younger section crosses an older one's recall. A try that is queued gives up
