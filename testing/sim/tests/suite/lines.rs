@@ -6,7 +6,7 @@ use std::rc::Rc;
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_wire::message::{HomeReply, HomeRequest, RootReply, RootRequest};
+use holdfast_wire::message::{Claim, HomeReply, HomeRequest, RootReply, RootRequest, When};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, Peer};
@@ -503,6 +503,32 @@ fn a_retry_fetches_in_one_round_what_the_last_try_read() {
     });
     // The line that it lost on is fetched only when it is needed.
     assert_eq!(round_trips, 2);
+}
+
+/// Whoever waits for its first claims would wait for all those round trips, and the other readers for an exclusive claim.
+#[test]
+fn a_long_walk_that_loses_near_its_start_keeps_to_the_cache_and_shuts_no_reader_out() {
+    let (mut world, a, _) = stage();
+    chain(100).for_each(|at| warm(&mut world, a, at));
+    for _ in 0..8 {
+        commit_informed(&mut world, a, async |attempt| walk(attempt, 100).await.unwrap());
+    }
+    let exclusive_claims = count(&mut world, |message| {
+        matches!(message, Message::ToHome(_, HomeRequest::Read(_, read), _)
+            if matches!(read.when, When::Latest { claim: Claim::Exclusive, .. }))
+    });
+    let round_trips = world.perform(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for _ in 0..3 {
+            walk(&mut attempt, 5).await.unwrap();
+            attempt.fail(Failure::Conflict(chain(1).next()));
+            attempt.retry().await.unwrap();
+        }
+        walk(&mut attempt, 100).await.unwrap();
+        attempt.footprint().round_trips
+    });
+    assert!(round_trips <= 4, "{round_trips}");
+    assert_eq!(exclusive_claims.get(), 0);
 }
 
 /// Each try is slow enough for the writer to change some line that it has read, and never the same one twice.
