@@ -1,5 +1,8 @@
 //! Attaching to a cluster that has a long past, or as many programs as it can take.
 
+use std::io::{BufRead, BufReader};
+use std::{env, thread};
+
 use holdfast::Space;
 use holdfast_admin::local::{LocalNodes, free_addresses};
 use holdfast_testbed::Cluster;
@@ -53,8 +56,33 @@ fn every_gateway_may_have_been_removed() {
     attach_after_many_removals(2);
 }
 
+/// Names a cluster file, and makes the test below a program that attaches with it and does nothing.
+const IDLER: &str = "HOLDFAST_TEST_IDLER";
+
+/// Each is a process. Only a few processes test a node that seems slow, but all attachments of such a one do.
+fn start_idler(cluster_file: &Path) -> Result<Background, String> {
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args([
+        "--exact",
+        "--nocapture",
+        "attaching::programs_are_refused_before_a_node_runs_out_of_files",
+    ]);
+    tie_to_starter(&mut command).env(IDLER, cluster_file).stdout(Stdio::piped());
+    let mut idler = Background(command.spawn().unwrap());
+    let mut lines = BufReader::new(idler.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    let outcome = lines.find_map(|line| Some(line.split_once("attached: ")?.1.to_owned())).unwrap();
+    if outcome == "Ok(())" { Ok(idler) } else { Err(outcome) }
+}
+
 #[test]
 fn programs_are_refused_before_a_node_runs_out_of_files() {
+    if let Some(cluster_file) = env::var_os(IDLER) {
+        let space = Space::attach(cluster_file);
+        println!("attached: {:?}", space.as_ref().map(|_| ()));
+        loop {
+            thread::park();
+        }
+    }
     const FILES: usize = 256;
     let mut cluster = Cluster::create(3, 3, |_| {});
     let folder = cluster.folder().to_owned();
@@ -79,8 +107,8 @@ fn programs_are_refused_before_a_node_runs_out_of_files() {
     let mut others = Vec::new();
     let refusal = loop {
         assert!(others.len() < FILES);
-        match Space::attach(cluster.cluster_file()) {
-            Ok(space) => others.push(space),
+        match start_idler(cluster.cluster_file()) {
+            Ok(idler) => others.push(idler),
             Err(refusal) => break refusal,
         }
     };
@@ -89,7 +117,7 @@ fn programs_are_refused_before_a_node_runs_out_of_files() {
     // Enough for new log files and a checkpoint.
     fill(96);
     assert_eq!(nodes.reap(), []);
-    assert!(matches!(&refusal, Error::Unavailable(why) if why.contains("open files")), "{refusal}");
+    assert!(refusal.starts_with("Err(Unavailable(") && refusal.contains("open files"), "{refusal}");
 
     others.clear();
     assert_eq!(count(&attach(&folder), 1), 1);

@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::thread;
 
 use holdfast::{Addr, Error};
@@ -111,13 +112,16 @@ fn conflicts_advises_a_call_while_sections_wait_in_line() {
     count(&space, 1);
     let advises = || succeeds(cluster.folder(), "conflicts --cluster cluster.toml").contains("use a call");
     assert!(!advises());
-    eventually("sections wait for the counter", || {
-        thread::scope(|scope| {
-            for _ in 0..32 {
-                scope.spawn(|| (0..20).for_each(|_| _ = count(&space, 1)));
-            }
-            advises()
-        })
+    thread::scope(|scope| {
+        let looking = Arc::new(scope.spawn(|| eventually("sections wait for the counter", advises)));
+        for _ in 0..32 {
+            let (looking, space) = (looking.clone(), &space);
+            scope.spawn(move || {
+                while !looking.is_finished() {
+                    count(space, 1);
+                }
+            });
+        }
     });
 }
 
