@@ -74,8 +74,8 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_limit: Option<u64>,
     // Off by default, since the port has no login and no encryption. It shows this node's disk, network and load; neither
-    // gain nor cost was measured. Turn it on for monitoring, on an address that only your monitor reaches. No journal entry
-    // weighs it; journal/bugs-guests-and-limits.md has the bound on its connections.
+    // gain nor cost was measured. Turn it on for monitoring, on an address that only your monitor reaches. See
+    // journal/switches.md.
     /// Serve this node's Prometheus metrics at http://ADDRESS/metrics, to anyone who can reach it
     #[arg(long, value_name = "IP:PORT", requires = "id")]
     metrics: Option<SocketAddr>,
