@@ -31,7 +31,7 @@ const SPARE_VIEWS: usize = 8;
 /// Why a survey gave no status, or not the one that was waited for.
 #[derive(Debug, thiserror::Error)]
 pub enum SurveyError {
-    /// No node answered, and this one refused us.
+    /// This node says that our key was withdrawn, or it refused us and no other answered.
     #[error("node {0} cannot be used: {1}")]
     Denied(NodeId, Refusal),
     /// No node answered, and this one's name cannot be looked up.
@@ -272,6 +272,12 @@ impl Surveyor {
         if survey.heard_and_missed().any(|node| !survey.heard_by_peers.contains(&node)) {
             std::thread::sleep(self.layout.timing.timers().stall.saturating_sub(began.elapsed()));
             survey = self.survey();
+        }
+        // A removed node hears of no revocation, and its answer alone would look like a cluster that is down.
+        for (node, answer) in (0..).zip(&survey.answers) {
+            if let Answer::Denied(why @ Refusal::OurKey(_)) = *answer {
+                return Err(SurveyError::Denied(node, why));
+            }
         }
         if survey.statuses().next().is_some() {
             return Ok(survey);

@@ -9,7 +9,7 @@ use holdfast_transport::{ClusterFile, Refusal};
 
 use super::{Granted, assert_denied};
 use crate::load::{audit, under_load};
-use crate::{assert_contains, count, eventually};
+use crate::{assert_contains, count, eventually, fails};
 
 /// A wait of this length would outlast the test, so a refusal that comes at all has come before the timeout.
 const AN_HOUR: Duration = Duration::from_secs(3600);
@@ -125,6 +125,7 @@ fn a_removed_node_loses_its_key_until_it_is_added_again() {
             || matches!(answer_to(&file, node), Answer::Denied(why) if why == removed),
         );
     }
+    fails(granted.folder(), "status --cluster node3.toml", "which was removed");
     granted.run(&format!("add --nodes {}", file.nodes()[3].address));
     assert_eq!(count(&granted.attach("cluster").unwrap(), 1), 2);
 }
