@@ -20,6 +20,8 @@ use crate::timetable::Timetable;
 
 /// A message batch is closed once it holds this much. It then leaves with the round, so nothing piles up here.
 const MESSAGE_BATCH_BYTES: usize = 128 << 10;
+/// A message batch waits for one round at its far end, and its echo for another.
+const ROUNDS_PER_ECHO: u32 = 2;
 
 #[derive(Debug, Default)]
 struct Link {
@@ -98,6 +100,8 @@ pub struct Links {
     /// When another machine was last heard, and when one last showed that it hears this one.
     listened_at: Now,
     answered_at: Now,
+    /// When to look for a link that crawls.
+    compare_at: Now,
     next_wake: Option<Now>,
 }
 
@@ -115,6 +119,7 @@ impl Links {
             announce_at: Now::ZERO,
             listened_at: Now::ZERO,
             answered_at: Now::ZERO,
+            compare_at: Now::ZERO,
             next_wake: None,
         }
     }
@@ -304,9 +309,39 @@ impl Links {
         self.receipts(node).is_some_and(|receipts| receipts.has_stalled_lately(&self.timers, now))
     }
 
+    /// A link that is far behind this node's others, if long rounds at its far end do not explain that.
+    fn find_crawler(&self) -> Option<Peer> {
+        let now = self.listened_at;
+        let links = || self.active.iter().map(|peer| (*peer, &self.links[peer]));
+        let of_grid = || links().filter_map(|(peer, link)| Some((peer, link.offer, link.receipts.as_ref()?)));
+        let mut slow = of_grid().filter(|(.., receipts)| receipts.crawls(Duration::ZERO, &self.timers, now));
+        let crawler = slow.find(|&(peer, offer, receipts)| {
+            let mut waits = Vec::from_iter(of_grid().filter(|it| it.0 != peer).map(|it| it.2.wait(now)));
+            waits.sort_unstable();
+            let of_rounds = Duration::from_micros(offer.lag_us.into()) * ROUNDS_PER_ECHO;
+            waits
+                .get(waits.len() / 2)
+                .is_some_and(|&usual| receipts.crawls(usual + of_rounds, &self.timers, now))
+        });
+        crawler.map(|(peer, ..)| peer)
+    }
+
+    fn take_from_crawler(&mut self) -> Vec<Bytes> {
+        let Some(link) = self.find_crawler().and_then(|peer| self.links.get_mut(&peer)) else {
+            return Vec::new();
+        };
+        link.close_message_batch();
+        let until = self.listened_at + self.timers.probation;
+        link.receipts.iter_mut().flat_map(|it| it.give_up(until)).chain(link.closed.drain(..)).collect()
+    }
+
     /// From the links that have just stalled, takes the envelopes that may not have arrived or have yet to leave.
     pub fn take_overdue(&mut self) -> Vec<Bytes> {
         let mut overdue = Vec::new();
+        if self.listened_at >= self.compare_at {
+            self.compare_at = self.listened_at + self.timers.tick;
+            overdue = self.take_from_crawler();
+        }
         let echo_delay = self.echo_delay();
         for peer in &self.active {
             if let Some(link) = self.links.get_mut(peer).filter(|link| link.watched)

@@ -3,6 +3,9 @@
 //! One lost packet holds up a link for a retransmission timeout, and a section crosses some thirty links. So each message batch
 //! says when it was sent, and echoes that of the last one heard. The sender keeps its envelopes until the echo comes. If it
 //! is overdue they are sent another way, and the first copies arrive late or never, as on any network.
+//!
+//! A link that still moves is usually only full, and copies would fill the others too. But one that *crawls*, far behind the others, is given
+//! up in the same way, and for some seconds.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -102,6 +105,38 @@ impl Receipts {
         self.stalled_at > Now::ZERO && now < self.stalled_at + timers.outage
     }
 
+    /// How long its envelopes usually wait for their echo, or the oldest has if that is longer.
+    pub fn wait(&self, now: Now) -> Duration {
+        self.kept.front().map_or(Duration::ZERO, |it| now.saturating_sub(it.0)).max(self.mean_wait)
+    }
+
+    /// Whether it has moved, and yet its oldest envelopes have waited for long, and far longer than is `usual`.
+    pub fn crawls(&self, usual: Duration, timers: &Timers, now: Now) -> bool {
+        self.kept.front().is_some_and(|&(sent_at, _)| {
+            sent_at < self.moved_at
+                && now
+                    >= sent_at
+                        + timers.retry.max(usual * TIMEOUT_IN_WAITS).max(self.least_wait(sent_at, timers))
+                && self.may_be_given_up()
+        })
+    }
+
+    /// An echo that was not asked to be prompt may wait for the next beat.
+    fn least_wait(&self, sent_at: Now, timers: &Timers) -> Duration {
+        if sent_at <= self.unhurried_at { timers.heartbeat * 3 } else { Duration::ZERO }
+    }
+
+    fn may_be_given_up(&self) -> bool {
+        !self.is_stalled() && self.echoed >= self.unkept_at
+    }
+
+    /// It counts as stalled until it has echoed that time. Returns all the envelopes that may not have arrived.
+    pub fn give_up(&mut self, until: Now) -> Vec<Bytes> {
+        self.stalled_at = until;
+        self.kept_bytes = 0;
+        self.kept.drain(..).map(|(_, envelopes)| envelopes).collect()
+    }
+
     /// If the link has just stalled, all the envelopes that may not have arrived. `listened_at` is when another link was
     /// last heard: this node may be the one that is late.
     pub fn take_overdue(
@@ -113,17 +148,13 @@ impl Receipts {
         let sent_at = self.kept.front()?.0;
         let timeout =
             (self.mean_wait * TIMEOUT_IN_WAITS).max(echo_delay * TIMEOUT_IN_WAITS).min(timers.link_silence());
-        let least = if sent_at <= self.unhurried_at { timers.heartbeat * 3 } else { Duration::ZERO };
-        // A link that still moves is only full, and copies would fill the others too.
-        let due_at = sent_at.max(self.moved_at) + timeout.max(least);
-        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < due_at {
+        let due_at = sent_at.max(self.moved_at) + timeout.max(self.least_wait(sent_at, timers));
+        if !self.may_be_given_up() || listened_at < due_at {
             return None;
         }
         // In case the link is only slower than it was, the next time takes twice as long.
         self.mean_wait = timeout * 2 / TIMEOUT_IN_WAITS;
-        self.stalled_at = self.sent_at;
-        self.kept_bytes = 0;
-        Some(self.kept.drain(..).map(|(_, envelopes)| envelopes).collect())
+        Some(self.give_up(self.sent_at))
     }
 }
 

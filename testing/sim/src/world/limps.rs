@@ -37,9 +37,17 @@ pub enum Limp {
 #[derive(Debug)]
 struct Limper {
     processes: Vec<Peer>,
+    /// Only the links to this process are affected.
+    far_end: Option<Peer>,
     limp: Limp,
     /// When its link will have carried all that it has been given, outwards and inwards.
     busy_until: [Micros; 2],
+}
+
+impl Limper {
+    fn reaches(&self, link: (Peer, Peer)) -> bool {
+        self.far_end.is_none_or(|end| link.0 == end || link.1 == end)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -55,7 +63,9 @@ impl Limps {
         let segments = bytes.div_ceil(SEGMENT_BYTES) as u32;
         let mut repeated = 0;
         let mut delay = 0;
-        for Limper { processes, limp, busy_until } in &mut self.limpers {
+        for Limper { processes, limp, busy_until, .. } in
+            self.limpers.iter_mut().filter(|it| it.reaches(link))
+        {
             let is_inward = processes.contains(&link.1);
             if processes.contains(&link.0) == is_inward {
                 continue;
@@ -88,7 +98,7 @@ impl Limps {
 
     /// About how much longer such a packet would take, and its answer wait for a core. Nothing is sent.
     pub fn usual_delay(&self, link: (Peer, Peer), bytes: usize, now: Micros) -> Micros {
-        let delay = |Limper { processes, limp, busy_until }: &Limper| {
+        let delay = |Limper { processes, limp, busy_until, .. }: &Limper| {
             let is_inward = processes.contains(&link.1);
             match *limp {
                 _ if processes.contains(&link.0) == is_inward => 0,
@@ -102,7 +112,7 @@ impl Limps {
                 }
             }
         };
-        self.limpers.iter().map(delay).sum()
+        self.limpers.iter().filter(|it| it.reaches(link)).map(delay).sum()
     }
 
     /// How long the process waits for a core, now that its round is over.
@@ -121,11 +131,18 @@ impl World {
             .iter()
             .for_each(|&process| self.say(format_args!("*** {} limps: {limp:?}", Brief(process))));
         let limps = &mut self.network.limps;
-        limps.limpers.push(Limper { processes: processes.to_vec(), limp, busy_until: [0; 2] });
+        limps.limpers.push(Limper { processes: processes.to_vec(), far_end: None, limp, busy_until: [0; 2] });
         if matches!(limp, Limp::Lossy(_) | Limp::LossyOutwards(_)) && limps.segments.is_none() {
             limps.segments = Some(BTreeMap::new());
             self.schedule(self.now, Event::SampleLinks);
         }
+    }
+
+    /// Narrows one link each way, and leaves its ends' others as they are.
+    pub fn narrow_link(&mut self, [near, far]: [Peer; 2], bytes_per_s: u64) {
+        let limp = Limp::Narrow(bytes_per_s);
+        let limper = Limper { processes: vec![near], far_end: Some(far), limp, busy_until: [0; 2] };
+        self.network.limps.limpers.push(limper);
     }
 
     /// Ends the limps of the process's machine. What is on its way arrives no sooner.

@@ -343,3 +343,22 @@ fn traffic_by_size_and_design() {
     };
     std::thread::scope(|scope| rows.for_each(|it| _ = scope.spawn(move || row(it))));
 }
+
+#[test]
+fn a_link_of_the_grid_that_crawls_is_gone_round() {
+    let mut setup = large(9, 1, 9);
+    setup.layout.cells = 3;
+    let (mut world, latencies) = start(setup, 9, 8, 600);
+    world.oracle = None;
+    // Neither is a relay, and they share no group.
+    let ends = [4, 7].map(Peer::Node);
+    world.traffic = Some(Traffic::default());
+    world.run_for(SECOND);
+    let needed_bytes = world.traffic.take().unwrap().total(|from, to| [from, to] == ends).bytes;
+    let usual = latencies.take().len();
+    world.narrow_link(ends, needed_bytes / 4);
+    world.run_for(3 * SECOND);
+    let (per_s, slowest) = (latencies.borrow().len() / 3, *latencies.borrow().iter().max().unwrap());
+    println!("{per_s} a second against {usual}, and the slowest took {slowest} us");
+    assert!(per_s * 100 >= usual * 95 && slowest < SECOND / 2);
+}
