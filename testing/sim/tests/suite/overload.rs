@@ -7,7 +7,8 @@ use holdfast_client::{Mode, Try};
 use holdfast_known::known_issue;
 use holdfast_sim::world::{Job, Limp, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
-use holdfast_wire::{GroupId, Peer};
+use holdfast_wire::message::HomeRequest;
+use holdfast_wire::{GroupId, Message, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -160,4 +161,31 @@ fn an_heir_that_turns_very_late_loses_its_homes_and_the_next_one_keeps_them() {
     world.run_for(500 * MILLI);
     world.limp(&[Peer::Node(2)], VERY_LATE);
     assert!(!world.run_until(3 * SECOND, |world| world.leader(GroupId::Home(2)) != Some(2)));
+}
+
+/// Home 1 keeps its leader, which gets round to nothing that others send it.
+#[test]
+fn a_slow_home_is_asked_less_often_about_each_of_many_tries() {
+    let [alone, in_a_crowd] = [1, 200].map(|tries: u64| {
+        let (mut world, ..) = stage();
+        let programs = Vec::from_iter((0..10).map(|_| world.attach()));
+        for &program in &programs {
+            [X, Y].into_iter().for_each(|at| write(&mut world, program, at, 1));
+        }
+        world.intercept(|it| matches!(it.message, Message::ToHome(1, ..)));
+        for nth in 0..tries {
+            world.spawn(programs[nth as usize % programs.len()], async move |program| {
+                let mut attempt = program.begin(Mode::Writing);
+                [X, Y].into_iter().for_each(|at| put(&mut attempt, at + nth * 64, 2));
+                attempt.commit().await
+            });
+        }
+        world.run_for(2 * SECOND);
+        let held = world.stop_intercepting();
+        let inquiries =
+            held.iter().filter(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Inquire { .. }, _)));
+        inquiries.count() as u64 / tries
+    });
+    println!("{alone} inquiries about one try, and {in_a_crowd} about each of many");
+    assert!(in_a_crowd > 0 && in_a_crowd * 2 < alone, "{in_a_crowd} against {alone}");
 }

@@ -9,8 +9,9 @@ use holdfast_sim::load::{self, Load};
 use holdfast_sim::world::{Death, Program, Traffic};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::layout::Grid;
+use holdfast_wire::message::HomeRequest;
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::{GroupId, NodeId, Peer};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -361,4 +362,16 @@ fn a_link_of_the_grid_that_crawls_is_gone_round() {
     let (per_s, slowest) = (latencies.borrow().len() / 3, *latencies.borrow().iter().max().unwrap());
     println!("{per_s} a second against {usual}, and the slowest took {slowest} us");
     assert!(per_s * 100 >= usual * 95 && slowest < SECOND / 2);
+}
+
+/// Every home then has tries in doubt, so all marks stand still.
+#[test]
+fn a_home_that_is_a_second_late_does_not_make_all_ask_all_for_their_marks() {
+    let (mut world, _) = start(Setup { held_commits: Some(8), ..large(9, 1, 36) }, 9, 160, 1_000);
+    world.oracle = None;
+    let is_ask = |it: &Message| matches!(it, Message::ToHome(_, HomeRequest::AskMark { .. }, _));
+    world.intercept(move |it| matches!(it.message, Message::ToHome(1, ..)) || is_ask(&it.message));
+    world.run_for(1200 * MILLI);
+    let asks = world.intercepted().iter().filter(|it| is_ask(&it.message)).count();
+    assert!(asks < 36 * 36, "{asks} asks");
 }

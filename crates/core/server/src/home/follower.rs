@@ -59,6 +59,7 @@ pub fn apply_entry(state: &mut State, entry: &Bytes) {
         }
     }
     due.apply(state);
+    state.books.commits.drop_marked();
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use holdfast_wire::message::{
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Time;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::warming::warm_successors;
@@ -382,6 +382,9 @@ pub struct Commits {
     settled_below: Vec<Time>,
     /// The exceptions to that, each with the home's proposal.
     undecided: BTreeMap<(HomeId, TryKey), Time>,
+    /// Marks have come for the first so many of `recent`, which are yet to be looked through. It is 0 between entries.
+    #[serde(skip)]
+    marked: usize,
 }
 
 impl Commits {
@@ -421,26 +424,30 @@ impl Commits {
     }
 
     /// For each home, how many of the commits before `time` wait for its mark. One that it has named as undecided does not count.
-    pub fn held_back(&self, time: Time) -> BTreeMap<HomeId, usize> {
-        let mut counts = BTreeMap::new();
+    pub fn held_back(&self, time: Time, homes: usize) -> Vec<usize> {
+        let mut counts = vec![0; homes];
         for (_, committed_at, homes) in self.recent.iter().map(Kept::peek).filter(|record| record.1 < time) {
             for to in homes.iter().filter(|to| *committed_at >= self.settled_below(to.home)) {
-                *counts.entry(to.home).or_default() += 1;
+                counts.get_mut(to.home as usize).into_iter().for_each(|count| *count += 1);
             }
         }
         counts
     }
 
-    pub fn has_participant(&self, is_it: impl Fn(Participant) -> bool) -> bool {
-        self.recent.iter().map(Kept::peek).any(|(.., homes)| homes.iter().any(&is_it))
+    pub fn count(&self) -> usize {
+        self.recent.len()
+    }
+
+    /// Of every commit, so most come many times.
+    pub fn participants(&self) -> impl Iterator<Item = Participant> {
+        self.recent.iter().map(Kept::peek).flat_map(|(.., homes)| homes.iter())
     }
 
     pub fn would_forget(&self, settled: &Settled) -> bool {
-        let mark = |home| {
-            settled.stragglers.iter().find(|(straggler, _)| *straggler == home).map_or(settled.below, |l| l.1)
-        };
+        let stragglers = FxHashMap::from_iter(settled.stragglers.iter().copied());
         let is_past = |time: Time, homes: &Participants| {
-            time < settled.below && homes.iter().all(|to| time < mark(to.home))
+            time < settled.below
+                && homes.iter().all(|to| stragglers.get(&to.home).is_none_or(|&it| time < it))
         };
         self.recent.iter().map(Kept::peek).any(|(_, time, homes)| is_past(*time, homes))
     }
@@ -472,14 +479,28 @@ impl Commits {
         self.undecided.extend(new.map(|&(key, proposal)| ((*home, key), proposal)));
         self.settled_below.resize(self.settled_below.len().max(*home as usize + 1), Time::ZERO);
         self.settled_below[*home as usize] = known.max(below.time());
-        self.drop_settled(Time::ZERO);
+        self.marked = self.recent.len();
+    }
+
+    /// Call at the end of each entry. One may have the marks of all homes, and each would take a pass over the records.
+    #[inline]
+    pub fn drop_marked(&mut self) {
+        if self.marked > 0 {
+            let later = self.recent.split_off(self.marked);
+            self.drop_settled(Time::ZERO);
+            self.recent.extend(later);
+        }
     }
 
     /// Every home has settled every commit before `all_below`.
     fn drop_settled(&mut self, all_below: Time) {
         let mut recent = std::mem::take(&mut self.recent);
+        let excepted = FxHashSet::from_iter(self.undecided.keys().map(|&(_, key)| key));
         let is_needed = |(key, time, homes): &(TryKey, Time, Participants)| {
-            *time >= all_below && homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time))
+            *time >= all_below
+                && (homes.iter().any(|to| *time >= self.settled_below(to.home))
+                    || excepted.contains(key)
+                        && homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time)))
         };
         recent.retain(|record| {
             let stays = is_needed(record.peek());
@@ -492,6 +513,7 @@ impl Commits {
         recent.shrink_to(4 * recent.len() + LEAST_RECORDS);
         self.recent = recent;
         self.index = Default::default();
+        self.marked = 0;
     }
 }
 
@@ -733,6 +755,7 @@ mod tests {
             commits.forget(&Settled { below: Time(99), stragglers: vec![(1, Time(10))] }, 2);
             commits.forget_with(&marks[first]);
             commits.forget_with(&marks[second]);
+            commits.drop_marked();
             assert_eq!(kept(&commits), [20, 40, 60]);
             assert!(
                 commits.is_settled_at(1, key(10), Time(10)) && !commits.is_settled_at(1, key(20), Time(20))
@@ -740,6 +763,28 @@ mod tests {
             commits.forget(&Settled { below: Time(99), stragglers: vec![(1, Time(40))] }, 2);
             assert_eq!((kept(&commits), commits.undecided.len()), (vec![40, 60], 1));
         }
+    }
+
+    /// Earlier releases dropped after each mark, and their checkpoints must agree with a replay of their logs.
+    #[test]
+    fn marks_leave_the_same_records_whether_those_are_dropped_after_each_or_after_all() {
+        let digests = [true, false].map(|drops_after_each| {
+            let mut commits = Commits::default();
+            let mut ceiling = holdfast_wire::ceiling::Ceiling::default();
+            ceiling.raise(Time::MAX);
+            let homes = Participants::from_iter([0, 1].map(|home| Participant { home, term: 1 }));
+            for (order, home) in [(1, 0), (2, 1)] {
+                commits.forget_with(&Mark { home, below: ceiling.cap(Time(50)), undecided: Vec::new() });
+                if drops_after_each {
+                    commits.drop_marked();
+                }
+                commits.record(TryKey { epoch: 1, order, tag: 0 }, Time(order), homes.clone());
+            }
+            commits.drop_marked();
+            assert_eq!(commits.count(), 1);
+            commits.digest()
+        });
+        assert_eq!(digests[0], digests[1]);
     }
 
     fn acknowledge_first(ledgers: &mut Ledgers, epoch: Epoch) {

@@ -6,8 +6,11 @@
 //!
 //! So a leader that has many old records asks the homes that they wait for. Each answers with a time and the few tries that are
 //! exceptions to it. What is kept then depends on the tries in doubt, and not on how long they have been so.
+//!
+//! While one home stands still, every home has a try in doubt, and so all would ask all. Looking through the records for each answer would
+//! then stop more homes. So the answers are logged together, and many homes are asked only for many records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, Term};
@@ -28,6 +31,9 @@ pub(super) struct Forgetting {
     unanswered: BTreeSet<HomeId>,
     /// Those among them that hold back more than there is room for.
     shunned: BTreeSet<HomeId>,
+    /// The answers that are yet to be logged, each with its leader's term, and when they stop waiting for the rest.
+    answers: BTreeMap<HomeId, (Mark, Term)>,
+    log_at: Now,
 }
 
 impl Forgetting {
@@ -37,6 +43,8 @@ impl Forgetting {
             looked_at: (now, Time::ZERO),
             unanswered: BTreeSet::new(),
             shunned: BTreeSet::new(),
+            answers: BTreeMap::new(),
+            log_at: now,
         }
     }
 
@@ -50,7 +58,12 @@ impl Forgetting {
         let most = (cx.budget.log_bytes / Commits::RECORD_BYTES).max(LEAST_ASKS_WORTH * least);
         let silent = std::mem::take(&mut self.unanswered);
         self.shunned.clear();
-        for (home, count) in commits.held_back(old_below).into_iter().filter(|&(_, count)| count >= least) {
+        let counts = (0..).zip(commits.held_back(old_below, cx.view.homes.len()));
+        let holders = Vec::from_iter(counts.filter(|&(_, count)| count >= least));
+        if commits.count() < least * holders.len() {
+            return;
+        }
+        for (home, count) in holders {
             if count > most && silent.contains(&home) {
                 self.shunned.insert(home);
             }
@@ -61,15 +74,35 @@ impl Forgetting {
         }
     }
 
-    /// Whether the answer is to be logged. A leader from before a force knows nothing of its successor's tries.
-    pub fn accepts(&mut self, mark: &Mark, term: Term, commits: &Commits, cx: &Host) -> bool {
-        let known = cx.view.group(GroupId::Home(mark.home)).and_then(|group| group.leader);
-        let is_current = known.is_some_and(|(_, known)| generation(known) == generation(term))
-            && !commits.has_participant(|it| it.home == mark.home && generation(it.term) > generation(term));
-        if is_current {
-            self.shunned.remove(&mark.home);
+    pub fn gather(&mut self, mark: Mark, term: Term, cx: &Host) {
+        if self.answers.is_empty() {
+            self.log_at = (cx.clock.now + cx.timers.retry).min(self.looked_at.0 + cx.timers.stall);
         }
-        is_current && self.unanswered.remove(&mark.home)
+        let is_later = self.answers.get(&mark.home).is_none_or(|&(_, other)| other < term);
+        if is_later && self.unanswered.contains(&mark.home) {
+            self.answers.insert(mark.home, (mark, term));
+        }
+    }
+
+    /// The answers that are to be logged now. A leader from before a force knows nothing of its successor's tries.
+    pub fn take_marks(&mut self, commits: &Commits, cx: &Host) -> Vec<Mark> {
+        let awaits_more = self.answers.len() < self.unanswered.len() && cx.clock.now < self.log_at;
+        if self.answers.is_empty() || awaits_more {
+            return Vec::new();
+        }
+        let mut answers = std::mem::take(&mut self.answers);
+        for to in commits.participants().filter(|to| generation(to.term) > generation(0)) {
+            if answers.get(&to.home).is_some_and(|&(_, term)| generation(to.term) > generation(term)) {
+                answers.remove(&to.home);
+            }
+        }
+        answers.retain(|&home, &mut (_, term)| {
+            let known = cx.view.group(GroupId::Home(home)).and_then(|group| group.leader);
+            known.is_some_and(|(_, known)| generation(known) == generation(term))
+        });
+        self.shunned.retain(|home| !answers.contains_key(home));
+        self.unanswered.retain(|home| !answers.contains_key(home));
+        answers.into_values().map(|(mark, _)| mark).collect()
     }
 
     /// Whether a try would add a record for which there is no room. Its program reaches a home that neither this one nor the root does.

@@ -16,6 +16,7 @@ use holdfast_wire::time::Time;
 
 use super::allowances::Allowances;
 use super::orders::Orders;
+use super::repeats::Repeats;
 use super::tries::{Open, Settling, Tries};
 use super::unapplied::Unapplied;
 use crate::home::command::Command;
@@ -26,6 +27,7 @@ use crate::host::Host;
 pub(super) struct Settler {
     pub home: HomeId,
     pub term: Term,
+    repeats: Repeats,
 }
 
 /// The connection to this coordinator has closed, so it is probably dead.
@@ -43,16 +45,6 @@ pub(super) fn awaiting(home: HomeId, tries: &Tries) -> Vec<TryKey> {
     let waiting =
         tries.iter().filter(|(_, open)| !open.decided && open.settling.as_deref().is_some_and(awaits));
     waiting.map(|(&key, _)| key).collect()
-}
-
-/// The tries whose coordinator has had its time, or is fenced, and those whose inquiries are to be repeated.
-pub(super) fn overdue(tries: &Tries, allowances: &Allowances, cx: &Host) -> Vec<TryKey> {
-    let overdue = tries.iter().filter(|(key, open)| {
-        !open.decided
-            && (cx.clock.now >= open.settle_at + allowances.for_queues(open, cx)
-                || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
-    });
-    overdue.map(|(&key, _)| key).collect()
 }
 
 /// Whether the try is from before the root was forced on.
@@ -74,6 +66,22 @@ pub(super) fn is_decision_final(key: TryKey, tries: &Tries, homes_time: Time, cx
 }
 
 impl Settler {
+    pub fn new(home: HomeId, term: Term) -> Settler {
+        Settler { home, term, repeats: Repeats::default() }
+    }
+
+    /// The tries whose coordinator has had its time, or is fenced, and those whose inquiries are to be repeated.
+    pub fn overdue(&mut self, tries: &Tries, allowances: &Allowances, cx: &Host) -> Vec<TryKey> {
+        let mut overdue = Vec::from_iter(tries.iter().filter(|(key, open)| {
+            !open.decided
+                && (cx.clock.now >= open.settle_at + allowances.for_queues(open, cx)
+                    || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
+        }));
+        overdue.sort_by_key(|(_, open)| open.settle_at);
+        overdue.retain(|(_, open)| open.settling.as_ref().is_none_or(|it| self.repeats.admit(it, cx)));
+        overdue.into_iter().map(|(&key, _)| key).collect()
+    }
+
     /// Asks the participants that have not answered. Returns the decision if there are none, or if a step has shown it.
     #[must_use]
     pub fn inquire(&self, key: TryKey, tries: &mut Tries, state: &State, cx: &mut Host) -> Option<Decision> {
@@ -94,9 +102,11 @@ impl Settler {
                 unheard,
                 largest_proposal: yes.proposal,
                 lacks_a_vote: false,
+                asked_at: cx.clock.now,
                 retry: cx.timers.heartbeat,
             })
         });
+        settling.asked_at = cx.clock.now;
         open.settle_at = cx.clock.now + settling.retry;
         let way = if settling.retry == cx.timers.heartbeat { Way::Straight } else { Way::AnyWay };
         // Inquiries are repeated, less and less often, until the asked home has a leader again.
@@ -158,7 +168,7 @@ impl Settler {
     /// Returns the decision, once the answers amount to one.
     #[must_use]
     pub fn handle_testimony(
-        &self,
+        &mut self,
         key: TryKey,
         from: HomeId,
         testimony: Testimony,
@@ -168,6 +178,7 @@ impl Settler {
     ) -> Option<Decision> {
         let open = tries.get_mut(key).filter(|open| !open.decided);
         let settling = open?.settling.as_mut()?;
+        self.repeats.note_answer(from, settling.asked_at);
         let decision = match testimony {
             Testimony::Decided(decision) => decision,
             Testimony::Prepared(proposal) => {

@@ -127,6 +127,8 @@ pub(super) struct Settling {
     pub largest_proposal: Time,
     /// One has lost its vote, which may have been a no.
     pub lacks_a_vote: bool,
+    /// When they were last asked.
+    pub asked_at: Now,
     pub retry: Duration,
 }
 

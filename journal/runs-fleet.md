@@ -1,0 +1,9 @@
+# Release 0.2 on many machines
+
+## The questions
+One machine cannot show what a packet costs between machines, nor how unequal they are, and this release has had no faulty run on real ones.
+
+1. On FLEET, does a faulty run keep every write, and at what rate does it pass the gates?
+2. What are the ratios to the yardstick: flat out for a minute, at half of that, and nearly idle?
+3. [The dips of the last minute flat out](congestion.md#fleet-again-at-13d97864c) were put down to a storm of inquiries, which nobody counted. Is that their cause?
+4. Where does a section's time go, and a machine's?
