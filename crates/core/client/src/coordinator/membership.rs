@@ -182,9 +182,13 @@ impl Membership {
         asked_at: Now,
         clock: &Clock,
     ) -> bool {
+        // An ask may overtake the one before it, on another way through the cells. Its readings are then a little earlier.
+        let tells = |earlier: Uptime, now: Uptime| {
+            let has_overtaken = |back| back <= clock.since(asked_at) + clock.timers().tick;
+            now.since(earlier).is_some() || earlier.since(now).is_some_and(has_overtaken)
+        };
         let is_untold = self.compared.as_ref().is_some_and(|(earlier, _)| {
-            !(readings.iter())
-                .any(|&(node, now)| earlier.iter().any(|it| it.0 == node && now.since(it.1).is_some()))
+            !(readings.iter()).any(|&(node, now)| earlier.iter().any(|it| it.0 == node && tells(it.1, now)))
         });
         let mut is_long = (is_untold || may_hide_pause) && self.make_tries_stale(clock);
         for &(node, reading) in &readings {

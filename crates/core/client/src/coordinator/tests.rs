@@ -13,13 +13,13 @@ use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::lease::Lease;
 use holdfast_wire::message::{
-    Assembler, Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote,
+    Assembler, Grant, HomeRequest, Mandate, Prepare, Readers, Refusal, RootReply, RootRequest, Vote,
 };
 use holdfast_wire::ops::Op;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::space::RUN_BYTES;
-use holdfast_wire::time::{Span, Time};
+use holdfast_wire::time::{Reading, Span, Time, Uptime};
 use holdfast_wire::view::ViewUpdate;
 
 use super::*;
@@ -31,6 +31,7 @@ struct World {
     coordinator: Coordinator<()>,
     now: Now,
     stamps: u64,
+    uptime: Duration,
     assembler: Assembler,
     prepares: Vec<Prepare>,
     readers: Readers,
@@ -110,7 +111,9 @@ impl World {
                     at_risk: Vec::new(),
                     readings: Vec::new(),
                 };
-                Message::FromRoot(RootReply::Stamp { ask, mandate: Default::default(), grant: Some(grant) })
+                let reading = Uptime { boot: 0, reading: Reading::of(self.uptime) };
+                let mandate = Mandate { reading, ..Default::default() };
+                Message::FromRoot(RootReply::Stamp { ask, mandate, grant: Some(grant) })
             }
             Message::WhoLeads(GroupId::Home(home)) | Message::ToHome(home, _, _)
                 if self.silent_home == Some(home) =>
@@ -185,6 +188,7 @@ impl Bench {
             coordinator,
             now: Now::ZERO,
             stamps: 0,
+            uptime: Duration::from_secs(60),
             prepares,
             readers,
             silent_home: None,
@@ -233,6 +237,17 @@ impl Bench {
     fn commit(&self, mut attempt: Try<Bench>) -> Prepare {
         self.run(attempt.commit()).unwrap();
         self.0.borrow_mut().prepares.pop().unwrap()
+    }
+}
+
+#[test]
+fn an_ask_that_overtook_another_costs_no_try_but_a_clock_that_was_put_back_does() {
+    for (back_ms, result) in [(3, Ok(())), (3_000, Err(Failure::Conflict(None)))] {
+        let bench = Bench::new();
+        let mut attempt = bench.begin_writing(&[0]);
+        bench.wait(1);
+        bench.0.borrow_mut().uptime -= Duration::from_millis(back_ms);
+        assert_eq!(bench.run(attempt.commit()), result);
     }
 }
 
