@@ -41,7 +41,9 @@ impl OwnAsks {
         if self.unanswered_since.take_if(|since| now >= *since + timers.heartbeat).is_some() {
             self.off_until = now + timers.give_up;
         }
-        let is_affordable = timetable.can_spare(self.asks.saturating_mul(machines as u32), CHORE_INTERVAL);
+        // The root's machines need not stay quiet, so they have twice as many packets.
+        let is_affordable =
+            timetable.can_spare(self.asks.saturating_mul(machines as u32) / 2, CHORE_INTERVAL);
         let may_ask = is_affordable && now >= self.off_until;
         self.is_on &= may_ask;
         if now >= self.counted_from + CHORE_INTERVAL {
