@@ -7,3 +7,5 @@ One machine cannot show what a packet costs between machines, nor how unequal th
 2. What are the ratios to the yardstick: flat out for a minute, at half of that, and nearly idle?
 3. [The dips of the last minute flat out](congestion.md#fleet-again-at-13d97864c) were put down to a storm of inquiries, which nobody counted. Is that their cause?
 4. Where does a section's time go, and a machine's?
+
+A second sitting asked whether the cures hold under the stalls that had staged the collapse, and which of the first one's hints survive more repeats: a core for the node's loop, and a timetable that is always kept.
