@@ -1,68 +1,100 @@
 //! A map by try, for records that come and go within milliseconds.
 //!
 //! A record never moves while the map is busy, and a new one takes the place of one that has just gone, which is still in the
-//! processor's cache. The steps of a commit ask for the same try several times in a row, so only the first of them searches.
+//! processor's cache. A coordinator numbers its tries in order, and the index goes by that number. So the tries that are under way
+//! share a few cache lines of it, where a hash would give each its own.
 
-use std::cell::Cell;
-use std::hash::BuildHasher;
 use std::ops::Index;
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use holdfast_wire::ids::TryKey;
 use holdfast_wire::prefetch::prefetch_to_write;
-use rustc_hash::FxBuildHasher;
+use holdfast_wire::space::LINE_BYTES;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A walk visits the free places too. So the records are packed once there are this many of those, and [`FREE_PER_RECORD`] for each.
 const LEAST_FREE_TO_PACK: usize = 1 << 10;
 const FREE_PER_RECORD: usize = 8;
-const LISTED: &str = "the index lists only records";
+/// So that few tries find their cell of the index taken.
+const CELLS_PER_PLACE: usize = 8;
+/// Keeps the tries of neighbouring epochs apart, in an index of any size.
+const CELLS_PER_EPOCH: u64 = 0x9e37_79b9;
+const NO_PLACE: u32 = u32::MAX;
 
 type Place<T> = Option<(TryKey, T)>;
 
 #[derive(Debug)]
 pub struct ByTry<T> {
     places: Vec<Place<T>>,
-    /// The places that are taken.
-    index: HashTable<u32>,
+    index: Cells,
     free: Vec<u32>,
-    /// Where the last search ended. Only a guess at where the next will.
-    last_found: Cell<u32>,
+}
+
+/// The places that are taken.
+#[derive(Debug, Default)]
+struct Cells {
+    /// None, or a power of two.
+    cells: Vec<u32>,
+    /// Those whose cell was taken when they came.
+    displaced: FxHashMap<TryKey, u32>,
+}
+
+impl Cells {
+    #[inline(always)]
+    fn cell_of(&self, key: &TryKey) -> usize {
+        key.order.wrapping_add(key.epoch.wrapping_mul(CELLS_PER_EPOCH)) as usize
+            & self.cells.len().wrapping_sub(1)
+    }
+
+    #[inline(always)]
+    fn likely_place(&self, key: &TryKey) -> usize {
+        *self.cells.get(self.cell_of(key)).unwrap_or(&NO_PLACE) as usize
+    }
+
+    #[inline(never)]
+    fn displaced_place(&self, key: &TryKey) -> Option<usize> {
+        self.displaced.get(key).map(|&at| at as usize)
+    }
+
+    #[inline]
+    fn add(&mut self, key: &TryKey, at: u32) {
+        let cell = self.cell_of(key);
+        match self.cells[cell] {
+            NO_PLACE => self.cells[cell] = at,
+            _ => _ = self.displaced.insert(*key, at),
+        }
+    }
+
+    #[inline]
+    fn remove(&mut self, key: &TryKey, at: u32) {
+        let cell = self.cell_of(key);
+        if self.cells[cell] == at {
+            self.cells[cell] = NO_PLACE;
+        } else {
+            self.displaced.remove(key).expect("every record is in the index");
+        }
+    }
 }
 
 impl<T> Default for ByTry<T> {
     fn default() -> ByTry<T> {
-        ByTry { places: Vec::new(), index: HashTable::new(), free: Vec::new(), last_found: Cell::new(0) }
+        ByTry { places: Vec::new(), index: Cells::default(), free: Vec::new() }
     }
-}
-
-#[inline]
-fn hash(key: &TryKey) -> u64 {
-    FxBuildHasher.hash_one(key)
-}
-
-#[inline]
-fn key_at<T>(places: &[Place<T>], at: u32) -> Option<&TryKey> {
-    places.get(at as usize)?.as_ref().map(|(key, _)| key)
 }
 
 impl<T> ByTry<T> {
     pub fn len(&self) -> usize {
-        self.index.len()
+        self.places.len() - self.free.len()
     }
 
     #[inline(always)]
     fn find(&self, key: &TryKey) -> Option<usize> {
-        let guess = self.last_found.get();
-        if key_at(&self.places, guess) == Some(key) { Some(guess as usize) } else { self.search(key) }
-    }
-
-    #[inline(never)]
-    fn search(&self, key: &TryKey) -> Option<usize> {
-        let &at = self.index.find(hash(key), |&at| key_at(&self.places, at) == Some(key))?;
-        self.last_found.set(at);
-        Some(at as usize)
+        let at = self.index.likely_place(key);
+        match self.places.get(at) {
+            Some(Some((found, _))) if found == key => Some(at),
+            _ if self.index.displaced.is_empty() => None,
+            _ => self.index.displaced_place(key),
+        }
     }
 
     #[inline]
@@ -83,7 +115,7 @@ impl<T> ByTry<T> {
     /// The place that is most likely the try's. It is found without a look at any record, and so without waiting for one.
     #[inline]
     pub fn likely_place(&self, key: &TryKey) -> Option<&Place<T>> {
-        self.places.get(*self.index.find(hash(key), |_| true)? as usize)
+        self.places.get(self.index.likely_place(key))
     }
 
     /// Replaces any record that the try has.
@@ -94,27 +126,36 @@ impl<T> ByTry<T> {
 
     /// The caller must fill it.
     fn place_for(&mut self, key: &TryKey) -> &mut Place<T> {
-        let is_its = |&at: &u32| key_at(&self.places, at) == Some(key);
-        let at = match self
-            .index
-            .entry(hash(key), is_its, |&at| hash(key_at(&self.places, at).expect(LISTED)))
-        {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => *entry.insert(self.free.pop().unwrap_or(self.places.len() as u32)).get(),
-        };
-        if at as usize == self.places.len() {
-            self.places.push(None);
+        if let Some(at) = self.find(key) {
+            return &mut self.places[at];
         }
+        let at = self.free.pop().unwrap_or_else(|| self.add_place());
+        self.index.add(key, at);
         if let Some(&next) = self.free.last() {
-            prefetch_to_write(self.places.as_ptr().wrapping_add(next as usize).cast(), size_of::<Place<T>>());
+            prefetch_to_write(
+                self.places.as_ptr().wrapping_add(next as usize).cast(),
+                size_of::<Place<T>>() + LINE_BYTES - 1,
+            );
         }
-        self.last_found.set(at);
         &mut self.places[at as usize]
+    }
+
+    #[cold]
+    fn add_place(&mut self) -> u32 {
+        self.places.push(None);
+        let cells = (self.places.len() * CELLS_PER_PLACE).next_power_of_two();
+        if self.index.cells.len() < cells {
+            self.index = Cells { cells: vec![NO_PLACE; cells], ..Cells::default() };
+            for (at, place) in (0..).zip(&self.places) {
+                place.iter().for_each(|(key, _)| self.index.add(key, at));
+            }
+        }
+        self.places.len() as u32 - 1
     }
 
     pub fn remove(&mut self, key: &TryKey) {
         let Some(at) = self.find(key) else { return };
-        self.index.find_entry(hash(key), |&other| other as usize == at).expect(LISTED).remove();
+        self.index.remove(key, at as u32);
         self.places[at] = None;
         self.free.push(at as u32);
         if self.free.len() >= LEAST_FREE_TO_PACK.max(FREE_PER_RECORD * self.len()) {
@@ -142,7 +183,8 @@ impl<T> ByTry<T> {
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.places.iter_mut().flatten().take(self.index.len()).map(|(_, record)| record)
+        let len = self.len();
+        self.places.iter_mut().flatten().take(len).map(|(_, record)| record)
     }
 }
 
