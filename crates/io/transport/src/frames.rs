@@ -66,15 +66,19 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, FrameError> {
     }
 }
 
-/// Likewise for a message. See [`Message::read`].
+/// Likewise for a message. See [`Message::read_with`].
 #[inline(always)]
-pub fn read(mut body: &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, FrameError> {
-    body = trial::unmarked(body);
-    match Message::read(&mut body, share) {
-        Ok(message) if body.is_empty() => Ok(message),
-        Ok(_) => Err(FrameError::Trailing),
-        Err(error) => Err(error.into()),
-    }
+pub fn read<T>(
+    body: &[u8],
+    share: impl FnOnce(&[u8]) -> Bytes,
+    take: impl FnOnce(Message) -> T,
+) -> Result<T, FrameError> {
+    Message::read_with(
+        trial::unmarked(body),
+        share,
+        #[inline(always)]
+        |message, rest| if rest.is_empty() { Ok(take(message)) } else { Err(FrameError::Trailing) },
+    )?
 }
 
 /// Finds the frames in a stream. It copies only a frame that is split between two reads.

@@ -105,49 +105,54 @@ impl Message {
     /// or slice it out of the packet.
     #[inline]
     pub fn read(rest: &mut &[u8], share: impl FnOnce(&[u8]) -> Bytes) -> Result<Message, Malformed> {
-        let mut fields = Fields(rest);
-        let [kind @ READ..=COMMIT, ref head @ ..] = **rest else { return read_other(rest) };
-        fields.0 = head;
+        Message::read_with(rest, share, |message, after| {
+            *rest = after;
+            message
+        })
+    }
+
+    /// Likewise, but gives `take` the message and what follows it. If that is inlined, the message is built where `take` wants it.
+    #[inline(always)]
+    pub fn read_with<'p, T>(
+        packet: &'p [u8],
+        share: impl FnOnce(&[u8]) -> Bytes,
+        take: impl FnOnce(Message, &'p [u8]) -> T,
+    ) -> Result<T, Malformed> {
+        let [kind @ READ..=COMMIT, ref head @ ..] = *packet else {
+            return read_other(packet).map(|(message, rest)| take(message, rest));
+        };
+        let mut fields = Fields(head);
         let (home, voucher) = (fields.small_varint()?, Voucher(fields.varint()?));
-        // Each arm ends by building its message, which the compiler then does in the caller's place for it.
-        match kind {
+        Ok(match kind {
             READ => {
                 let (request, read) = (fields.request()?, fields.read()?);
-                *rest = fields.0;
-                Ok(Message::ToHome(home, HomeRequest::Read(request, read), voucher))
+                take(Message::ToHome(home, HomeRequest::Read(request, read), voucher), fields.0)
             }
-            DATA => {
-                let data = fields.data(share)?;
-                *rest = fields.0;
-                Ok(Message::FromHome(home, data, voucher))
-            }
+            DATA => take(Message::FromHome(home, fields.data(share)?, voucher), fields.0),
             PREPARE => {
-                let prepare = fields.prepare(share)?;
-                *rest = fields.0;
-                Ok(Message::ToHome(home, HomeRequest::Prepare(prepare), voucher))
+                take(Message::ToHome(home, HomeRequest::Prepare(fields.prepare(share)?), voucher), fields.0)
+            }
+            YES => {
+                let yes = HomeReply::Vote(fields.key()?, Vote::Yes(fields.time()?));
+                take(Message::FromHome(home, yes, voucher), fields.0)
             }
             _ => {
-                let (key, time) = (fields.key()?, fields.time()?);
-                *rest = fields.0;
-                match kind {
-                    YES => Ok(Message::FromHome(home, HomeReply::Vote(key, Vote::Yes(time)), voucher)),
-                    _ => Ok(Message::ToHome(home, HomeRequest::Decide(key, Decision::Commit(time)), voucher)),
-                }
+                let commit = HomeRequest::Decide(fields.key()?, Decision::Commit(fields.time()?));
+                take(Message::ToHome(home, commit, voucher), fields.0)
             }
-        }
+        })
     }
 }
 
 #[inline(never)]
-fn read_other(rest: &mut &[u8]) -> Result<Message, Malformed> {
-    let mut fields = Fields(rest);
+fn read_other(packet: &[u8]) -> Result<(Message, &[u8]), Malformed> {
+    let mut fields = Fields(packet);
     let message = if fields.skips([RAFT]) {
         Message::Replica(flat_raft::read(&mut fields)?)
     } else {
         fields.encoded()?
     };
-    *rest = fields.0;
-    Ok(message)
+    Ok((message, fields.0))
 }
 
 #[inline(always)]
@@ -237,7 +242,12 @@ impl<'p> Fields<'p> {
             (None, _) => return Err(Malformed(postcard::Error::DeserializeBadEnum)),
         };
         let mut packed = Fields(self.items(EXTENT_BYTES)?);
-        let mut extents: SmallVec<_> = smallvec![Extent::whole(0); packed.0.len() / EXTENT_BYTES as usize];
+        let (blank, count) = ([Extent::whole(0); _], packed.0.len() / EXTENT_BYTES as usize);
+        let mut extents = if count <= blank.len() {
+            SmallVec::from_buf_and_len(blank, count)
+        } else {
+            smallvec![blank[0]; count]
+        };
         for extent in &mut extents {
             *extent = Extent { page: packed.number()?, start: packed.short()?, len: packed.short()? };
         }
