@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 
 use holdfast_wire::prefetch::prefetch;
-use holdfast_wire::space::{LINE_BYTES, PageNo};
+use holdfast_wire::space::PageNo;
 
 /// 2⁶⁴ over the golden ratio, which spreads evenly spaced numbers evenly.
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -56,7 +56,7 @@ impl<V> PageMap<V> {
     pub fn warm(&self, page: PageNo) {
         let first = self.places.as_ptr().wrapping_add(self.first_choice(key_of(page)));
         prefetch(first);
-        prefetch(first.wrapping_byte_add(LINE_BYTES));
+        prefetch(first.wrapping_add(1));
     }
 
     #[inline(always)]
