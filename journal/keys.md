@@ -30,6 +30,13 @@ and each handshake uses the newest authority that both ends have. Trust then com
 Files are read again on request, and after a refusal. Watching them would take a thread or a `stat` in every program, on file servers that may hang.
 The systemd unit used `LoadCredential`, which copies the file at the start, so no rotation would have reached a running node. It now reads the file itself.
 
+## Inside `holdfast run`
+`rotate --finish` used to need `--force` there. `run` kept a link under the old key and never polled it, and the operator had to find its private files. It now reads the operator's file once a second, and grants those anew.
+A new key keeps the id of the old one. With a new id, the revocation before the backup would have missed a cut-off copy that still had the old key.
+
+## A removed node that runs on
+It hears of no revocation after its own. `status` with a withdrawn key was refused by all the others and answered by that one, and so reported a root with no leader. A command now stops as soon as any node says that its key was withdrawn.
+
 ## What it costs
 On one busy core, in the tests' optimised build:
 
