@@ -56,6 +56,8 @@ enum Occasion {
     Anyway,
     /// At the first look that shows a leader. If that view is behind, the root ignores the order, and it is made anew.
     AtOnce,
+    /// Then, if it lacks some step.
+    AtOnceIfNeeded,
 }
 
 /// The word that some nodes are gone. It is repeated but never renewed, since a command may wake from a pause into a later outage.
@@ -230,6 +232,14 @@ impl Operator {
         self.give_order(Occasion::IfNeeded, wish)
     }
 
+    /// As [`Operator::order`], for a `wish` that no view since the last look can mislead. So it does not wait for a current one.
+    pub fn order_at_once(
+        &mut self,
+        wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
+    ) -> Result<View, OrderError> {
+        self.give_order(Occasion::AtOnceIfNeeded, wish)
+    }
+
     /// As [`Operator::order`], but an order is given even if it has no step. That overtakes the commands which have yet to give theirs.
     ///
     /// It is given twice: at once, ahead of a command that began a moment earlier, and then for one that was slower to take its first look.
@@ -257,12 +267,12 @@ impl Operator {
             }
             led_since = status.root.leader.map(|_| led_since.unwrap_or_else(Instant::now));
             if let Some(leader) = status.root.leader
-                && (occasion == Occasion::AtOnce
+                && (matches!(occasion, Occasion::AtOnce | Occasion::AtOnceIfNeeded)
                     || led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG))
             {
                 let mut steps = wish(&view, &status).map_err(OrderError::Refused)?;
                 steps.extend(self.word.iter().flat_map(|word| word.steps(&status)));
-                if steps.is_empty() && occasion == Occasion::IfNeeded {
+                if steps.is_empty() && matches!(occasion, Occasion::IfNeeded | Occasion::AtOnceIfNeeded) {
                     self.outset = None;
                     return Ok(view);
                 }

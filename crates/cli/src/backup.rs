@@ -281,7 +281,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()
         return Ok(());
     }
     ensure!(turn.finds_space_empty()?, NOT_EMPTY);
-    operator.order(|view, _| match view.restoring {
+    operator.order_at_once(|view, _| match view.restoring {
         _ if !view.is_restorer(restorer) => Err(BackupError::LostTurn.to_string()),
         None => Ok(vec![Step::BeginRestore { restorer, backup }]),
         Some(_) => Ok(Vec::new()),
@@ -291,7 +291,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()
 
 fn open(operator: &mut Operator, turn: &Turn) -> anyhow::Result<()> {
     let restorer = turn.epoch();
-    operator.order(|view, _| match view.restoring {
+    operator.order_at_once(|view, _| match view.restoring {
         None => Ok(Vec::new()),
         Some(_) if view.is_restorer(restorer) => Ok(vec![Step::EndRestore { restorer }]),
         Some(_) => Err(BackupError::LostTurn.to_string()),
