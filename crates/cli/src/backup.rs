@@ -281,6 +281,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()
         return Ok(());
     }
     ensure!(turn.finds_space_empty()?, NOT_EMPTY);
+    holdfast_cli::say!("Closing the cluster to programs.");
     operator.order_at_once(|view, _| match view.restoring {
         _ if !view.is_restorer(restorer) => Err(BackupError::LostTurn.to_string()),
         None => Ok(vec![Step::BeginRestore { restorer, backup }]),
@@ -291,6 +292,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()
 
 fn open(operator: &mut Operator, turn: &Turn) -> anyhow::Result<()> {
     let restorer = turn.epoch();
+    holdfast_cli::say!("Opening the cluster to programs.");
     operator.order_at_once(|view, _| match view.restoring {
         None => Ok(Vec::new()),
         Some(_) if view.is_restorer(restorer) => Ok(vec![Step::EndRestore { restorer }]),

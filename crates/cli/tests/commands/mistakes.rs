@@ -1,7 +1,9 @@
 //! Commands that are paused, repeated, raced, or woken long after they were wanted.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{PipeReader, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
 use holdfast::SPACE_BASE;
@@ -18,12 +20,35 @@ const MIB: u64 = 1 << 20;
 const STEP: Duration = Duration::from_millis(1);
 
 /// A command that is stopped, as by Ctrl-Z.
-pub struct Stepped(Background);
+pub struct Stepped {
+    command: Background,
+    said: PipeReader,
+}
 
 impl Stepped {
+    /// The kernel stops it whenever it says something. So it gets no further than that, however late this thread runs.
+    fn start(folder: &Path, words: &str) -> Stepped {
+        const F_SETSIG: i32 = 10;
+        let (said, stderr) = std::io::pipe().unwrap();
+        let (pipe, mut command) = (said.as_raw_fd(), command(folder, words));
+        // SAFETY: the closure only makes system calls, on a pipe that is open until the exec.
+        unsafe {
+            command.stderr(stderr).pre_exec(move || {
+                let settings = [
+                    (libc::F_SETOWN, libc::getpid()),
+                    (F_SETSIG, libc::SIGSTOP),
+                    (libc::F_SETFL, libc::O_ASYNC),
+                ];
+                let is_set = settings.into_iter().all(|(what, value)| libc::fcntl(pipe, what, value) == 0);
+                if is_set { Ok(()) } else { Err(std::io::Error::last_os_error()) }
+            })
+        };
+        Stepped { command: Background(command.spawn().unwrap()), said }
+    }
+
     /// Runs it a millisecond at a time, so that it is stopped just after `reached` has come true.
     pub fn until(folder: &Path, words: &str, mut reached: impl FnMut() -> bool) -> Stepped {
-        let mut stepped = Stepped(Background(command(folder, words).spawn().unwrap()));
+        let mut stepped = Stepped::start(folder, words);
         let deadline = Instant::now() + TIMEOUT;
         loop {
             stepped.signal(Signal::STOP);
@@ -31,7 +56,7 @@ impl Stepped {
                 return stepped;
             }
             assert!(Instant::now() < deadline, "`holdfast {words}` did not get far enough");
-            assert!(stepped.0.0.try_wait().unwrap().is_none(), "`holdfast {words}` ended too soon");
+            assert!(stepped.command.0.try_wait().unwrap().is_none(), "`holdfast {words}` ended too soon");
             stepped.step();
         }
     }
@@ -42,13 +67,19 @@ impl Stepped {
         Stepped::until(cluster.folder(), words, || surveyor.status().is_ok_and(&reached))
     }
 
-    /// Runs it until it says that it is waiting for something.
+    /// Runs it until just after it has said this.
     pub fn until_it_says(folder: &Path, words: &str, part: &str) -> Stepped {
-        let mut stepped = Stepped(Background(command(folder, words).stderr(Stdio::piped()).spawn().unwrap()));
-        let mut lines = BufReader::new(stepped.0.0.stderr.as_mut().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().contains(part)), "`holdfast {words}` ended too soon");
-        stepped.signal(Signal::STOP);
-        stepped
+        let mut stepped = Stepped::start(folder, words);
+        let mut text = [0; 1 << 16];
+        loop {
+            let len = stepped.said.read(&mut text).unwrap();
+            assert!(len > 0, "`holdfast {words}` ended too soon");
+            eventually("it has stopped", || stepped.states().all(|state| matches!(state, 'T' | 'Z')));
+            if String::from_utf8_lossy(&text[..len]).contains(part) {
+                return stepped;
+            }
+            stepped.signal(Signal::CONT);
+        }
     }
 
     /// Time in which it only waits for a core does not count, or a busy machine would leave it too little to stay attached.
@@ -56,7 +87,7 @@ impl Stepped {
         let enough = self.cpu_time() + STEP;
         self.signal(Signal::CONT);
         std::thread::sleep(STEP);
-        while self.cpu_time() < enough && self.wants_a_core() {
+        while self.cpu_time() < enough && self.states().any(|state| state == 'R') {
             std::thread::sleep(STEP);
         }
     }
@@ -65,27 +96,33 @@ impl Stepped {
         let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
         // SAFETY: each call writes only to the variable that it is given.
         let failure = unsafe {
-            libc::clock_getcpuclockid(self.0.0.id() as libc::pid_t, &mut clock)
+            libc::clock_getcpuclockid(self.command.0.id() as libc::pid_t, &mut clock)
                 | libc::clock_gettime(clock, &mut time)
         };
         assert_eq!(failure, 0);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
-    fn wants_a_core(&self) -> bool {
-        let mut threads = fs::read_dir(format!("/proc/{}/task", self.0.0.id())).unwrap().flatten();
-        threads.any(|it| fs::read_to_string(it.path().join("stat")).is_ok_and(|stat| stat.contains(") R ")))
+    /// Of each of its threads, as `ps` shows them.
+    fn states(&self) -> impl Iterator<Item = char> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.command.0.id())).unwrap().flatten();
+        threads.filter_map(|it| {
+            fs::read_to_string(it.path().join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
+        })
     }
 
     fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0.0), signal).unwrap();
+        kill_process(Pid::from_child(&self.command.0), signal).unwrap();
     }
 
     /// Lets it run to its end, and returns whether it succeeded.
     pub fn wake(mut self) -> bool {
+        // SAFETY: it only clears the flags of an open pipe.
+        assert_eq!(unsafe { libc::fcntl(self.said.as_raw_fd(), libc::F_SETFL, 0) }, 0);
         self.signal(Signal::CONT);
-        eventually("the woken command ends", || self.0.0.try_wait().unwrap().is_some());
-        self.0.0.wait().unwrap().success()
+        eventually("the woken command ends", || self.command.0.try_wait().unwrap().is_some());
+        eprint!("{}", std::io::read_to_string(&self.said).unwrap());
+        self.command.0.wait().unwrap().success()
     }
 
     pub fn kill(self) {}
@@ -196,7 +233,7 @@ fn a_restore_leaves_a_cluster_alone_that_a_program_has_used_since_it_looked() {
     drop(space);
     await_vacancy(&target);
     // It has found the cluster empty and has joined, and is fenced before it has closed it.
-    let restore = Stepped::until_status(&target, &ones.restore(), |status| !status.computes.is_empty());
+    let restore = Stepped::until_it_says(folder, &ones.restore(), "Closing the cluster");
     await_vacancy(&target);
     put(folder, 2);
     assert!(!restore.wake());
