@@ -12,7 +12,7 @@ use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
 use holdfast_admin::{Operator, Survey};
 use holdfast_wire::View;
 use holdfast_wire::view::orders::Step;
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{Advice, FlockOperation, fadvise, flock};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -155,6 +155,8 @@ fn lock_for_replacing(path: &Path) -> Option<File> {
 }
 
 /// Flushes as it goes. One flush of gigabytes at the end would stall any node that has the same disk.
+///
+/// It drops what it has flushed from the page cache: on a virtual machine, taking fresh memory can cost more than the disk.
 struct Trickle<'a> {
     file: &'a File,
     unflushed_bytes: usize,
@@ -170,7 +172,9 @@ impl Write for Trickle<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.unflushed_bytes = 0;
-        self.file.sync_data()
+        self.file.sync_data()?;
+        _ = fadvise(self.file, 0, None, Advice::DontNeed);
+        Ok(())
     }
 }
 
