@@ -71,6 +71,16 @@ fn its_cluster_opens_whole(commit: &str) {
 }
 
 #[test]
+fn disk_20_opens_whole() {
+    its_cluster_opens_whole("5f2998a6");
+}
+
+#[test]
+fn backup_4_opens_whole() {
+    its_backup_opens_whole("5f2998a6");
+}
+
+#[test]
 fn disk_19_and_cluster_file_3_open_whole() {
     its_cluster_opens_whole("94057aa9");
 }
