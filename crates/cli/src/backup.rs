@@ -285,7 +285,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()
         return Ok(());
     }
     ensure!(turn.finds_space_empty()?, NOT_EMPTY);
-    holdfast_cli::say!("Closing the cluster to programs.");
+    announce_step("Closing the cluster to programs.");
     operator.order_at_once(|view, _| match view.restoring {
         _ if !view.is_restorer(restorer) => Err(BackupError::LostTurn.to_string()),
         None => Ok(vec![Step::BeginRestore { restorer, backup }]),
@@ -296,11 +296,17 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()
 
 fn open(operator: &mut Operator, turn: &Turn) -> anyhow::Result<()> {
     let restorer = turn.epoch();
-    holdfast_cli::say!("Opening the cluster to programs.");
+    announce_step("Opening the cluster to programs.");
     operator.order_at_once(|view, _| match view.restoring {
         None => Ok(Vec::new()),
         Some(_) if view.is_restorer(restorer) => Ok(vec![Step::EndRestore { restorer }]),
         Some(_) => Err(BackupError::LostTurn.to_string()),
     })?;
     Ok(())
+}
+
+/// The line is out before the step is taken, so a restore that is killed has said how far it may have got.
+fn announce_step(line: &str) {
+    holdfast_cli::say!("{line}");
+    holdfast_transport::log::flush();
 }
