@@ -86,8 +86,9 @@ impl Record {
     }
 
     /// Masks it and adds its checksum, for storing as record `number`.
-    pub fn seal(self, number: u64, nonce: u64) -> Sealed {
-        let mut sealed = Sealed { nonce, masked: mask(bytemuck::cast(self), nonce), checksum: 0 };
+    #[inline]
+    pub fn seal(&self, number: u64, nonce: u64) -> Sealed {
+        let mut sealed = Sealed { nonce, masked: mask(bytemuck::cast_ref(self), nonce), checksum: 0 };
         sealed.checksum = sealed.compute_checksum(number);
         sealed
     }
@@ -95,9 +96,10 @@ impl Record {
 
 impl Sealed {
     /// `None` if it is damaged.
+    #[inline]
     pub fn open(&self, number: u64) -> Option<Record> {
         (self.checksum == self.compute_checksum(number))
-            .then(|| bytemuck::cast(mask(self.masked, self.nonce)))
+            .then(|| bytemuck::cast(mask(&self.masked, self.nonce)))
     }
 
     fn compute_checksum(&self, number: u64) -> u64 {
@@ -107,11 +109,11 @@ impl Sealed {
 }
 
 /// The stream is wyrand's: one multiplication for each word.
-fn mask(mut words: [u64; 30], mut state: u64) -> [u64; 30] {
-    for word in &mut words {
+#[inline]
+fn mask(words: &[u64; 30], mut state: u64) -> [u64; 30] {
+    std::array::from_fn(|nth| {
         state = state.wrapping_add(0x2d35_8dcc_aa6c_78a5);
         let product = u128::from(state) * u128::from(state ^ 0x8bb8_4b93_962e_acc9);
-        *word ^= product as u64 ^ (product >> 64) as u64;
-    }
-    words
+        words[nth] ^ product as u64 ^ (product >> 64) as u64
+    })
 }
