@@ -83,6 +83,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [compute-node](compute-node.md): one try, written once, and a few lanes
 - [program-cpu](program-cpu.md): what a section costs the program, and the price of waking a thread
 - [two-sleeps](two-sleeps.md): a read that waits for its stamp in the lane, how many lanes, and a cache that nobody read
+- [program-counts](program-counts.md): fewer instructions in the program, why cores idle beside waiting threads, and how long a lane polls
 - [copies](copies.md): two processes with one memory, and what cannot be copied
 - [cache](cache.md): a cache of spans
 - [line-cache](line-cache.md): a cache of lines for writing tries
