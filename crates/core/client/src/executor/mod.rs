@@ -65,8 +65,8 @@ use crate::shared::Shared;
 
 /// A round ends after this many runs or this long, so that messages are taken in and sent.
 const MAX_RUNS_PER_ROUND: usize = 256;
-/// About what a commit takes, so that a round adds little to a call.
-const MAX_ROUND: Duration = Duration::from_millis(2);
+/// A call waits for the end of a round about eight times, and together those should take less than its commit.
+const MAX_ROUND: Duration = Duration::from_micros(300);
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
 const MAX_STOPS: u32 = 1024;
 /// A call that has missed this many lines one by one is probably on a long walk.
