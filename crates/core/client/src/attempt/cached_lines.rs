@@ -177,6 +177,10 @@ impl<P: Port> Try<P> {
             read.subscriber = Some(subscriber);
             for &extent in &read.extents {
                 self.shared.cache.lines.policy.expect(extent.page);
+                // A call is about data that others keep writing, so its neighbours would change before they are read.
+                if self.age().is_of_call() && !self.shared.cache.lines.policy.is_of_books(extent.into()) {
+                    continue;
+                }
                 let mask = self.shared.cache.lines.worth_fetching_ahead(*home, extent.into());
                 self.ask_ahead(Lines { page: extent.page, mask });
             }
