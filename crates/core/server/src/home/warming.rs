@@ -9,7 +9,9 @@ use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::prefetch::{prefetch, prefetch_to_write};
 use holdfast_wire::space::{Extent, LINE_BYTES};
+use smallvec::SmallVec;
 
+use super::pages::Pages;
 use super::state::State;
 
 /// Beyond this, the processor sees the pattern by itself.
@@ -38,12 +40,27 @@ pub fn warm_successors<T>(last: Option<&T>) {
 
 #[inline]
 pub fn written<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Extent> {
-    ops.iter().take(MAX_WARMED_OPS).filter_map(|op| match op {
+    ops.iter().take(MAX_WARMED_OPS).filter_map(written_by)
+}
+
+#[inline]
+fn written_by(op: Op) -> Option<Extent> {
+    match op {
         Op::Write { page, start, bytes, .. } => Some(Extent { page, start, len: bytes.len() as u16 }),
         Op::Add { page, start, .. } => Some(Extent { page, start, len: 8 }),
         Op::Scatter { lines, .. } => lines.extents().next(),
         Op::Read(_) | Op::Zero { .. } => None,
-    })
+    }
+}
+
+/// Call at each of a try's ops. In a long one, such as a batch of calls, it now and then fetches what the next few write.
+#[inline]
+pub fn warm_rest<'a>(done: usize, rest: &(impl Iterator<Item = Op<'a>> + Clone), pages: &Pages) {
+    const OPS_TOGETHER: usize = 32;
+    if done % OPS_TOGETHER == OPS_TOGETHER / 2 {
+        let next = rest.clone().take(OPS_TOGETHER).filter_map(written_by);
+        pages.warm(SmallVec::<[Extent; OPS_TOGETHER]>::from_iter(next).iter().copied());
+    }
 }
 
 impl State {

@@ -45,8 +45,8 @@ impl Interests {
     pub fn refuses(&mut self, lines: Lines, mode: Mode, prepare: &Prepare, now: Now) -> bool {
         let session = prepare.batch.as_ref().map(|batch| batch.session);
         // Whoever claims a held line waits for its recall, and so for this very batch.
-        let open_to_claims = session.map_or(lines, |session| self.executors.not_held_by(session, lines));
-        (self.claims.has_queue(lines.page) && self.claims.refuses(open_to_claims, mode, prepare.age, now))
+        let open_to_claims = || session.map_or(lines, |session| self.executors.not_held_by(session, lines));
+        (self.claims.has_queue(lines.page) && self.claims.refuses(open_to_claims(), mode, prepare.age, now))
             || (mode != Mode::Read
                 && !self.executors.is_empty()
                 && self.executors.recall(lines, prepare.age, session))
