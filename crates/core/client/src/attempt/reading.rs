@@ -144,7 +144,7 @@ impl<P: Port> Try<P> {
                         let object = Extent::split(offset, into.len() as u64).next();
                         self.fetch(&mut missing, cacheable && !has_changed, object).await
                     }
-                    true => self.move_up().await,
+                    true => Box::pin(self.move_up()).await,
                 };
                 step.map_err(|failure| self.fail(failure))?;
             }
@@ -273,18 +273,19 @@ impl<P: Port> Try<P> {
         if extents.is_empty() {
             return Ok(());
         }
+        // Whatever waits is boxed. Its kilobytes would otherwise be moved with the future of every read, and of all that read.
         if self.mode() == Mode::ReadOnly {
-            return self.fetch_snapshot(extents, cacheable).await;
+            return Box::pin(self.fetch_snapshot(extents, cacheable)).await;
         }
         // A cache, or a deposed leader, has bytes that were true once. Only the stamp tells whether that was before the try began.
         // If the cache has none of them, the coordinator waits for it instead.
         if self.lacks_stamp() && cacheable && self.may_be_cached(extents) {
-            self.stamp(false).await?;
+            Box::pin(self.stamp(false)).await?;
         }
         let wanted = count_lines(extents);
         let mut subscriber = self.take_cached_lines(extents, cacheable);
         if self.lacks_only_notices(extents) {
-            self.await_notices().await?;
+            Box::pin(self.await_notices()).await?;
             subscriber = self.take_from_cache(extents);
         }
         self.this.stats.cache_hits += wanted - count_lines(extents);
@@ -303,7 +304,7 @@ impl<P: Port> Try<P> {
             self.subscribe(&mut questions, subscriber);
         }
         object.into_iter().for_each(|object| self.ask_for_extras(object, &mut questions));
-        self.fetch_and_keep(questions, extents).await
+        Box::pin(self.fetch_and_keep(questions, extents)).await
     }
 
     pub(super) fn lacks_stamp(&self) -> bool {
