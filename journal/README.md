@@ -178,7 +178,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [unseen-layout-change](bug-unseen-layout-change.md), [refound-from-first-file](bug-refound-from-first-file.md),
-[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
+[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md),
 [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [starved-leader](bug-starved-leader.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
 [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
 [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),

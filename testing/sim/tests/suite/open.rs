@@ -244,3 +244,20 @@ fn sections_on_different_lines_do_not_conflict_across_a_restart_of_all_replicas(
     let result = commit(&mut world, a, attempt);
     known_issue("versions-lost-at-restart", "Conflict", || assert_eq!(result, Ok(())));
 }
+
+#[test]
+fn thirty_small_homes_move_to_new_nodes_within_30_s() {
+    const TOO_LONG: &str = "the move took over 30 s";
+    let (mut world, ..) =
+        stage_with(Setup { latency: 16 * MILLI, disk_latency: 16 * MILLI, ..Setup::new(30, 30, 3) });
+    let (view, began) = (world.view().unwrap().clone(), world.now());
+    world.order_resize(&view, 6, &Vec::from_iter(0..30));
+    let has_moved = |world: &World| {
+        world.view().is_some_and(|view| view.groups().all(|(_, group)| group.hosts().all(|node| node >= 30)))
+    };
+    assert!(world.run_until(60 * SECOND, has_moved));
+    let took = world.now() - began;
+    known_issue("small-homes-move-slowly", TOO_LONG, || {
+        assert!(took <= 30 * SECOND, "{TOO_LONG}: {took} us")
+    });
+}

@@ -65,6 +65,8 @@ impl Endpoint {
 
     /// Whether the peer may close the link for want of use.
     pub(super) fn expects_close(&self, peer: Peer) -> bool {
-        self.routes.get(&peer).is_some_and(|route| route.disuse.read.sweeps >= SWEEPS_TO_EXPECT_CLOSE)
+        self.routes.get(&peer).is_some_and(|Route { disuse: Disuse { read, .. }, delivered, .. }| {
+            read.sweeps >= SWEEPS_TO_EXPECT_CLOSE && read.offset == *delivered
+        })
     }
 }

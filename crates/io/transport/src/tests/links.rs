@@ -200,3 +200,28 @@ fn an_unused_link_closes_without_passing_for_a_death() {
     run([&mut a], |[a]| !a.heard.is_empty());
     assert_eq!(a.heard, [Event::LinkDown(Peer::Node(1))]);
 }
+
+#[test]
+fn a_death_is_reported_on_a_link_that_has_just_come_back_into_use() {
+    let cluster = cluster(2);
+    let [mut a, mut b] = [0, 1].map(|id| Process::node(&cluster, id));
+    deliver(&mut b, &mut a);
+    (0..5).for_each(|_| a.endpoint.sweep_links());
+    deliver(&mut b, &mut a);
+    drop(b);
+    run([&mut a], |[a]| !a.endpoint.has_links());
+    assert_eq!(a.heard, [Event::LinkDown(Peer::Node(1))]);
+}
+
+#[test]
+fn a_link_that_is_closed_under_a_message_is_dialled_again_for_the_next() {
+    let cluster = cluster(2);
+    let [mut a, mut b] = [0, 1].map(|id| Process::node(&cluster, id));
+    deliver(&mut b, &mut a);
+    (0..5).for_each(|_| b.endpoint.sweep_links());
+    (0..7).for_each(|_| a.endpoint.sweep_links());
+    b.endpoint.send(Peer::Node(0), &numbered(1, 1));
+    run([&mut b], |[b]| !b.endpoint.has_links());
+    assert_eq!(b.heard, []);
+    deliver(&mut b, &mut a);
+}
