@@ -22,6 +22,10 @@ use crate::timetable::Timetable;
 const MESSAGE_BATCH_BYTES: usize = 128 << 10;
 /// A message batch waits for one round at its far end, and its echo for another.
 const ROUNDS_PER_ECHO: u32 = 2;
+/// A gateway with several times so many links checks each that many times less often.
+const LINKS_PER_SLEEP: usize = 8;
+/// Beyond that the transport would take the connection for unused, and its close for no death.
+const MOST_SLEEPS: usize = 3;
 
 #[derive(Debug, Default)]
 struct Link {
@@ -164,7 +168,8 @@ impl Links {
         let is_in_doubt = |link: &Link| link.watched && !link.is_up(now + self.silence / 2);
         let has_doubts = now >= self.answered_at + self.silence / 2
             && self.active.iter().any(|peer| is_in_doubt(&self.links[peer]));
-        let longest_sleep = if has_doubts { self.timers.stall } else { self.timers.give_up };
+        let sleeps = (self.links.len() / LINKS_PER_SLEEP).clamp(1, MOST_SLEEPS) as u32;
+        let longest_sleep = if has_doubts { self.timers.stall } else { self.timers.give_up * sleeps };
         self.rouse(|link| link.is_asleep && link.heard_at.is_none_or(|at| now >= at + longest_sleep));
     }
 

@@ -12,6 +12,7 @@
 //!
 //! Envelopes keep their order for as long as no link changes.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use holdfast_wire::ids::{NodeId, Peer};
@@ -49,6 +50,8 @@ pub struct Router {
     steps: Vec<Option<u32>>,
     /// Those of them in this cell that would be its relay rather than this node, in that order.
     seniors: Vec<NodeId>,
+    /// The same, but those of the last dimension first. A report that goes by these is answered the same way back.
+    seniors_for_reports: Vec<NodeId>,
     links: Links,
     shortcuts: Shortcuts,
     own_asks: OwnAsks,
@@ -108,6 +111,7 @@ impl Router {
             neighbours: Vec::new(),
             steps: Vec::new(),
             seniors: Vec::new(),
+            seniors_for_reports: Vec::new(),
             links: Links::new(&layout.timing.timers(), Timetable::new(grid.dimensions())),
             grid,
             shortcuts: Shortcuts::default(),
@@ -148,7 +152,10 @@ impl Router {
         let is_senior = |&other: &Place| {
             self.grid.cell_of(other) == self.grid.cell_of(place) && (!is_gateway || other < place)
         };
-        self.seniors = places().filter(is_senior).map(|it| self.grid.gateway(it)).collect();
+        let mut seniors = Vec::from_iter(places().filter(is_senior));
+        self.seniors = seniors.iter().map(|&it| self.grid.gateway(it)).collect();
+        seniors.sort_by_key(|&it| Reverse(self.grid.dimension_between(place, it)));
+        self.seniors_for_reports = seniors.iter().map(|&it| self.grid.gateway(it)).collect();
         // Its neighbours watch only a machine's gateway, so they would tell no other node when their offers change.
         self.links.may_sleep = is_gateway;
         let gone =
@@ -171,7 +178,7 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
-        self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, now);
+        self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
         self.own_asks.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
         self.review_ways(now);
         self.links.check_sleepers(now);
@@ -278,8 +285,12 @@ impl Router {
     /// The next node on the way to the cell's relay, or none if this node is it. That is the cell's first gateway which
     /// the root answers, or which has a way to one; each looks only at those before itself, so the cell agrees and nothing goes in circles.
     pub fn towards_relay(&self, now: Now) -> Option<NodeId> {
+        self.first_relay_of(&self.seniors, now)
+    }
+
+    fn first_relay_of(&self, seniors: &[NodeId], now: Now) -> Option<NodeId> {
         let is_relay = |&node: &NodeId| self.links.offer(Peer::Node(node), now).is_some_and(|it| it.relay);
-        self.gateway.or_else(|| self.seniors.iter().copied().find(is_relay))
+        self.gateway.or_else(|| seniors.iter().copied().find(is_relay))
     }
 
     /// How many of its neighbours would be the relay in its place, if the root answered them.
@@ -319,7 +330,8 @@ impl Router {
             stamp_message == Some(StampMessage::Ask) && label.from.node == self.me && self.gateway.is_none();
         let next = match label.to {
             None if is_own_ask && self.own_asks.takes_ask(now) => None,
-            None => self.towards_relay(now).map(Peer::Node),
+            None if stamp_message.is_some() => self.towards_relay(now).map(Peer::Node),
+            None => self.first_relay_of(&self.seniors_for_reports, now).map(Peer::Node),
             Some(to) if to.node == self.me => to.compute.map(Peer::Compute),
             Some(to) => {
                 if label.from.compute.is_some() && self.down_until.get(&to.node).is_some_and(|&it| now < it) {
@@ -358,7 +370,7 @@ impl Router {
         if let Some(gateway) = self.gateway {
             return gateway;
         }
-        self.shortcuts.note_envelope();
+        self.shortcuts.note_envelope(to, label, now);
         let next;
         (next, label.detoured) = self.ways.get(&to).copied().unwrap_or_else(|| {
             let way = self.find_way(to, now);
@@ -396,7 +408,9 @@ impl Router {
             return if self.try_straight(to, now) { (to, false) } else { (self.way_round(to, now), true) };
         };
         let gateway = self.grid.gateway(there);
-        if self.shortcuts.are_open() && !self.grid.are_in_line(here, there) && self.try_shortcut(gateway, now)
+        if self.shortcuts.is_open_to(to)
+            && !self.grid.are_in_line(here, there)
+            && self.try_shortcut(gateway, now)
         {
             return (gateway, false);
         }

@@ -2,9 +2,15 @@
 //!
 //! The grid saves packets only when its envelopes have company. Under a light load each has a packet to itself, and one hop takes fewer
 //! of them than two. A change of way may reorder a few prepares, so the choice goes by a whole second's load.
+//!
+//! A new link costs a handshake, so it has to be earned. After a failure each home has a few questions for many others, and if all those
+//! pairs shook hands at once, that would hold up more tries, and so raise more questions.
 
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::message::Label;
 use holdfast_wire::time::Now;
-use holdfast_wire::timers::CHORE_INTERVAL;
+use holdfast_wire::timers::{CHORE_INTERVAL, Timers};
+use rustc_hash::FxHashMap;
 
 use crate::timetable::Timetable;
 
@@ -18,25 +24,33 @@ pub struct Shortcuts {
     /// a load near the limit does not open and close the shortcuts in turn.
     envelopes: u32,
     counted_from: Now,
+    /// How many envelopes of programs have left for each node while the shortcuts were open, and when the last did.
+    demand: FxHashMap<NodeId, (u32, Now)>,
 }
 
 impl Shortcuts {
-    pub fn are_open(&self) -> bool {
-        self.are_open
+    /// Whether the hops that a link to the node would have saved so far pay for its dial.
+    pub fn is_open_to(&self, node: NodeId) -> bool {
+        self.are_open && self.demand.get(&node).is_some_and(|&(envelopes, _)| envelopes >= PACKETS_PER_DIAL)
     }
 
     #[inline]
-    pub fn note_envelope(&mut self) {
+    pub fn note_envelope(&mut self, to: NodeId, label: &Label, now: Now) {
         self.envelopes = self.envelopes.saturating_add(1);
+        if self.are_open && label.from.compute.or(label.to.and_then(|to| to.compute)).is_some() {
+            let demand = self.demand.entry(to).or_default();
+            *demand = (demand.0.saturating_add(1), now);
+        }
     }
 
     /// They are open if a quiet gateway could give each envelope a packet, and dial all the machines in each second. A surge closes them at once.
-    pub fn review(&mut self, machines: usize, timetable: &Timetable, now: Now) {
+    pub fn review(&mut self, machines: usize, timetable: &Timetable, timers: &Timers, now: Now) {
         let dials = machines as u32 * PACKETS_PER_DIAL;
         let is_affordable = timetable.can_spare(self.envelopes.saturating_add(dials), CHORE_INTERVAL);
         self.are_open &= is_affordable;
         if now >= self.counted_from + CHORE_INTERVAL {
-            *self = Shortcuts { are_open: is_affordable, envelopes: 0, counted_from: now };
+            (self.are_open, self.envelopes, self.counted_from) = (is_affordable, 0, now);
+            self.demand.retain(|_, &mut (_, at)| now < at + timers.memory);
         }
     }
 }
