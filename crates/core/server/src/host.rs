@@ -152,6 +152,6 @@ impl HeldLease {
 
     /// Whether the root has been answering this node's reports, so that a newer lease is only a round trip away.
     pub fn expects_renewal(&self, clock: &Clock) -> bool {
-        clock.now < self.renewed_at + BEAT_INTERVAL * 2
+        clock.now < self.renewed_at + BEAT_INTERVAL * 3
     }
 }

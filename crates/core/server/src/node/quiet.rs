@@ -2,19 +2,30 @@
 //!
 //! Its groups may lie dormant, and then their replicas go by the probes between the nodes. Once all do, one exchange of probes serves
 //! both ends of a link. The node then also ticks only once in a beat, so that its probes, its report and its comparisons share one round.
+//!
+//! In a large cluster even a light load gives every node something to do in each second. There a few requests count as none.
 
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::links::Probe;
 use holdfast_wire::message::{BEAT_INTERVAL, Message};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::Node;
+use super::root_link::FEW_NODES;
+
+/// With fewer requests in a second, heartbeats and ticks would be a large part of a node's work.
+const FEW_REQUESTS: u32 = 200;
 
 #[derive(Default)]
 pub(super) struct Quiet {
     /// When it last had a request for a home, and when that, a flush or a chore.
     asked_at: Now,
     worked_at: Now,
+    requests: u32,
+    counted_from: Now,
+    /// It is one of many nodes, and has had few requests in this second and the last.
+    is_load_light: bool,
     /// As of the last tick.
     are_all_dormant: bool,
     ticks_seldom: bool,
@@ -24,7 +35,16 @@ impl Node {
     #[inline]
     pub(super) fn note_request(&mut self) {
         self.quiet.asked_at = self.cx.clock.now;
-        self.note_work();
+        self.quiet.requests += 1;
+        self.quiet.is_load_light &= self.quiet.requests < FEW_REQUESTS;
+        self.note_load();
+    }
+
+    #[inline]
+    pub(super) fn note_load(&mut self) {
+        if !self.quiet.is_load_light {
+            self.note_work();
+        }
     }
 
     #[inline]
@@ -38,12 +58,18 @@ impl Node {
 
     pub(super) fn plan_next_tick(&mut self) {
         let cx = &mut self.cx;
+        let is_large = self.post.is_some() && cx.view.nodes.len() > FEW_NODES;
+        if cx.clock.now >= self.quiet.counted_from + CHORE_INTERVAL {
+            self.quiet.counted_from = cx.clock.now;
+            self.quiet.is_load_light = std::mem::take(&mut self.quiet.requests) < FEW_REQUESTS && is_large;
+        }
         let is_idle = cx.clock.now >= self.quiet.asked_at + cx.timers.outage;
         // Probes come half as often as heartbeats. Where silences must last twice as long anyway, that leaves as much slack.
         let is_patient = self.post.is_some() && cx.estimates.timeout(cx.me()) >= cx.timers.failover * 2;
         // With a short failover time, probes are too rare to stand in for anything.
         let do_probes_suffice = BEAT_INTERVAL <= cx.timers.retry;
-        cx.inputs.budget.spares_heartbeats = do_probes_suffice && (is_idle || is_patient);
+        cx.inputs.budget.spares_heartbeats =
+            do_probes_suffice && (is_idle || is_patient || self.quiet.is_load_light);
         self.quiet.are_all_dormant = do_probes_suffice && self.replicas.values().all(|it| it.is_dormant());
         // If each end relied on the other's probes, neither would send any.
         let sharers = if self.quiet.are_all_dormant { ..cx.me() } else { ..0 };
@@ -56,8 +82,9 @@ impl Node {
         let interval = if self.quiet.ticks_seldom { until_beat } else { cx.timers.tick };
         cx.inputs.estimates.set_tick_interval(interval);
         self.tick_at = cx.clock.now + interval;
+        self.root.skips_beats = is_large && is_idle && self.quiet.ticks_seldom;
         if self.quiet.ticks_seldom && until_beat == BEAT_INTERVAL {
-            self.root.report_now();
+            self.root.keep_to_beat(cx.clock.now);
         }
     }
 

@@ -10,7 +10,7 @@ use crate::host::Host;
 use crate::machine::Replica;
 
 /// In a larger cluster, a node that has lost the root seldom asks a stranger. Otherwise all would soon have dialled all.
-const FEW_NODES: usize = 32;
+pub(super) const FEW_NODES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct RootLink {
@@ -28,6 +28,8 @@ pub(super) struct RootLink {
     /// It searches no sooner, and asks no stranger sooner.
     search_at: Now,
     stranger_at: Now,
+    /// It has no news, and reports in every other beat.
+    pub skips_beats: bool,
 }
 
 impl RootLink {
@@ -69,6 +71,11 @@ impl RootLink {
         self.reported_at = None;
     }
 
+    /// A beat has begun, with whose probes a report can share its round.
+    pub fn keep_to_beat(&mut self, now: Now) {
+        self.reported_at.take_if(|at| !self.skips_beats || now >= *at + BEAT_INTERVAL * 3 / 2);
+    }
+
     pub fn note_hint(&mut self, hint: Option<NodeId>) {
         self.hint = hint.or(self.hint);
     }
@@ -80,6 +87,9 @@ impl RootLink {
 
     pub fn report_at(&self, cx: &Host) -> Now {
         let Some(reported_at) = self.reported_at else { return Now::ZERO };
+        if self.skips_beats && !cx.awaiting_view {
+            return reported_at + BEAT_INTERVAL * 5 / 2;
+        }
         if !cx.awaiting_view || self.leader.is_none() {
             return reported_at + BEAT_INTERVAL;
         }
