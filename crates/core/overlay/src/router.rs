@@ -178,7 +178,7 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
-        self.shortcuts.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
+        self.shortcuts.review(&self.links.timetable, &self.timers, now);
         self.own_asks.review(self.grid.machines().len(), &self.links.timetable, &self.timers, now);
         self.review_ways(now);
         self.links.check_sleepers(now);

@@ -20,11 +20,13 @@ const PACKETS_PER_DIAL: u32 = 13;
 #[derive(Debug, Default)]
 pub struct Shortcuts {
     are_open: bool,
+    /// They would be, but for the dials.
+    is_load_light: bool,
     /// How many envelopes have left for other machines since `counted_from`. In the grid those that pass through count too, and so
     /// a load near the limit does not open and close the shortcuts in turn.
     envelopes: u32,
     counted_from: Now,
-    /// How many envelopes of programs have left for each node while the shortcuts were open, and when the last did.
+    /// How many envelopes of programs have left for each node under a light load, and when the last did.
     demand: FxHashMap<NodeId, (u32, Now)>,
 }
 
@@ -37,18 +39,19 @@ impl Shortcuts {
     #[inline]
     pub fn note_envelope(&mut self, to: NodeId, label: &Label, now: Now) {
         self.envelopes = self.envelopes.saturating_add(1);
-        if self.are_open && label.from.compute.or(label.to.and_then(|to| to.compute)).is_some() {
+        if self.is_load_light && label.from.compute.or(label.to.and_then(|to| to.compute)).is_some() {
             let demand = self.demand.entry(to).or_default();
             *demand = (demand.0.saturating_add(1), now);
         }
     }
 
-    /// They are open if a quiet gateway could give each envelope a packet, and dial all the machines in each second. A surge closes them at once.
-    pub fn review(&mut self, machines: usize, timetable: &Timetable, timers: &Timers, now: Now) {
-        let dials = machines as u32 * PACKETS_PER_DIAL;
+    /// They are open if a quiet gateway could give each envelope a packet, and dial all that it writes to in each second. A surge closes them at once.
+    pub fn review(&mut self, timetable: &Timetable, timers: &Timers, now: Now) {
+        let dials = self.demand.len() as u32 * PACKETS_PER_DIAL;
         let is_affordable = timetable.can_spare(self.envelopes.saturating_add(dials), CHORE_INTERVAL);
         self.are_open &= is_affordable;
         if now >= self.counted_from + CHORE_INTERVAL {
+            self.is_load_light = timetable.can_spare(self.envelopes, CHORE_INTERVAL);
             (self.are_open, self.envelopes, self.counted_from) = (is_affordable, 0, now);
             self.demand.retain(|_, &mut (_, at)| now < at + timers.memory);
         }
