@@ -7,8 +7,8 @@ use holdfast_overlay::Departures;
 use holdfast_replication::host::{Clock, Settings};
 use holdfast_wire::View;
 use holdfast_wire::lease::Lease;
-use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::time::{Now, Reading, Time};
+use holdfast_wire::timers::Timers;
 use holdfast_wire::view::forcing::LEAP_OF_A_LOSS;
 
 use crate::config::Config;
@@ -16,6 +16,8 @@ use crate::graveyard::Graveyard;
 
 /// Constant fences skip half as many.
 const MAX_STAMPS_PER_S: u64 = 1 << 20;
+/// Among more, quiet nodes beat half as often. All must agree on that, so it goes by the machines at the founding.
+const MANY_MACHINES: usize = 128;
 
 pub(crate) type Host = holdfast_replication::host::Host<Shared>;
 
@@ -43,7 +45,10 @@ pub(crate) fn new_host(config: Config) -> Host {
     };
     let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
     let view = View::knowing(&config.layout, added);
-    let timers = config.layout.timing.timers();
+    let mut timers = config.layout.timing.timers();
+    if config.layout.machine_count() > MANY_MACHINES {
+        timers.quiet_beat *= 2;
+    }
     let note = config.note.clone();
     let budget_bytes = config.memory_budget_bytes;
     let shared = Shared {
@@ -151,7 +156,7 @@ impl HeldLease {
     }
 
     /// Whether the root has been answering this node's reports, so that a newer lease is only a round trip away.
-    pub fn expects_renewal(&self, clock: &Clock) -> bool {
-        clock.now < self.renewed_at + BEAT_INTERVAL * 3
+    pub fn expects_renewal(&self, clock: &Clock, timers: &Timers) -> bool {
+        clock.now < self.renewed_at + timers.quiet_beat * 2
     }
 }

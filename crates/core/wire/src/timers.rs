@@ -9,6 +9,8 @@
 
 use std::time::Duration;
 
+use crate::message::BEAT_INTERVAL;
+
 /// The pace of chores that nothing waits for, such as forgetting, sampling and greeting. It is slow enough to cost nothing.
 pub const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -21,6 +23,8 @@ pub struct Timers {
     pub heartbeat: Duration,
     /// 100 ms. A question that costs little is asked again.
     pub retry: Duration,
+    /// 100 ms, or twice that among very many machines. Between the probes of a node that has little to do.
+    pub quiet_beat: Duration,
     /// 200 ms. A silence means that the peer is gone, where everybody has been on time. Bulk data is sent again.
     pub failover: Duration,
     /// 500 ms. A sound machine is not held up for this long, not even by its disk.
@@ -42,6 +46,7 @@ impl Timers {
             tick: failover / 8,
             heartbeat: failover / 4,
             retry: failover / 2,
+            quiet_beat: BEAT_INTERVAL,
             failover,
             stall: failover * 5 / 2,
             outage: failover * 5,

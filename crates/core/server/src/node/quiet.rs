@@ -78,13 +78,14 @@ impl Node {
         self.quiet.ticks_seldom = cx.budget.spares_heartbeats
             && self.quiet.are_all_dormant
             && cx.clock.now >= self.quiet.worked_at + cx.timers.heartbeat;
+        cx.inputs.estimates.set_quiet(self.quiet.ticks_seldom);
         let until_beat = cx.estimates.next_beat(cx.clock.now) - cx.clock.now;
         let interval = if self.quiet.ticks_seldom { until_beat } else { cx.timers.tick };
         cx.inputs.estimates.set_tick_interval(interval);
         self.tick_at = cx.clock.now + interval;
-        self.root.skips_beats = is_large && is_idle && self.quiet.ticks_seldom;
-        if self.quiet.ticks_seldom && until_beat == BEAT_INTERVAL {
-            self.root.keep_to_beat(cx.clock.now);
+        self.root.is_quiet = self.quiet.ticks_seldom;
+        if self.quiet.ticks_seldom && until_beat == cx.timers.quiet_beat {
+            self.root.report_now();
         }
     }
 

@@ -28,8 +28,8 @@ pub(super) struct RootLink {
     /// It searches no sooner, and asks no stranger sooner.
     search_at: Now,
     stranger_at: Now,
-    /// It has no news, and reports in every other beat.
-    pub skips_beats: bool,
+    /// The node [ticks seldom](super::quiet), and reports no more often.
+    pub is_quiet: bool,
 }
 
 impl RootLink {
@@ -71,11 +71,6 @@ impl RootLink {
         self.reported_at = None;
     }
 
-    /// A beat has begun, with whose probes a report can share its round.
-    pub fn keep_to_beat(&mut self, now: Now) {
-        self.reported_at.take_if(|at| !self.skips_beats || now >= *at + BEAT_INTERVAL * 3 / 2);
-    }
-
     pub fn note_hint(&mut self, hint: Option<NodeId>) {
         self.hint = hint.or(self.hint);
     }
@@ -87,8 +82,8 @@ impl RootLink {
 
     pub fn report_at(&self, cx: &Host) -> Now {
         let Some(reported_at) = self.reported_at else { return Now::ZERO };
-        if self.skips_beats && !cx.awaiting_view {
-            return reported_at + BEAT_INTERVAL * 5 / 2;
+        if self.is_quiet && !cx.awaiting_view {
+            return reported_at + cx.timers.quiet_beat;
         }
         if !cx.awaiting_view || self.leader.is_none() {
             return reported_at + BEAT_INTERVAL;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use holdfast_wire::identity::{ProcessId, is_won_by_force};
 use holdfast_wire::ids::{GroupId, NodeId, Position};
-use holdfast_wire::message::{BEAT_INTERVAL, Report};
+use holdfast_wire::message::Report;
 use holdfast_wire::reach::Obstacle;
 use holdfast_wire::time::Now;
 use holdfast_wire::view::orders::Duty;
@@ -281,7 +281,7 @@ impl Supervisor {
 impl GroupReports {
     /// Otherwise the group has no leader, or one that cannot be told what to do.
     fn is_fresh(&self, cx: &Host) -> bool {
-        cx.clock.now < self.until + BEAT_INTERVAL * 2 + cx.timers.stall / 2
+        cx.clock.now < self.until + cx.timers.quiet_beat * 2 + cx.timers.stall / 2
     }
 }
 

@@ -48,7 +48,7 @@ impl SecondLook {
             Some(batch) => time.max(prepare.after) >= batch.callers_last_until(nodes_lease),
             None => time >= prepare.lease.max(nodes_lease.until.time()),
         };
-        let awaits_lease = is_past_lease && cx.shared.lease.expects_renewal(&cx.clock);
+        let awaits_lease = is_past_lease && cx.shared.lease.expects_renewal(&cx.clock, &cx.timers);
         cx.awaiting_view |= awaits_lease;
         awaits_lease || self.set_aside.iter().any(|(_, earlier)| earlier.key.epoch == prepare.key.epoch)
     }
