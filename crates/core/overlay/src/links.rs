@@ -252,7 +252,8 @@ impl Links {
                 // A link that sends in every beat will soon have envelopes to carry it. One that has been silent for longer will not.
                 let wait = timers.heartbeat * 3 / 2;
                 let next_beat = link.sent_at + timers.retry;
-                (now + wait).clamp(next_beat, next_beat + wait)
+                let delay = if matches!(from, Peer::Node(_)) { timers.quiet_delay() } else { Duration::ZERO };
+                (now + wait).clamp(next_beat, next_beat + wait) + delay
             };
             link.answer_at = Some(link.answer_at.map_or(answer_at, |at| at.min(answer_at)));
         }

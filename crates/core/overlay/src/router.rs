@@ -103,16 +103,17 @@ impl Router {
     /// None if the cluster has no cells, so that every message goes directly.
     pub fn new(me: NodeId, layout: &Layout, view: &View, now: Now) -> Option<Router> {
         let grid = Grid::of(layout)?;
+        let timers = Timers::of_nodes(layout);
         let mut router = Router {
             me,
-            timers: layout.timing.timers(),
+            timers,
             place: None,
             own_gateway: None,
             neighbours: Vec::new(),
             steps: Vec::new(),
             seniors: Vec::new(),
             seniors_for_reports: Vec::new(),
-            links: Links::new(&layout.timing.timers(), Timetable::new(grid.dimensions())),
+            links: Links::new(&timers, Timetable::new(grid.dimensions())),
             grid,
             shortcuts: Shortcuts::default(),
             own_asks: OwnAsks::default(),
@@ -173,7 +174,8 @@ impl Router {
 
     /// Takes this node's usual round trip to other machines. Where all are slow, a late answer says little of its link.
     pub fn note_round_trip(&mut self, round_trip: Duration) {
-        self.links.slack = (round_trip * ROUND_TRIPS_OF_SLACK).min(self.timers.stall);
+        self.links.slack =
+            (round_trip * ROUND_TRIPS_OF_SLACK + self.timers.quiet_delay()).min(self.timers.stall);
     }
 
     /// Decides whether to act as a gateway, and so which links to watch.

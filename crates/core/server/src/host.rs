@@ -16,8 +16,6 @@ use crate::graveyard::Graveyard;
 
 /// Constant fences skip half as many.
 const MAX_STAMPS_PER_S: u64 = 1 << 20;
-/// Among more, quiet nodes beat half as often. All must agree on that, so it goes by the machines at the founding.
-const MANY_MACHINES: usize = 128;
 
 pub(crate) type Host = holdfast_replication::host::Host<Shared>;
 
@@ -45,10 +43,7 @@ pub(crate) fn new_host(config: Config) -> Host {
     };
     let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
     let view = View::knowing(&config.layout, added);
-    let mut timers = config.layout.timing.timers();
-    if config.layout.machine_count() > MANY_MACHINES {
-        timers.quiet_beat *= 2;
-    }
+    let timers = Timers::of_nodes(&config.layout);
     let note = config.note.clone();
     let budget_bytes = config.memory_budget_bytes;
     let shared = Shared {

@@ -9,7 +9,11 @@
 
 use std::time::Duration;
 
+use crate::layout::Layout;
 use crate::message::BEAT_INTERVAL;
+
+/// Among more, quiet nodes beat half as often. All must agree on that, so it goes by the machines at the founding.
+const MANY_MACHINES: usize = 128;
 
 /// The pace of chores that nothing waits for, such as forgetting, sampling and greeting. It is slow enough to cost nothing.
 pub const CHORE_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,6 +58,18 @@ impl Timers {
             give_up: failover * 25,
             memory: failover * 100,
         }
+    }
+
+    /// The waits of this cluster's nodes.
+    pub fn of_nodes(layout: &Layout) -> Timers {
+        let beats = if layout.machine_count() > MANY_MACHINES { 2 } else { 1 };
+        Timers { quiet_beat: BEAT_INTERVAL * beats, ..layout.timing.timers() }
+    }
+
+    /// How much longer than usual a quiet node may be silent.
+    #[inline]
+    pub fn quiet_delay(&self) -> Duration {
+        self.quiet_beat - BEAT_INTERVAL
     }
 
     /// 60 ms. A peer that has been silent for longer is late, if only by a little.

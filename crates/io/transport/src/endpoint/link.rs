@@ -29,6 +29,8 @@ use crate::socket::Delivery;
 use crate::{Refusal, frames, socket};
 
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A listener that has been silent for so long sends a receipt. Quiet nodes write more often, and so need none.
+pub(super) const RECEIPT_AFTER: Duration = Duration::from_millis(250);
 /// Replacing a link loses what is in flight, so a run of lost packets must not be enough.
 const REDIAL_AFTER: Duration = Duration::from_millis(800);
 const DROP_AFTER: Duration = Duration::from_secs(2);
@@ -301,7 +303,7 @@ impl Endpoint {
         self.tend_hedges(peer, now);
         let receipts = &self.routes[&peer].receipts;
         let is_stalled = silence.max(receipts.mute_for(now)) >= REDIAL_AFTER;
-        if receipts.is_due(CHECK_INTERVAL, now) {
+        if receipts.is_due(RECEIPT_AFTER, now) {
             self.flush_soon(peer);
         }
         match peer {
