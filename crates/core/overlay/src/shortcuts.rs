@@ -57,3 +57,35 @@ impl Shortcuts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use holdfast_wire::message::Address;
+
+    use super::*;
+
+    /// Whether there is a shortcut to node 1 after so many envelopes to each of so many nodes.
+    fn opens(compute: Option<u64>, envelopes: u32, nodes: NodeId) -> bool {
+        let timers = Timers::new(Duration::from_millis(200));
+        let (mut shortcuts, mut timetable) = (Shortcuts::default(), Timetable::default());
+        timetable.set_packet_interval(Duration::from_micros(100));
+        for now in (1..=envelopes).map(|second| CHORE_INTERVAL * second) {
+            shortcuts.review(&timetable, &timers, now);
+            for to in 1..=nodes {
+                let label = Label::new(Address { node: 0, compute }, Some(Address::of(to)));
+                shortcuts.note_envelope(to, &label, now);
+            }
+        }
+        shortcuts.is_open_to(1)
+    }
+
+    #[test]
+    fn only_programs_earn_a_shortcut_and_only_to_as_many_nodes_as_can_be_dialled() {
+        assert!(opens(Some(7), 13, 100));
+        assert!(!opens(Some(7), 12, 100));
+        assert!(!opens(None, 50, 100));
+        assert!(!opens(Some(7), 13, 1000));
+    }
+}

@@ -33,6 +33,18 @@ fn an_idle_node_among_many_sends_few_packets() {
 }
 
 #[test]
+fn among_over_128_machines_a_node_sends_fewer_still_and_is_missed_within_a_second() {
+    let mut world = idle(large(130, 1, 130), 1, 3 * SECOND);
+    let packets = traffic_in(&mut world, 3 * SECOND).total(|_, _| true).packets / 130 / 3;
+    println!("{packets} packets a second");
+    assert!(packets < 55, "{packets}");
+    let home = GroupId::Home(70);
+    let leader = world.leader(home).unwrap();
+    world.kill(Peer::Node(leader), Death::PowerLoss);
+    assert!(world.run_until(700 * MILLI, |world| world.leader(home).is_some_and(|heir| heir != leader)));
+}
+
+#[test]
 fn an_idle_home_sends_only_its_comparisons() {
     let [few, many] = [12, 132].map(|homes| {
         let mut world = idle(large(12, 1, homes), 1, 3 * SECOND);
