@@ -108,6 +108,7 @@ $(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/runtime/compiler | $(O
 	$(COMPILE) -fno-semantic-interposition -I../../include $(WITH_PASS) -fno-lto -fno-function-sections -c $< -o $@
 
 PASS := $(OUT)/holdfast_plain_$(RUNTIME_BY).so
-INSTRUMENTED := $(patsubst %,$(OUT)/runtime/%.o,library numbers formats clocks)
+INSTRUMENTED := $(patsubst %,$(OUT)/runtime/%.o,library numbers formats clocks streams)
 $(INSTRUMENTED): $(PASS)
-$(INSTRUMENTED): private WITH_PASS = -fplugin=$(PASS) -fno-builtin $(if $(filter gcc,$(RUNTIME_BY)),-fno-tree-loop-distribute-patterns)
+# Unless they are optimised, they call the C++ library for what its headers define.
+$(INSTRUMENTED): private WITH_PASS = -O2 -fplugin=$(PASS) -fno-builtin $(if $(filter gcc,$(RUNTIME_BY)),-fno-tree-loop-distribute-patterns)

@@ -74,6 +74,14 @@ class Placed : public Base {
     return *this;
   }
 
+  // Only a temporary converts by itself. Otherwise a `const Local &` could be bound to a copy, and miss later changes.
+  template <class Other, IfIs<Other, Local> = 0>
+  operator Other() && {
+    Local taken(std::make_move_iterator(this->begin()), std::make_move_iterator(this->end()));
+    this->clear();
+    return taken;
+  }
+
   void swap(Placed &other) noexcept {
     if (this->get_allocator() == other.get_allocator()) return Base::swap(other);
     Placed aside(std::move(other));

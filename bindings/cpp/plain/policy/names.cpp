@@ -29,6 +29,7 @@ bool is_known_to_runtime(const std::string &name) {
 #include "../stand_ins/numbers.def"
 #include "../stand_ins/formats.def"
 #include "../stand_ins/clocks.def"
+#include "../stand_ins/streams.def"
   });
 }
 

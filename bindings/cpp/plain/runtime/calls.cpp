@@ -92,9 +92,9 @@ const StandIns &all_stand_ins() {
   static const StandIns *const all = [] {
     auto *const all = new (OwnHeap<StandIns>().allocate(1)) StandIns;
     const auto add = [all](const StandIns &some) { all->insert(all->end(), some.begin(), some.end()); };
-    for (const auto list : {library_stand_ins, number_stand_ins, format_stand_ins, clock_stand_ins}) add(list());
+    for (const auto list : {library_stand_ins, number_stand_ins, format_stand_ins, clock_stand_ins, stream_stand_ins}) add(list());
     for (const StandIn &stand_in : *all) {
-      if (!twins.find(stand_in.instead)) stop({"the runtime's stand-in for ", stand_in.pattern, " is not instrumented"});
+      if (stand_in.instead && !twins.find(stand_in.instead)) stop({"the runtime's stand-in for ", stand_in.pattern, " is not instrumented"});
     }
     for (const auto list : {interface_stand_ins, language_stand_ins}) add(list());
     return all;

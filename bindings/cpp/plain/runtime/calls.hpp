@@ -23,13 +23,14 @@ using StandIns = OwnVector<StandIn>;
 #define AS_IT_IS(pattern) {pattern},
 
 // For holdfast/plain.hpp (interface.cpp); for the heap, statics and exceptions (language.cpp); for strings and
-// containers (library.cpp); and those of numbers.cpp, formats.cpp and clocks.cpp.
+// containers (library.cpp); and those of numbers.cpp, formats.cpp, clocks.cpp and streams.cpp.
 StandIns interface_stand_ins();
 StandIns language_stand_ins();
 StandIns library_stand_ins();
 StandIns number_stand_ins();
 StandIns format_stand_ins();
 StandIns clock_stand_ins();
+StandIns stream_stand_ins();
 
 // Null if it has none.
 void *find_twin(const void *function);

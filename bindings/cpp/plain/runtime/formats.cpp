@@ -1,4 +1,4 @@
-// Stand-ins for `snprintf`, `sscanf` and their kin. This file is compiled with the pass.
+// Stand-ins for `printf`, `sscanf` and their kin. This file is compiled with the pass.
 //
 // The C library does the converting. We read the format only to learn which memory that would touch.
 #include <algorithm>
@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "block.hpp"
+#include "output.hpp"
 #include "uninstrumented.hpp"
 
 namespace holdfast::plain {
@@ -238,6 +239,43 @@ int print_list_unbounded_checked(char *to, int, size_t object_bytes, const char 
   if (len >= 0 && static_cast<size_t>(len) >= object_bytes) std::abort();
   return len;
 }
+
+// ---- Printing to files ----
+
+size_t put_bytes(FILE *file, std::string_view bytes, bool flushes = false) {
+  const OwnString copy(bytes);
+  uninstrumented([&] { print_later({file}, copy, flushes); });
+  return copy.size();
+}
+
+// `Flag` is nothing, or that of _FORTIFY_SOURCE.
+template <class... Flag>
+int print_list_to(FILE *file, Flag..., const char *format, va_list list) {
+  va_list again;
+  va_copy(again, list);
+  const int len = print_list(nullptr, 0, format, again);
+  va_end(again);
+  if (len < 0) return len;
+  OwnString text(len, 0);
+  print_list(text.data(), text.size() + 1, format, list);
+  return put_bytes(file, text);
+}
+
+template <class... Flag>
+int print_list_out(Flag..., const char *format, va_list list) { return print_list_to<>(stdout, format, list); }
+
+size_t put_items(const char *items, size_t item_bytes, size_t count, FILE *file) { return put_bytes(file, {items, item_bytes * count}) ? count : 0; }
+int put_text(const char *text, FILE *file) { return put_bytes(file, text), 1; }
+int put_line(const char *text) { return put_bytes(stdout, OwnString(text) + '\n'); }
+
+int put_letter(int number, FILE *file) {
+  const char letter = number;
+  put_bytes(file, {&letter, 1});
+  return static_cast<unsigned char>(letter);
+}
+
+int put_letter_out(int number) { return put_letter(number, stdout); }
+int flush_file(FILE *file) { return put_bytes(file, {}, true); }
 
 // ---- Scanning ----
 

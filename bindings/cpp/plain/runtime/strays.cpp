@@ -1,13 +1,47 @@
 #include "strays.hpp"
 
+#include <dlfcn.h>
+#include <link.h>
+#include <unwind.h>
+
+#include <cstdio>
 #include <cstring>
 
 #include "guard.hpp"
 
 namespace holdfast::plain {
 
+Strays::Stray Strays::stored_here(std::uintptr_t word, bool is_pointer) {
+  struct Walk {
+    Stray stray;
+    std::size_t depth;
+  } walk{{word, is_pointer, {}}, 0};
+  const auto visit = [](_Unwind_Context *frame, void *argument) {
+    Walk &walk = *static_cast<Walk *>(argument);
+    walk.stray.calls[walk.depth++] = _Unwind_GetIP(frame) - 1;
+    return walk.depth < walk.stray.calls.size() ? _URC_NO_REASON : _URC_END_OF_STACK;
+  };
+  if (++count_ <= max_traced) _Unwind_Backtrace(visit, &walk);
+  return walk.stray;
+}
+
+std::string Strays::Stray::trace() const {
+  std::string command;
+  const link_map *last = nullptr;
+  for (const std::uintptr_t call : calls) {
+    Dl_info found;
+    link_map *module;
+    if (!dladdr1(reinterpret_cast<void *>(call), &found, reinterpret_cast<void **>(&module), RTLD_DL_LINKMAP)) break;
+    if (std::exchange(last, module) != module) command.append("\n    addr2line -ipse ").append(found.dli_fname);
+    char offset[24];
+    std::snprintf(offset, sizeof offset, " %#lx", call - module->l_addr);
+    command += offset;
+  }
+  return command.empty() ? "" : ". With -g, this shows the lines that stored it:" + command;
+}
+
 void Strays::note_pointer(hf_addr at, std::uintptr_t pointer) {
-  if (holdfast::detail::is_address_in_process(pointer)) by_place_[at] = {pointer, true};
+  if (holdfast::detail::is_address_in_process(pointer)) by_place_[at] = stored_here(pointer, true);
 }
 
 void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log) {
@@ -17,7 +51,7 @@ void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog 
     // The heap of an executable with fixed addresses is so low that everyday numbers would lead into it.
     if (address(word) <= UINT32_MAX || !log.was_allocated(word, 1)) continue;
     Stray &stray = by_place_[at + offset];
-    if (stray.word != address(word)) stray = {address(word), false};
+    if (stray.word != address(word)) stray = stored_here(address(word), false);
   }
 }
 

@@ -5,8 +5,10 @@
 
 #include <holdfast.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "own_heap.hpp"
 #include "undo_log.hpp"
@@ -19,6 +21,11 @@ class Strays {
     std::uintptr_t word;
     // Whether the compiler says so. Otherwise it may be padding, which often has the address of a block that has been freed.
     bool is_pointer;
+    // The calls that led to the store, the innermost first.
+    std::array<std::uintptr_t, 20> calls;
+
+    // The end of a message: how to find their lines.
+    std::string trace() const;
   };
 
   // Each of these two is told of a write to the space.
@@ -31,10 +38,16 @@ class Strays {
 
   // By their place in the space. Any of them may have been overwritten since.
   const OwnMap<hf_addr, Stray> &all() const { return by_place_; }
-  void clear() { by_place_.clear(); }
+  void clear() { *this = {}; }
 
  private:
+  // A trace takes microseconds, and a sort of lists makes a stray for each move.
+  static constexpr std::size_t max_traced = 64;
+
+  Stray stored_here(std::uintptr_t word, bool is_pointer);
+
   OwnMap<hf_addr, Stray> by_place_;
+  std::size_t count_ = 0;
 };
 
 }  // namespace holdfast::plain

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <iostream>
 
 #include "guard.hpp"
 
@@ -77,14 +78,16 @@ void UndoLog::keep() {
 }
 
 // It allocates nothing, since the try may be ending for lack of memory.
-bool UndoLog::is_older_and_not_errno(const void *at) const {
+bool UndoLog::is_older_variable(const void *at) const {
   const auto has_it = [=](const Action &action) { return Bytes{action.argument, action.block_len}.hold(at, 1); };
-  return !Bytes{&errno, sizeof errno}.hold(at, 1) && std::none_of(actions_.begin(), actions_.end(), has_it);
+  const auto is_in = [=](const auto &...objects) { return (Bytes{&objects, sizeof objects}.hold(at, 1) || ...); };
+  // Threads may share the standard streams without a lock, at the price of each other's formats.
+  return !is_in(errno, std::cout, std::cerr, std::clog) && std::none_of(actions_.begin(), actions_.end(), has_it);
 }
 
 // The bytes go first, since some lie in blocks that the actions free.
 void UndoLog::undo() {
-  if (written_.any_overwritten([this](const void *at) { return is_older_and_not_errno(at); })) {
+  if (written_.any_overwritten([this](const void *at) { return is_older_variable(at); })) {
     stop({"a section cannot be undone, since it shares a variable with a HOLDFAST_PURE function, the program's own allocator or "
           "another thread, which has written to it too"});
   }

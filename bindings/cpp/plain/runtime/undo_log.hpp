@@ -59,7 +59,7 @@ class UndoLog {
 
  private:
   bool is_own_page(hf_addr page);
-  bool is_older_and_not_errno(const void *at) const;
+  bool is_older_variable(const void *at) const;
   void clear();
 
   OwnVector<Action> actions_;

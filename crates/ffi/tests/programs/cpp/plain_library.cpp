@@ -12,13 +12,17 @@
 #include <cstdarg>
 #include <deque>
 #include <forward_list>
+#include <fstream>
 #include <functional>
 #include <holdfast/plain.hpp>
+#include <iomanip>
+#include <iostream>
 #include <map>
 #include <numeric>
 #include <queue>
 #include <random>
 #include <set>
+#include <sstream>
 #include <thread>
 #include <unordered_set>
 #include <valarray>
@@ -221,6 +225,60 @@ static void calendars(Data &d) {
   note(difftime(mktime(localtime_r(&time, &parts)), 0), getpid(), std::thread::hardware_concurrency());
 }
 
+static void insert_all(std::ostream &to, const Data &d) {
+  const int n = d.numbers[0];
+  to << d.text << n << ' ' << 1u * n << -1L * n << 3ULL * n << short(n) << (n > 0) << std::boolalpha << (n < 0) << std::endl;
+  to << std::setw(n) << std::setfill('*') << "ab" << std::left << std::setw(20) << std::string(d.format) << std::string_view(d.text, 3);
+  to << std::internal << std::setw(6) << -n << std::hex << -n << short(-n) << std::dec << static_cast<void *>(nullptr) << std::flush;
+  to << d.reals[0] << float(d.reals[1]) << std::fixed << std::setprecision(n) << d.reals[3] << 1.L * d.reals[2];
+  to.put(d.text[2]).write(d.text, n).flush() << std::resetiosflags(~std::ios::dec) << std::setprecision(6) << std::setfill(' ');
+}
+
+static void string_streams(Data &d) {
+  static std::ostringstream older;
+  std::ostringstream fresh, overwritten(d.text), extended(std::string(d.format), std::ios::ate);
+  const auto both_ways = std::make_unique<std::stringstream>();
+  older.str("");
+  insert_all(older, d), insert_all(fresh, d), insert_all(extended, d), insert_all(*both_ways, d);
+  overwritten << d.numbers[1];
+  note_text(older.str() + overwritten.str() + extended.str() + both_ways->str() + std::move(fresh).str());
+  fresh.setstate(std::ios::failbit);
+  note(!(fresh << "lost" << 1), fresh.good());
+  fresh.clear();
+  note(bool(fresh << "kept"));
+  note_text(fresh.str());
+}
+
+// What `around` prints to the standard output and to two files, if it is given a body that prints to all.
+template <class Around>
+static std::string printed_by(Data &d, Around around) {
+  const int output = dup(1);
+  FILE *const file = fopen("printed-by-c", "w"), *const redirected = fopen("printed", "w");
+  std::ofstream stream("printed-by-stream");
+  dup2(fileno(redirected), 1);
+  around([&] {
+    printf("%s %d\n", d.text, d.numbers[0]), insert_all(std::cout, d), puts(d.format), putchar(d.text[1]);
+    fprintf(file, "%600s", d.text), fputs(d.text, file), fputc('x', file), fwrite(d.text, 2, 3, file), fflush(file);
+    insert_all(stream, d);
+  });
+  fflush(stdout), dup2(output, 1), close(output), fclose(file), fclose(redirected), stream.close();
+  std::ostringstream all;
+  for (const char *name : {"printed", "printed-by-c", "printed-by-stream"}) (all << std::ifstream(name).rdbuf()).clear();
+  return all.str();
+}
+
+static void output_comes_once() {
+  plain::use(ours());
+  Data local, &shared = *atomically([] { return new (plain::shared) Data; });
+  const std::string right = printed_by(local, [](auto body) { body(); });
+  restarts.force();
+  CHECK(right.size() > 1000 && printed_by(shared, [](auto body) { atomically(body); }) == right && restarts.count >= 2);
+  CHECK(printed_by(shared, [&](auto body) {
+          NOTE_THROW(holdfast::Invalid, atomically([&] { body(), ++shared.seed; }, holdfast::Mode::read_only));
+        }) == "");
+  CHECK(!std::exchange(results, {}).empty());
+}
+
 // Each in its own unit.
 static std::array<long, 7> read_clocks() {
   timespec monotonic, utc;
@@ -264,4 +322,5 @@ static void hidden_generators() {
 
 MAIN(CASE(same<parsing>), CASE(same<strings_and_numbers>), CASE(same<printing>), CASE(same<scanning>), CASE(same<c_algorithms>),
      CASE(same<maths<float>>), CASE(same<maths<double>>), CASE(same<maths<long double>>), CASE(same<random_numbers>),
-     CASE(same<algorithms>), CASE(same<containers>), CASE(same<calendars>), CASE(clocks), CASE(hidden_generators))
+     CASE(same<algorithms>), CASE(same<containers>), CASE(same<calendars>), CASE(same<string_streams>), CASE(output_comes_once),
+     CASE(clocks), CASE(hidden_generators))

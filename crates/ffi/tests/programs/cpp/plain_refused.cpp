@@ -33,12 +33,19 @@ static void touch_when_pure() { atomically([word = shared_word()] { touch(word);
 HOLDFAST_PURE static void begin_section() { atomically([] {}); }
 static void section_when_pure() { atomically(begin_section); }
 
-static void print() { atomically([] { printf("%ld", older[2]); }); }
+static void print() { atomically([] { dprintf(1, "%ld", older[2]); }); }
 
 static void print_through_pointer() {
-  int (*volatile put)(const char *) = puts;
+  void (*volatile put)(const char *) = perror;
   atomically([&] { put("once for each try"); });
 }
+
+static void print_to_memory() {
+  FILE *const file = fmemopen(nullptr, 100, "w+");
+  atomically([=] { fputs("unseen", file); });
+}
+
+static void print_and_exit() { atomically([] { fprintf(stderr, "holdfast: no route for %d trucks\n", 7), exit(1); }); }
 
 static void lock() {
   static std::mutex mutex;
@@ -311,7 +318,7 @@ static void pure_writes_in_between() { share_with_a_pure_function<true>(); }
 static void rethrow_older() try { throw 1; } catch (int) { atomically([] { throw; }); }
 
 MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_when_pure), CASE(section_when_pure), CASE(print),
-     CASE(print_through_pointer), CASE(lock), CASE(second_interface), CASE(atomic_add), CASE(atomic_store), CASE(atomic_exchange),
+     CASE(print_through_pointer), CASE(print_to_memory), CASE(print_and_exit), CASE(lock), CASE(second_interface), CASE(atomic_add), CASE(atomic_store), CASE(atomic_exchange),
      CASE(atomic_test_bit), CASE(atomic_count_down), CASE(atomic_in_the_space), CASE(volatile_write), CASE(assembly_output),
      CASE(assembly_clobber), CASE(assembly_label),
      CASE(masked_store), CASE(sets_a_jump), CASE(jumps_out), CASE(table_of_labels), CASE(indirect_function),

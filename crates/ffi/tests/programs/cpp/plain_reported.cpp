@@ -20,8 +20,8 @@ volatile long flag;
 const holdfast::Space *volatile space;
 
 void in_another_file() __attribute__((weak));
-HOLDFAST_PURE static void pure() { puts("pure"); }
-void outside_sections() { puts("outside"); }
+HOLDFAST_PURE static void pure() { perror("pure"); }
+void outside_sections() { perror("outside"); }
 
 __attribute__((noinline)) static void far_down(int depth) {
   if (depth > 0) far_down(depth / 2), far_down(depth / 3);
@@ -38,8 +38,8 @@ __attribute__((noinline)) static int set_jump() { return setjmp(landing) ? 1 : 2
 int main(int argc, char **) {
   way = argc - 1;
   atomically([] {
-    if (way == 1) fflush(stdout);  // cannot undo a call to fflush
-    if (way == 2) std::cout << way;  // cannot undo a call to std::
+    if (way == 1) fclose(stdout);  // cannot undo a call to fclose
+    if (way == 2) std::cin >> way;  // cannot undo a call to std::
     if (way == 3) mutex.lock();  // cannot undo a call to pthread_mutex_lock
     if (way == 4) exit(1);  // cannot undo a call to exit
     if (way == 5) asm volatile("nop");  // cannot undo inline assembly
@@ -52,7 +52,7 @@ int main(int argc, char **) {
     if (way == 12) visible_to_other_files();
     if (way == 13) in_another_file(), pure();
     if (way == 14) {
-      static const int once = puts("once");
+      static const int once = dup(1);
       word = once;
     }
     assert(way < 15);

@@ -146,7 +146,7 @@ enum { CHECK_GLOBALS = 1, PRINT };
 
 static void do_errand(int errand) {
   if (errand == CHECK_GLOBALS) CHECK(calls_made == 0);
-  if (errand == PRINT) call([] { puts("this cannot be undone"); });
+  if (errand == PRINT) call([] { perror("this cannot be undone"); });
 }
 
 static void what_cannot_be_undone_stops_only_the_caller() {

@@ -139,6 +139,10 @@ static void they_mix_with_standard_types() {
   std::vector<int> source = standard;
   numbers = std::move(source);
   CHECK(numbers.size() == 3 && source.empty());
+  source = std::move(numbers);
+  const std::map<int, int> returned = holdfast::map<int, int>{{1, 2}};
+  CHECK(source == standard && numbers.empty() && returned.at(1) == 2);
+  static_assert(!std::is_convertible_v<const Numbers &, const std::vector<int> &> && !std::is_convertible_v<Numbers &, std::vector<int>>);
   using Order = bool (*)(int, int);
   static_assert(std::is_convertible_v<std::set<int>, holdfast::set<int>> && !std::is_convertible_v<std::set<int, Order>, holdfast::set<int, Order>>);
   holdfast::multimap<int, int> pairs = {{1, 2}, {1, 3}};

@@ -1,0 +1,87 @@
+#include "output.hpp"
+
+#include <iostream>
+#include <tuple>
+#include <utility>
+
+#include "block.hpp"
+
+namespace holdfast::plain {
+namespace {
+
+// Neighbours for one sink are joined, so that another thread's output does not come between them.
+struct Piece {
+  Sink sink;
+  holdfast::detail::OwnString text;
+  bool flushes;
+};
+using Pieces = OwnVector<Piece>;
+
+// The present try's. Its log owns them.
+thread_local Pieces *pending = nullptr;
+
+bool are_same(const Sink &one, const Sink &other) {
+  return std::tie(one.file, one.buffer, one.stream) == std::tie(other.file, other.buffer, other.stream);
+}
+
+bool print_to_buffer(const Sink &sink, std::string_view text, bool flushes) try {
+  if (sink.stream && sink.stream->tie()) sink.stream->tie()->flush();
+  const std::streamsize len = text.size();
+  return sink.buffer->sputn(text.data(), len) == len && (!flushes || sink.buffer->pubsync() == 0);
+} catch (const std::exception &) {
+  return false;
+}
+
+// The section has committed, so a failure only shows in the state of the file.
+void print(const Sink &sink, std::string_view text, bool flushes) try {
+  if (!sink.buffer) {
+    if (!text.empty()) std::fwrite(text.data(), 1, text.size(), sink.file);
+    if (flushes) std::fflush(sink.file);
+  } else if (!print_to_buffer(sink, text, flushes) && sink.stream) {
+    sink.stream->setstate(std::ios::badbit);
+  }
+} catch (const std::ios::failure &) {
+}
+
+void drop_pending(void *) { delete_from_own_heap<Pieces>(std::exchange(pending, nullptr)); }
+
+void print_pending(void *) {
+  for (const Piece &piece : *pending) print(piece.sink, piece.text, piece.flushes);
+  drop_pending(nullptr);
+}
+
+void add_piece(const Sink &sink, std::string_view text, bool flushes) try {
+  if (!pending) {
+    pending = new (OwnHeap<Pieces>().allocate(1)) Pieces;
+    Block::current().later({print_pending, drop_pending, nullptr});
+  }
+  if (pending->empty() || !are_same(pending->back().sink, sink)) pending->push_back({sink, {}, false});
+  pending->back().text += text;
+  pending->back().flushes |= flushes;
+} catch (const std::bad_alloc &) {
+  stop({"a section ran out of memory for what it printed"});
+}
+
+}  // namespace
+
+void print_later(Sink sink, std::string_view text, bool flushes) {
+  Block::decline_if_executing();
+  Block &block = Block::current();
+  if (block.is_for_good()) return print(sink, text, flushes);
+  if ((sink.file && fileno(sink.file) < 0) || block.is_private(sink.buffer)) {
+    refuse({"a section cannot print to a FILE in memory, nor to a file that ends before it does"});
+  }
+  if (block.is_private(sink.stream)) sink.stream = nullptr;
+  block.reserve_action();
+  add_piece(sink, text, flushes);
+}
+
+void print_last_words() {
+  if (!pending) return;
+  for (const Piece &piece : *pending) {
+    const Sink &sink = piece.sink;
+    if (sink.file == stderr || sink.stream == &std::cerr || sink.stream == &std::clog) print(sink, piece.text, true);
+  }
+}
+
+}  // namespace holdfast::plain

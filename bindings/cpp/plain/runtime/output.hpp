@@ -1,0 +1,23 @@
+// What a try prints. It cannot be undone, so it waits until the try is kept.
+#pragma once
+
+#include <cstdio>
+#include <iosfwd>
+#include <string_view>
+
+namespace holdfast::plain {
+
+// A file of C's, or else one of C++'s. With neither, it stands for all of C's, as in `fflush`.
+struct Sink {
+  std::FILE *file = nullptr;
+  std::streambuf *buffer = nullptr;
+  // Hears of the buffer's failure. Null if it ends with the try.
+  std::ostream *stream = nullptr;
+};
+
+// `text` is in local memory.
+void print_later(Sink sink, std::string_view text, bool flushes);
+// For a try that is about to stop the program: what it has printed to the standard error may say why.
+void print_last_words();
+
+}  // namespace holdfast::plain
