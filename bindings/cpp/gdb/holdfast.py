@@ -28,6 +28,10 @@ TIMEOUT_MS = 3000
 # How much is brought in ahead, at a stop and around each object that is printed.
 PAGES_AHEAD = 256
 STACK_PAGES = 16
+# Of a container that is printed. A node has its links in its first bytes.
+NODES_AHEAD = 500
+LINKS_BYTES = 32
+MAX_GLOBALS_BYTES = 1 << 20
 # The upper three bytes of a word between BASE and END.
 ADDRESS_TOP = re.compile(b"[\x20\x21]\x00\x00")
 OPEN_SECTIONS = ["'holdfast::plain::Block::open_'->section_", "'holdfast::detail::current'->section_"]
@@ -166,7 +170,7 @@ class Space:
             return
         self.forget()
         try:
-            self.show(addresses_at_hand(), PAGES_AHEAD)
+            self.show([*addresses_at_hand(), *addresses_in_globals()], PAGES_AHEAD)
         except gdb.GdbError as error:
             print(error)
 
@@ -194,6 +198,29 @@ class Space:
         # gdb has read `value` already.
         return Printer(value.address.dereference())
 
+    def show_nodes(self, first: int) -> None:
+        """Depth first, which is about the order in which a container is printed."""
+        waiting = [first]
+        seen: Set[int] = set()
+        while waiting and len(seen) < NODES_AHEAD:
+            node = waiting.pop() // 8 * 8
+            if node not in seen:
+                seen.add(node)
+                self.show([node], 1)
+                self.show([node + LINKS_BYTES - 1], 1)
+                waiting.extend(reversed([*addresses_in(memory(node, LINKS_BYTES))]))
+
+    def container_printer(self, value: gdb.Value) -> object:
+        """Each of holdfast/containers.hpp prints as the standard container that it derives from."""
+        if not is_container(value.type):
+            return None
+        if BASE <= int(value.address or 0) < END:
+            for first in addresses_in(memory(int(value.address), value.type.sizeof)):
+                self.show_nodes(first)
+        while is_container(value.type):
+            value = value[value.type.strip_typedefs().fields()[0]]
+        return gdb.default_visualizer(value)
+
 
 def has_plain_pointers() -> bool:
     try:
@@ -214,6 +241,18 @@ def addresses_at_hand() -> Iterator[int]:
             yield from addresses_in(memory(page * PAGE, PAGE))
         except gdb.MemoryError:
             return
+
+
+def addresses_in_globals() -> Iterator[int]:
+    """Those in the executable's own variables. A library's sections are listed with its name after them."""
+    sections = gdb.execute("info files", to_string=True)
+    for start, end in re.findall(r"0x(\w+) - 0x(\w+) is \.(?:data|bss)$", sections, re.MULTILINE):
+        first = int(start, 16) // 8 * 8
+        yield from addresses_in(memory(first, min(int(end, 16) - first, MAX_GLOBALS_BYTES)))
+
+
+def is_container(of: gdb.Type) -> bool:
+    return re.fullmatch("holdfast::(string|detail::(Placed|Keyed|Linked)<.*>)", of.strip_typedefs().tag or "") is not None
 
 
 def is_ptr(of: gdb.Type) -> bool:
@@ -261,7 +300,7 @@ def register(library: gdb.Objfile) -> None:
         print("holdfast: a core file holds nothing of the space; `holdfast show` prints what is there now")
         return
     space = Space(library)
-    library.pretty_printers.append(space.printer_for)
+    library.pretty_printers.extend([space.printer_for, space.container_printer])
     gdb.xmethod.register_xmethod_matcher(library, PtrOperators(space))
 
 

@@ -58,6 +58,8 @@ class Type:
     fields: dict[str, Field] = field(default_factory=dict)
     #: What an opaque type contains or leads to.
     holds: list[Type] = field(default_factory=list)
+    #: A layout gives it only where it is over 8.
+    align: int = 1
     #: The class of a struct that Python declared.
     declared_by: type[Any] | None = None
 
@@ -149,6 +151,8 @@ def _entry(of: Type, indices: dict[Type, int]) -> dict[str, object]:
         entry["name"] = of.name
     if of.tag is not None:
         entry["tag"] = of.tag
+    if of.align > 1:
+        entry["align"] = of.align
     if of.key is not None:
         entry["key"] = indices[of.key]
     if of.item is not None:
@@ -181,6 +185,7 @@ def parse(layout: bytes) -> Type:
         each.item = by_index.get(entry.get(_ITEM_KEYS.get(each.kind)))
         each.key = by_index.get(entry.get("key"))
         each.count = entry.get("count", 0)
+        each.align = entry.get("align", 1)
         each.holds = [types[index] for index in entry.get("holds", [])]
         for nth, member in enumerate(entry.get("fields", [])):
             bits = member.get("bits")

@@ -2,6 +2,7 @@
 
 import numbers
 import operator
+import re
 import struct
 from collections.abc import Mapping
 from typing import Any
@@ -16,6 +17,14 @@ from ._native import Try
 from ._place import Object, Place, Stored, view
 
 _FLOAT_FORMATS = {2: "<e", 4: "<f", 8: "<d"}
+_KEYED = ("map", "set", "multimap", "multiset")
+# With any other size, as in the library's debug mode, a container's insides differ.
+_CONTAINER_SIZES = {
+    "deque": (80, 88),
+    "list": (24, 32),
+    **dict.fromkeys(_KEYED, (48,)),
+    **{f"unordered_{name}": (56, 64) for name in _KEYED},
+}
 
 
 def decode(place: Place, of: Type) -> Any:
@@ -33,7 +42,7 @@ def decode(place: Place, of: Type) -> Any:
             addr = int.from_bytes(place.read(8), "little")
             if addr == 0:
                 return None
-            return addr if of.item is None else target(_follow(place, addr), of.item)
+            return addr if of.item is None else target(follow(place, addr), of.item)
         case "opaque":
             return _decode_opaque(place, of)
     return view(place, of)
@@ -44,19 +53,32 @@ def target(place: Place, of: Type) -> Any:
     return view(place, of, "cell" if is_scalar(of) else "")
 
 
-def _follow(place: Place, addr: int) -> Stored:
+def follow(place: Place, addr: int) -> Stored:
     assert place.attempt is not None, "only a try hands out addresses"
     return Stored(place.attempt, addr)
 
 
+def class_of(of: Type) -> str:
+    """The name of a class of C++'s standard library, without a unit or an order. Empty for any other."""
+    found = re.match(r"std::(\w+)", of.name)
+    return found[1] if found else ""
+
+
 def _decode_opaque(place: Place, of: Type) -> Any:
-    """libstdc++'s ABI fixes these two: an allocator of 0 or 8 bytes, and then 24 or 32 bytes of their own."""
+    """libstdc++'s ABI fixes these. A container has an allocator of 0 or 8 bytes before its own."""
+    name = class_of(of)
+    if name in ("atomic", "duration", "time_point", "priority_queue", "queue", "stack"):
+        return decode(place, of.holds[0])
+    if name == "optional":
+        return decode(place, of.holds[0]) if place.at(of.holds[0].size).read(1) != b"\0" else None
+    if of.size in _CONTAINER_SIZES.get(name, ()):
+        return view(place, of, "container")
     if of.name == "std::vector" and of.size in (24, 32):
         start, end = struct.unpack("<QQ", place.at(of.size - 24).read(16))
-        return view(_follow(place, start), array_of(of.holds[0], (end - start) // of.holds[0].size))
+        return view(follow(place, start), array_of(of.holds[0], (end - start) // of.holds[0].size))
     if of.name == "std::basic_string" and of.size in (32, 40) and of.holds[0].kind == "char":
         start, length = struct.unpack("<QQ", place.at(of.size - 32).read(16))
-        return _follow(place, start).read(length)
+        return follow(place, start).read(length)
     return view(place, of)
 
 

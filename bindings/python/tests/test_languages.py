@@ -55,6 +55,19 @@ def test_python_reads_and_changes_what_cpp_stored(cluster, space, name, depot):
     assert cluster.run(depot, "report", f"{name} again") == "-16 100 PY 2 11 9"
 
 
+def test_python_reads_the_standard_containers(cluster, space, name, depot):
+    def body(section):
+        stored = section.root(name)
+        assert list(stored.rates) == stored.rates.numpy().tolist() == [(key, -key) for key in range(100)]
+        assert list(stored.log) == list(range(-100, 100)) and len(stored.log) == 200
+        assert [list(crew) for crew in stored.crews] == [[b"Al", b"Bo"], []]
+        assert {key: wide.number for key, wide in stored.bays} == {1: 2, 3: 4}
+        assert (stored.waiting, stored.some, stored.none) == ([8, 6], 30, None)
+
+    cluster.run(depot, "fill", name)
+    space.run_read_only(body)
+
+
 def test_fields_of_cpp17_go_by_their_position(cluster, space, name):
     cluster.run(compile_depot(cluster, "c++17"), "fill", name)
     assert space.run_read_only(lambda section: section.root(name).f3) == b"Rye"

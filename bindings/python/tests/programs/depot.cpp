@@ -16,6 +16,10 @@ struct Parcel {
   HOLDFAST_FIELDS(Parcel, is_fragile, kilos, code, offset, zone, next);
 };
 
+struct alignas(16) Wide {
+  int number;
+};
+
 struct Depot {
   Parcel *first;
   holdfast::Map<std::string, Parcel *> by_name;
@@ -23,6 +27,11 @@ struct Depot {
   holdfast::string town, motto;
   holdfast::vector<short> docks;
   holdfast::map<int, int> rates;
+  holdfast::deque<long> log;
+  holdfast::list<holdfast::set<holdfast::string>> crews{{"Bo", "Al"}, {}};
+  holdfast::unordered_map<int, Wide> bays{{1, {2}}, {3, {4}}};
+  holdfast::priority_queue<int> waiting;
+  std::optional<std::chrono::seconds> some{30}, none;
 };
 
 struct Tally {
@@ -43,6 +52,11 @@ void fill(const std::string &name) {
     depot->town = "Rye";
     depot->motto = "too long to lie within the string";
     depot->docks = {3, -1, 4};
+    for (int nth = 0; nth < 100; ++nth) {
+      depot->rates[nth * 37 % 100] = -(nth * 37 % 100);
+      depot->log.push_back(nth), depot->log.push_front(-1 - nth);
+    }
+    depot->waiting.push(6), depot->waiting.push(8);
   });
 }
 

@@ -3,8 +3,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use holdfast::layout::{Kind, TypeIndex};
 use holdfast::{Addr, Section};
+use serde_json::Value;
 
 use super::reader::{Object, Reader, Row, name_of};
+use super::shown::Shown;
 use super::standard::Inside;
 use super::{collections, standard};
 
@@ -85,8 +87,10 @@ fn element(reader: &mut Reader, object: &Object, index: &str) -> Result<Object> 
         Kind::Collection { key: None, value } => collections::row_of(reader, object, value)?,
         Kind::Array { of, count } => Some(Row { first: object.part(0, of), count }),
         Kind::Pointer { to: Some(to) } => Some(targets(reader, object, to)?),
-        _ => match standard::open(reader, object)? {
+        _ => match standard::open_whole(reader, object)? {
             Inside::Row(row) => Some(row),
+            Inside::One(Some(held)) => return element(reader, &held, index),
+            Inside::Scattered { first, .. } => return pick(reader, object, first, index),
             _ => None,
         },
     };
@@ -94,6 +98,29 @@ fn element(reader: &mut Reader, object: &Object, index: &str) -> Result<Object> 
         row.with_context(|| format!("{} takes no index", reader.layout.spell(object.of)))?;
     let nth = index.parse().ok().filter(|&nth| nth < count);
     Ok(reader.element(&first, nth.with_context(|| format!("there is no element {index:?} among {count}"))?))
+}
+
+/// A C++ map's value by its key, or any other container's element by its position.
+fn pick(reader: &mut Reader, container: &Object, elements: Vec<Object>, index: &str) -> Result<Object> {
+    let is_map = standard::class_of(reader.type_of(container)).ends_with("map");
+    for (nth, element) in elements.iter().enumerate() {
+        if !is_map && index.parse() == Ok(nth) {
+            return Ok(element.clone());
+        }
+        if is_map && has_key(reader, element, index)? {
+            return field(reader, element.clone(), "second");
+        }
+    }
+    bail!("there is no element {index:?} among {}", elements.len())
+}
+
+fn has_key(reader: &mut Reader, entry: &Object, wanted: &str) -> Result<bool> {
+    let key = field(reader, entry.clone(), "first")?;
+    match reader.show(&key, 0)? {
+        Shown::Scalar(Value::String(text)) => Ok(text == wanted),
+        Shown::Scalar(value) => Ok(wanted.parse().ok() == Some(value)),
+        _ => bail!("only a number or a string can be looked up, and no {}", reader.layout.spell(key.of)),
+    }
 }
 
 /// What a pointer leads to, and as many more of those as its block has room for.

@@ -30,14 +30,23 @@ pub enum Inside {
     Unknown,
 }
 
+/// A name may go on to give a duration's unit, or a container's order.
+pub fn class_of(of: &Type) -> &str {
+    of.name.strip_prefix("std::").and_then(|name| name.split(['(', ' ']).next()).unwrap_or_default()
+}
+
+/// Finds all the elements, whatever the limit.
+pub fn open_whole(reader: &mut Reader, object: &Object) -> Result<Inside> {
+    open(&mut Reader::new(reader.section, reader.layout, u64::MAX), object)
+}
+
 pub fn open(reader: &mut Reader, object: &Object) -> Result<Inside> {
-    let &Type { ref name, size, kind: Kind::Opaque { ref holds }, .. } = reader.type_of(object) else {
+    let &Type { size, kind: Kind::Opaque { ref holds }, .. } = reader.type_of(object) else {
         return Ok(Inside::Unknown);
     };
     let [held] = holds[..] else { return Ok(Inside::Unknown) };
     let (held_size, held_align) = (reader.layout[held].size.max(1), reader.layout[held].align.unwrap_or(1));
-    // A name may go on to give a duration's unit, or a container's order.
-    let class = name.strip_prefix("std::").and_then(|name| name.split(['(', ' ']).next()).unwrap_or_default();
+    let class = class_of(reader.type_of(object));
     let mut from_end = |bytes: u64| reader.word(object, size - bytes);
     let (count, start, links_bytes, next): (_, _, u64, Next) = match (class, size) {
         ("atomic" | "duration" | "time_point" | "priority_queue" | "queue" | "stack", _)

@@ -141,6 +141,13 @@ fn show_decodes_the_standard_containers() {
 "#
     );
     assert_eq!(text, expected);
+    for (path, value) in
+        [("map[b]", "0.5"), ("aligned[1].number", "2"), ("deque[150]", "50"), ("waiting[0]", "6")]
+    {
+        let text =
+            shell(&cluster, &format!("'{}' show --cluster cluster.toml 'stock.{path}'", holdfast.display()));
+        assert_eq!(text.trim(), value, "{path}");
+    }
 }
 
 /// What GCC and Clang say of a program that has these declarations, and this in the body of a section.

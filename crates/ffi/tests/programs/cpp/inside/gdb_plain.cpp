@@ -1,5 +1,5 @@
 // What gdb prints of objects behind plain pointers. The test runs the commands in the comments.
-#include <holdfast/plain.hpp>
+#include <holdfast/containers.hpp>
 
 namespace plain = holdfast::plain;
 
@@ -11,6 +11,7 @@ struct Shipment {
 // Far more than is brought in ahead.
 constexpr long count = 1 << 22;
 long *numbers;
+holdfast::vector<holdfast::string> *towns;
 
 void look(Shipment *shipment) {}
 
@@ -20,10 +21,12 @@ int main(int, char **argv) {
   Shipment *const shipment = plain::atomically([] {
     numbers = static_cast<long *>(plain::allocate(count * sizeof(long)));
     numbers[count - 1] = 99;
+    towns = new (plain::shared) holdfast::vector<holdfast::string>{"Rye", "Troy"};
     return new (plain::shared) Shipment{7, 1200, new (plain::shared) Shipment{8, 30, nullptr}};
   });
   // gdb: break look
   // gdb: run
+  // gdb: print towns->_M_impl._M_finish - towns->_M_impl._M_start => = 2
   // gdb: print shipment->next->kilos + 1 => = 31
   // gdb: print *shipment => = {id = 7, kilos = 1200, next = 0x2
   // gdb: print numbers[4194303] => = 99
