@@ -45,6 +45,11 @@ __attribute__((always_inline)) inline void store(void *to, Word value) {
   std::memcpy(to, &value, sizeof value);
 }
 
+__attribute__((noinline)) void store_pointer_slowly(void *to, const void *pointer) noexcept {
+  store(to, pointer);
+  if (Block::current().is_bound_for_space(to)) Block::current().after_pointer_write(to, &pointer);
+}
+
 __attribute__((always_inline)) inline void copy(void *to, const void *from, std::size_t len) {
   const void *const bytes = Block::readable(from, len);
   if (!bytes || !Block::begin_quick_write(to, bytes, len)) return copy_slowly(to, from, len);
@@ -98,8 +103,8 @@ void holdfast_plain_store4(void *to, std::uint32_t value) noexcept { store(to, v
 void holdfast_plain_store8(void *to, std::uint64_t value) noexcept { store(to, value); }
 
 void holdfast_plain_store_pointer(void *to, const void *pointer) noexcept {
-  store(to, pointer);
-  if (Block::current().is_bound_for_space(to)) Block::current().after_pointer_write(to, &pointer);
+  if (Block::is_watching() || !Block::begin_quick_write(to, &pointer, sizeof pointer)) return store_pointer_slowly(to, pointer);
+  std::memcpy(to, &pointer, sizeof pointer);
 }
 
 __uint128_t holdfast_plain_load_bits(const void *from, std::size_t first_bit, std::size_t bits) noexcept {

@@ -30,7 +30,23 @@ bool Ranges::covers(const void *at, std::size_t len) const {
   return next != end_by_start_.begin() && std::prev(next)->second >= address(at) + len;
 }
 
+void LongestBlocks::add(Bytes block) {
+  Bytes &shortest = *std::min_element(std::begin(blocks_), std::end(blocks_), [](Bytes one, Bytes other) { return one.len < other.len; });
+  if (block.len >= shortest.len) shortest = block;
+}
+
+void LongestBlocks::remove(const void *block) {
+  std::replace_if(std::begin(blocks_), std::end(blocks_), [=](Bytes each) { return each.start == block; }, Bytes{});
+}
+
+void UndoLog::add(const Action &action) {
+  actions_.push_back(action);
+  if (action.block_len > 0) longest_.add({action.argument, action.block_len});
+  if (action.is_free) longest_.remove(action.argument);
+}
+
 void UndoLog::remember(void *at, const void *from, std::size_t len) {
+  if (longest_.hold(at)) return;
   for (hf_addr page = address(at) - address(at) % HF_PAGE_SIZE; page < address(at) + len; page += HF_PAGE_SIZE) {
     if (!written_.has(page)) written_.add(page, is_own_page(page));
   }
@@ -101,6 +117,7 @@ void UndoLog::undo() {
 void UndoLog::clear() {
   actions_.clear();
   written_.clear();
+  longest_ = {};
   allocated_ = {};
   freed_ = {};
   long_blocks_ = {};

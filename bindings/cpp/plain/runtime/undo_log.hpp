@@ -32,6 +32,21 @@ class Ranges {
   OwnMap<std::uintptr_t, std::uintptr_t> end_by_start_;
 };
 
+// The longest few of the live blocks that a try has allocated: its queues and work lists. Stores there need no log.
+class LongestBlocks {
+ public:
+  // Which one it is cannot be predicted, so this has no branches.
+  __attribute__((always_inline)) bool hold(const void *at) const {
+    const auto is_in = [=](const Bytes &block) -> unsigned { return address(at) - address(block.start) < block.len; };
+    return is_in(blocks_[0]) | is_in(blocks_[1]) | is_in(blocks_[2]) | is_in(blocks_[3]);
+  }
+  void add(Bytes block);
+  void remove(const void *block);
+
+ private:
+  Bytes blocks_[4];
+};
+
 // Stores happen in place, and the log holds what they overwrote. Memory that the try frees is needed again if it
 // is undone, so freeing is an action that waits. A method that throws bad_alloc leaves the log fit to be undone.
 class UndoLog {
@@ -39,17 +54,22 @@ class UndoLog {
   // Call before copying `from` there. It is null if the new bytes are not known.
   void remember(void *at, const void *from, std::size_t len);
   // Does the same if that is quick, and says whether it did.
-  __attribute__((always_inline)) bool remember_quickly(void *at, const void *from, std::size_t len) { return written_.note_quickly(at, from, len); }
+  __attribute__((always_inline)) bool remember_quickly(void *at, const void *from, std::size_t len) {
+    return longest_.hold(at) || written_.note_quickly(at, from, len);
+  }
   // Call after a write whose new bytes were not known.
-  void watch(const void *at, std::size_t len) { written_.note(at, at, len); }
+  void watch(const void *at, std::size_t len) {
+    if (!longest_.hold(at)) written_.note(at, at, len);
+  }
   // Makes sure that the next `add` does not throw.
   void reserve_action();
-  void add(const Action &action) { actions_.push_back(action); }
+  void add(const Action &action);
 
   bool was_allocated(const void *at, std::size_t len);
   // Whether it is in a block that the try both allocated and freed.
   bool was_freed(const void *at);
-  bool was_changed(const void *at, std::size_t len) const { return written_.overlaps(at, len); }
+  // What the try has allocated counts as changed.
+  bool was_changed(const void *at, std::size_t len) { return written_.overlaps(at, len) || was_allocated(at, len); }
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
 
@@ -64,6 +84,7 @@ class UndoLog {
 
   OwnVector<Action> actions_;
   WrittenPages written_;
+  LongestBlocks longest_;
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions.
   Ranges allocated_, long_blocks_, freed_;
