@@ -50,9 +50,8 @@ def measure(cluster: Path, mib: int, repeats: int) -> None:
             for _ in range(repeats):
                 # A new attachment has an empty cache.
                 with holdfast.attach(cluster) as reader:
-                    first = timed_read(reader, words)
-                    again = timed_read(reader, words)
-                print(f"{mib},{first:.2f},{again:.2f}", flush=True)
+                    rates = [timed_read(reader, words) for _ in range(3)]
+                print(mib, *(f"{rate:.2f}" for rate in rates), sep=",", flush=True)
         finally:
             writer.run(remove)
 
@@ -63,7 +62,7 @@ def main() -> None:
     parser.add_argument("--mib", type=int, nargs="+", default=[16, 256, 1024], help="the arrays' sizes")
     parser.add_argument("--repeats", type=int, default=5)
     arguments = parser.parse_args()
-    print("mib,first_gb_s,again_gb_s")
+    print("mib,first_gb_s,second_gb_s,third_gb_s")
     for mib in arguments.mib:
         measure(arguments.cluster, mib, arguments.repeats)
 

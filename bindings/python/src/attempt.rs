@@ -11,6 +11,7 @@ use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 
 use crate::errors::{Invalid, OutsideTry, raise};
+use crate::fresh::with_pages_ahead;
 use crate::wait::{duration, wait};
 
 /// A longer read is made in parts, each of which has the whole timeout.
@@ -117,15 +118,17 @@ impl Try {
         // SAFETY: the buffer is writable and contiguous, and stays in place until `into` is dropped. The package passes
         // only buffers that it has just made, so nothing else reads or writes this one.
         let bytes = unsafe { std::slice::from_raw_parts_mut(into.buf_ptr().cast::<u8>(), into.len_bytes()) };
-        step!(py, self, |section| {
-            if bytes.len() > READ_PART_BYTES {
-                // Refuses a range that ends outside the space, before gigabytes of it are read.
-                section.prefetch(&[(Addr(addr) + (bytes.len() - 1) as u64, 1)]).await?;
-            }
-            for (index, part) in bytes.chunks_mut(READ_PART_BYTES).enumerate() {
-                section.read(Addr(addr) + (index * READ_PART_BYTES) as u64, part).await?;
-            }
-            Ok(())
+        with_pages_ahead(bytes, |bytes| {
+            step!(py, self, |section| {
+                if bytes.len() > READ_PART_BYTES {
+                    // Refuses a range that ends outside the space, before gigabytes of it are read.
+                    section.prefetch(&[(Addr(addr) + (bytes.len() - 1) as u64, 1)]).await?;
+                }
+                for (index, part) in bytes.chunks_mut(READ_PART_BYTES).enumerate() {
+                    section.read(Addr(addr) + (index * READ_PART_BYTES) as u64, part).await?;
+                }
+                Ok(())
+            })
         })
     }
 

@@ -5,6 +5,7 @@
 mod attempt;
 mod collection;
 mod errors;
+mod fresh;
 mod space;
 mod wait;
 

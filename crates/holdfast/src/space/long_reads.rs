@@ -2,6 +2,8 @@
 //!
 //! One try waits for each fetch before it copies the bytes out. With several, the homes, the lane and this thread all work at once.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::slice::ChunksMut;
 use std::sync::Mutex;
 
@@ -17,6 +19,22 @@ use crate::{AsyncSection, Result};
 pub(super) const LONGEST_SHORT_READ: usize = 4 << 20;
 const PART_BYTES: usize = 1 << 20;
 const PARTS_UNDER_WAY: usize = 6;
+const READS_REMEMBERED: usize = 256;
+
+/// A process's latest long reads. Most are made once, as in an export, and filling the cache would make those half as long again.
+#[derive(Default)]
+pub(super) struct EarlierReads(Mutex<VecDeque<Range<u64>>>);
+
+impl EarlierReads {
+    /// Returns whether the read repeats some of an earlier one.
+    fn note(&self, read: Range<u64>) -> bool {
+        let mut reads = lock(&self.0);
+        let is_repeated = reads.iter().any(|earlier| earlier.start < read.end && read.start < earlier.end);
+        reads.push_front(read);
+        reads.truncate(READS_REMEMBERED);
+        is_repeated
+    }
+}
 
 /// The parts that are still to be read, each with its offset.
 type Parts<'a> = std::iter::Zip<std::iter::StepBy<std::ops::RangeFrom<u64>>, ChunksMut<'a, u8>>;
@@ -56,8 +74,10 @@ impl AsyncSection {
         let deadline = self.attempt.port().now().saturating_add(self.attempt.port().timeout());
         let moment = self.attempt.moment().await.map_err(|failure| self.explain(failure))?;
         self.long_reads.push((offset, into.len()));
+        let is_repeated = self.space().0.earlier_reads.note(offset..offset + into.len() as u64);
         let read = LongRead {
-            is_cacheable: self.attempt.would_cache(into.len()),
+            // A program takes a snapshot for the sake of the cache.
+            is_cacheable: (is_repeated || self.as_of.is_some()) && self.attempt.would_cache(into.len()),
             parts: Mutex::new((offset..).step_by(PART_BYTES).zip(into.chunks_mut(PART_BYTES))),
             section: Mutex::new(self),
             moment,

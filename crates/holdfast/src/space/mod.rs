@@ -104,6 +104,7 @@ pub(crate) struct Attachment {
     lanes_begun: AtomicUsize,
     /// When the next lane last failed to start.
     lane_failed_at: Mutex<Option<Instant>>,
+    earlier_reads: long_reads::EarlierReads,
     /// Its key is read-only.
     only_reads: bool,
 }
@@ -155,6 +156,7 @@ impl Space {
             more_lanes: (1..options.lanes).map(|_| OnceLock::new()).collect(),
             lanes_begun: AtomicUsize::new(0),
             lane_failed_at: Mutex::default(),
+            earlier_reads: Default::default(),
             only_reads: key::only_reads(&cluster),
             cluster,
             options,

@@ -156,3 +156,19 @@ fn a_long_read_sees_its_sections_state_and_can_be_waited_on() {
     assert!(words.into_iter().eq(expected));
     assert_eq!(section.wait_for_change(LONG), Ok(true));
 }
+
+#[test]
+fn a_long_read_fills_the_cache_only_when_it_is_repeated() {
+    let (_cluster, space) = start();
+    let mut bytes = vec![0; 9 << 20];
+    let mut section = space.begin_read_only().unwrap();
+    section.read(at(0), &mut bytes).unwrap();
+    section.read(at(0), &mut bytes).unwrap();
+    drop(section);
+    assert_eq!(space.stats().cache_hits, 0);
+    let mut section = space.begin_read_only().unwrap();
+    section.read(at(0), &mut bytes).unwrap();
+    section.read(at(0), &mut bytes).unwrap();
+    drop(section);
+    assert!(space.stats().cache_hits >= bytes.len() as u64 / 64);
+}
