@@ -64,7 +64,11 @@ class Copies {
   }
   __attribute__((always_inline)) void take_back(hf_addr addr, std::size_t len, View view) noexcept {
     --loans_;
-    if (view.before && (view.before == view.now || !are_equal(view.now, view.before, len))) end_loan(addr, len);
+    if (!view.before || (view.before != view.now && are_equal(view.now, view.before, len))) return;
+    Page *const page = len <= granule_bytes && addr % granule_bytes <= granule_bytes - len ? page_that_holds(addr, len) : nullptr;
+    if (!page) return end_loan(addr, len);
+    write_own(addr, page->now + addr % HF_PAGE_SIZE, len);
+    std::memcpy(page->before + addr % HF_PAGE_SIZE, page->now + addr % HF_PAGE_SIZE, len);
   }
 
   void before_commit() noexcept {
@@ -193,7 +197,14 @@ class Copies {
   __attribute__((always_inline)) View find(hf_addr addr, std::size_t len, std::size_t alignment) {
     if (!is_ordinary(addr, len, alignment)) return {};
     if (unsigned char *const *const whole = whole_page_table_.find(addr)) return {*whole + addr % HF_PAGE_SIZE, nullptr};
+    if (Page *const page = page_that_holds(addr, len)) return View{page->now, page->before} + addr % HF_PAGE_SIZE;
     return find_in_place(addr, len);
+  }
+
+  // Null also if the range is in several lines.
+  __attribute__((always_inline)) Page *page_that_holds(hf_addr addr, std::size_t len) const noexcept {
+    Page *const *const page = ByteSet::is_in_one_word(addr % HF_PAGE_SIZE, len) ? page_table_.find(addr) : nullptr;
+    return page && (*page)->held.has_all(addr % HF_PAGE_SIZE, len) ? *page : nullptr;
   }
 
   __attribute__((noinline)) View find_in_place(hf_addr addr, std::size_t len) {
@@ -362,6 +373,12 @@ class Copies {
     return status;
   }
 
+  void write_own(hf_addr addr, const void *from, std::size_t len) noexcept {
+    is_own_access_ = true;
+    hf_write(section_, addr, from, len);
+    is_own_access_ = false;
+  }
+
   __attribute__((noinline)) void end_loan(hf_addr addr, std::size_t len) noexcept {
     write_back(addr, len);
   }
@@ -377,12 +394,10 @@ class Copies {
   // Writes the range's part of each granule that differs, and returns whether any does. No granule is in two lines, or in two blocks.
   bool write_changes(hf_addr addr, std::size_t len, View view) noexcept {
     if (std::memcmp(view.now, view.before, len) == 0) return false;
-    is_own_access_ = true;
     for (std::size_t done = 0, part; done < len; done += part) {
       part = std::min<std::size_t>(len - done, granule_bytes - (addr + done) % granule_bytes);
-      if (part == len || std::memcmp(view.now + done, view.before + done, part) != 0) hf_write(section_, addr + done, view.now + done, part);
+      if (part == len || std::memcmp(view.now + done, view.before + done, part) != 0) write_own(addr + done, view.now + done, part);
     }
-    is_own_access_ = false;
     return true;
   }
 

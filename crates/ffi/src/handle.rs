@@ -11,6 +11,7 @@ use holdfast::{Addr, Error, PinnedPage, Process, Result, Section, Space};
 
 use crate::cancellation::uncancellable;
 use crate::debugger::{Change, Changes};
+use crate::lines::RecentLines;
 use crate::races::Written;
 use crate::status::{Status, contain, report_briefly};
 
@@ -36,6 +37,7 @@ pub struct OpenSection {
     pub lent_pages: RefCell<Vec<PinnedPage>>,
     /// Behind `hf_over_flag`.
     pub is_over: Cell<bool>,
+    pub lines: RefCell<RecentLines>,
 }
 
 enum Held {
@@ -74,6 +76,7 @@ impl OpenSection {
             written: Written::default(),
             lent_pages: RefCell::default(),
             is_over: Cell::new(false),
+            lines: RefCell::default(),
         }
     }
 
@@ -81,9 +84,13 @@ impl OpenSection {
         OpenSection::new(Held::Owned(Box::new(section.into())))
     }
 
-    /// For a debugger and a sanitizer.
+    /// For the recent lines, a debugger and a sanitizer.
     #[inline]
     pub fn note(&self, addr: Addr, change: Change) {
+        match change {
+            Change::Write(bytes) => self.lines.borrow_mut().after_write(addr, bytes),
+            Change::Add(_) | Change::Zero(_) => self.lines.borrow_mut().forget(),
+        }
         self.changes.note(addr, change);
         match change {
             Change::Write(bytes) => self.written.note(addr, bytes.len()),
@@ -181,6 +188,23 @@ pub unsafe fn with_open_section(
     pointer: *const SectionHandle,
     work: impl FnOnce(&OpenSection, &mut Section) -> Result<()>,
 ) -> Status {
+    let afresh = |open: &OpenSection, section: &mut Section| {
+        open.lines.borrow_mut().forget();
+        work(open, section)?;
+        // A callback may have read meanwhile.
+        open.lines.borrow_mut().forget();
+        Ok(())
+    };
+    // SAFETY: the caller's promise.
+    unsafe { with_recent_lines(pointer, afresh) }
+}
+
+/// Like [`with_open_section`], for `work` that keeps the handle's lines up to date.
+#[inline]
+pub unsafe fn with_recent_lines(
+    pointer: *const SectionHandle,
+    work: impl FnOnce(&OpenSection, &mut Section) -> Result<()>,
+) -> Status {
     report_briefly(|| {
         // SAFETY: the caller's promise.
         let open = unsafe { Handle::open(pointer, "section") }?;
@@ -188,6 +212,7 @@ pub unsafe fn with_open_section(
         let section = unsafe { &mut *open.get() };
         contain(|| work(open, section)).map_err(|error| {
             open.is_over.set(true);
+            open.lines.borrow_mut().forget();
             section.fail(error)
         })
     })

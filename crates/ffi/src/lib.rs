@@ -18,6 +18,7 @@ mod debugger;
 mod exits;
 mod handle;
 mod heap;
+mod lines;
 mod observer;
 mod pages;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]

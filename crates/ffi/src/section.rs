@@ -11,7 +11,7 @@ use crate::cancellation::uncancellable;
 use crate::debugger::Change;
 use crate::handle::{
     Event, Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, beside_section, buffer, cleared,
-    is_lending, lend, null, string, with_open_section, with_section, with_section_briefly,
+    is_lending, lend, null, string, with_open_section, with_recent_lines, with_section, with_section_briefly,
 };
 use crate::observer::{tell, tell_after};
 use crate::races;
@@ -107,10 +107,10 @@ pub unsafe extern "C" fn hf_read(
     into: *mut u8,
     len: usize,
 ) -> Status {
-    let read = |section: &mut Section| {
+    let read = |open: &OpenSection, section: &mut Section| {
         // SAFETY: see the crate's rule.
         let into = unsafe { buffer(into, len, "into") }?;
-        if !section.read_at_hand(addr, into)? {
+        if !open.lines.borrow_mut().read_at_hand(section, addr, into)? {
             fetch_and_read(section, addr, into)?;
         }
         races::after_read(addr, len);
@@ -119,7 +119,7 @@ pub unsafe extern "C" fn hf_read(
     // SAFETY: see the crate's rule.
     unsafe {
         tell(section, Event::BeforeAccess, addr, len);
-        with_section_briefly(section, read)
+        with_recent_lines(section, read)
     }
 }
 
@@ -153,7 +153,7 @@ unsafe fn change<'a>(
     // SAFETY: the caller's promise.
     unsafe {
         tell(section, Event::BeforeAccess, addr, len);
-        tell_after(with_open_section(section, noted), section, Event::AfterChange, addr, len)
+        tell_after(with_recent_lines(section, noted), section, Event::AfterChange, addr, len)
     }
 }
 

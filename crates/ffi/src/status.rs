@@ -86,8 +86,13 @@ pub fn report(work: impl FnOnce() -> Result<()>) -> Status {
 }
 
 /// Like [`report`], for `work` that reaches no cancellation point.
+#[inline]
 pub fn report_briefly(work: impl FnOnce() -> Result<()>) -> Status {
-    let Err(error) = contain(work) else { return Status::OK };
+    contain(work).map_or_else(keep_error, |()| Status::OK)
+}
+
+#[cold]
+fn keep_error(error: Error) -> Status {
     let mut words = error.to_string().replace('\0', " ");
     while words.len() >= MAX_ERROR_BYTES {
         words.pop();

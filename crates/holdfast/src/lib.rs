@@ -37,6 +37,8 @@ pub use forks::Process;
 pub use heap::gauge::{allocated_bytes, least_refused_bytes};
 pub use holdfast_client::{Footprint, Stats};
 pub use holdfast_transport::Counters;
+#[doc(hidden)]
+pub use holdfast_wire::space::LINE_BYTES;
 pub use space::{
     Allocation, AsyncSection, Foresight, MAX_CALL_BYTES, Procedure, RawProcedure, Section, check_call_input,
 };

@@ -64,6 +64,14 @@ impl Section {
         Ok(self.0.read_pinned(addr, into) || self.0.read_at_hand(addr, into)?)
     }
 
+    /// For bindings: whether reading all of this range's one line exposes the try to no more conflicts than reading the range.
+    #[doc(hidden)]
+    pub fn may_read_whole_line(&self, addr: Addr, len: usize) -> bool {
+        let is_ordinary = self.0.load.is_none() && self.0.in_executor.is_none();
+        is_ordinary
+            && self.0.inside(addr, len).is_some_and(|offset| self.0.attempt.may_read_whole_line(offset, len))
+    }
+
     /// Fetches all these ranges side by side, so that reading them afterwards needs no waiting.
     pub fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
         block_on(self.as_async().prefetch(ranges))

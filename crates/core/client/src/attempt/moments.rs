@@ -1,8 +1,10 @@
 //! Choosing the time at which a try reads: an earlier one for a snapshot, and a later one for a load.
 
 use holdfast_wire::ids::Epoch;
+use holdfast_wire::space::Extent;
 use holdfast_wire::time::{Now, Time};
 
+use super::reading::covering;
 use super::{Mode, Try};
 use crate::port::{Failure, Port};
 
@@ -72,6 +74,15 @@ impl<P: Port> Try<P> {
         reads.span.from = reads.span.from.max(stamp);
         reads.newest = reads.newest.max(stamp);
         Ok(())
+    }
+
+    /// Whether all of this range's one line would add no more to the read set than the range does.
+    pub fn may_read_whole_line(&self, offset: u64, len: usize) -> bool {
+        let (reads, writes) = (&self.this.reads, &self.this.writes);
+        Extent::split(offset, len as u64).all(|extent| {
+            writes.unsettled(extent) != 0
+                || writes.unsettled(covering(extent.into())) & !reads.read_lines(extent.page) == 0
+        })
     }
 
     /// Whether the try has written, added or zeroed anything.

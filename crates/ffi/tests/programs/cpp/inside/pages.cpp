@@ -92,6 +92,46 @@ void a_new_block_is_zero_where_a_freed_one_was_read() {
   });
 }
 
+void a_writer_reads_its_own_changes_of_every_kind() {
+  constexpr std::size_t len = 40'000;
+  hf_addr block = fresh(len);
+  Section section(ours());
+  std::vector<std::uint64_t> words(len / 8);
+  unsigned char *const model = reinterpret_cast<unsigned char *>(words.data());
+  std::minstd_rand dice;
+  for (int step = 0; step < 50'000; ++step) {
+    unsigned char bytes[80];
+    const std::size_t count = dice() % 4 ? 8 : dice() % sizeof bytes, at = dice() % (dice() % 4 ? 300 : len - sizeof bytes);
+    if (step % 10'000 == 9'999) {
+      section.free(Ptr<char>(block));
+      block = section.alloc<char>(len).addr();
+      std::fill_n(model, len, 0);
+    } else if (dice() % 50 == 0) {
+      section.add(Ptr<std::int64_t>(block + at / 8 * 8), step);
+      words[at / 8] += step;
+    } else if (dice() % 4 == 0) {
+      std::generate_n(model + at, count, std::ref(dice));
+      section.write(block + at, model + at, count);
+    }
+    section.read(block + at, bytes, count);
+    CHECK(std::equal(bytes, bytes + count, model + at));
+  }
+}
+
+void reading_back_a_write_causes_no_conflict() {
+  const Ptr<long> words(fresh(HF_PAGE_SIZE));
+  Section section(ours());
+  section.prefetch({words.range(200)});
+  section.store(words, 5);
+  for (int nth = 0; nth < 100; ++nth) CHECK(section.load(words) == 5 && section.load(words + 100) == 0);
+  poke((words + 1).addr(), 6);
+  section.commit();
+  THROWS(Invalid, section.load(words + 100));
+  poke((words + 100).addr(), 7);
+  section.retry();
+  CHECK(section.load(words + 100) == 7 && section.load(words + 1) == 6);
+}
+
 void random_local_writes_are_all_undone() {
   plain::use(ours());
   std::vector<unsigned char> older(5 * HF_PAGE_SIZE);
@@ -123,4 +163,5 @@ void random_local_writes_are_all_undone() {
 
 MAIN(CASE(a_reader_sees_every_object_by_every_way), CASE(a_readers_write_is_refused_and_spoils_no_cached_page), CASE(no_copy_outlasts_its_try),
      CASE(a_reader_that_uses_no_arrow_reads_anew_too), CASE(a_plain_reader_that_starts_again_reads_anew),
-     CASE(a_new_block_is_zero_where_a_freed_one_was_read), CASE(random_local_writes_are_all_undone))
+     CASE(a_new_block_is_zero_where_a_freed_one_was_read), CASE(a_writer_reads_its_own_changes_of_every_kind),
+     CASE(reading_back_a_write_causes_no_conflict), CASE(random_local_writes_are_all_undone))
