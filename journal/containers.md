@@ -44,6 +44,11 @@ That first port only replaced each lock, and so copied the fleet inside the sect
 
 The local solver takes 0.33 s. Its searches are well under a millisecond, and each is paid for with two commits at one busy queue and a copy of the fleet. So this port gains survival, and no speed.
 
+## A second port
+An exam timetabler of 230 lines, with nested vectors, sets, optionals, variants and a random engine in its state, needed three things beyond the guide: [streams](library-calls.md#printing-and-string-streams),
+a `holdfast::vector` for a local copy, and `new (plain::shared)` for a `make_unique`. The error for the last named no place, so a stray pointer now keeps the calls that stored it.
+It then passed its audit through six killed workers and a killed node. But Python could read only its vectors and strings, `show` took no index in a map, and gdb gave a vector behind a global pointer the size 0.
+
 ## Left out
 - **A placement hint.** Allocating `near` the container would put a map, and all that it leads to, on one home.
-- **A conversion to `std::vector`.** `const std::vector<int> &route = truck.route` would compile, and go stale without a word. `string` has one all the same, since `stoi`, exceptions and most functions take a `std::string`.
+- **A conversion to `std::vector`.** `const std::vector<int> &route = truck.route` would compile, and go stale without a word. A temporary, such as a section's result, cannot go stale, and converts. `string` always does, since `stoi`, exceptions and most functions take a `std::string`.

@@ -33,12 +33,39 @@ The old code's search benchmark was stopped after four minutes, so it has no fig
 
 A short search that fills a fresh vector of distances went from 51 times to 6.7. We had expected the space's loads to be the cost there, and it was the first store to each local word.
 
+## On a quiet machine
+
+`bench/porting elements search` on 32 quiet cores, three runs each in turn. Three changes lie between the two builds, and each bears on other cells.
+
+- **A writing try's last 256 lines are kept beside its C handle.** A small read had gone through three tables of pages. A line is taken whole only if that adds nothing to the read set. This is the gain in `*p` and plain reads.
+- **`p->` writes a small object back directly,** and finds its copy without a call. The first change makes its read cheaper too, and the two were not told apart.
+- **Stores to a try's four longest blocks are not logged.** Before, only its whole pages were spared, and a short search's queue fills none. This is the gain in plain searches.
+
+| ns for each access, before and after | `*p` | `p->` | plain |
+|---|---|---|---|
+| write once | 120 to 182; 134 to 160 | 279 to 373; 202 | 160 to 199; 149 to 158 |
+| increase once | 212 to 227; 175 to 196 | 276 to 278; 193 to 234 | 237 to 257; 191 to 274 |
+| read once, writing | 67 to 74; 39 to 55 | 81 to 90; 65 to 85 | 76 to 80; 46 to 65 |
+| read ten times, writing | 53; 22 to 23 | 14 to 15; 10 to 11 | 59 to 63; 28 to 32 |
+| read once, read-only | 8 to 10 in both | 10 to 11; 8 to 13 | 8 to 11 in both |
+| read ten times, read-only | 3 to 5 in both | 3 to 5 in both | 3 to 5 in both |
+
+So the first `p->` to an object in a writing try still costs 1.1 to 1.7 times a `*p`. It must read the object and keep two copies, and a blind `*p = x` does neither.
+
+| a search against the local time | `Ptr`, in both builds | the same in a recent section | plain, before and after | the same in a recent section |
+|---|---|---|---|---|
+| all of New York, 55 ms | 1.4 to 1.9 | 1.3 to 1.8 | 2.4 to 3.3; 2.3 to 2.8 | 2.6 to 3.5; 2.2 to 2.8 |
+| a tenth, 4.5 ms | 1.7 to 2.4 | 1.3 to 2.6 | 2.5 to 4.4; 2.7 to 4.0 | 2.3 to 4.2; 2.4 to 3.7 |
+| a hundredth, 0.3 ms | 3.6 to 7.9 | 1.9 to 3.2 | 6.8 to 9.2; 6.1 to 7.9 | 4.5 to 7.9; 4.1 to 5.9 |
+
+The ranges overlap, so the third change's gain is at most about a sixth. The shortest search cannot meet the targets in real-time order, since its stamp and one notice alone take 0.2 ms.
+In a recent section what is left is each page's first use: a look-up, and for `p->` a copy and a comparison. A plain section also makes a call for each word of a vector that it fills.
+
 ## Not done
 
 - **Copying a whole line for `p->` in a writing try.** It would beat `*p` on arrays. But it would fetch the line of a block that the try has only just made, and conflict with its neighbours.
 - **A blind write by `p->`.** The operator cannot know that its field will only be assigned, so it reads the object.
 - **`p[i].field`.** It needs `p[i]` to be a real reference, which would turn every `p[i] = x` into a read, with its round trips and conflicts.
-- **Streams in plain sections.** Their code is in `libstdc++.so`, where the pass cannot reach it.
 - **Inlining plain loads in the two passes.** Those calls are the largest part of what is left.
 
 **The price in memory.** A reader's `p->` takes 4 KiB for each page that it touches, for 256 MiB at most. The undo log takes 10 KiB for each older local page that a try writes.

@@ -32,3 +32,16 @@ one name that `dladdr` gives, which for `vsnprintf` is `__vsnprintf`. Such a cal
 | `.gnu.warning` sections, so that the linker reports across files | Not built. It would see one file further and no more, and `--fatal-warnings` would make it an error. |
 
 A static variable's initialiser may call anything, so the search stops at `__cxa_guard_acquire`. A refusal inside a library's header is reported at the program's line that led there, once.
+
+## Printing and string streams
+
+A second trial port, of an exam timetabler, printed its progress under its lock and built names in an `ostringstream`. It got eight warnings, and stopped.
+
+| way | verdict |
+|---|---|
+| Print at once, in each try | Not built. A line would come twice, or report what never committed. |
+| Instantiate the streams in the runtime, as `std::string` is | Not built. That would replace them in the whole program, and `put` would write into a file's buffer ahead of what is held back. |
+| **Stand in for each `<<`, and hold a file's output until the try is kept** | Built. The library spells each number, with the stream's own flags and locale. |
+
+Both had to come together: once `<<` has a stand-in, the build can no longer warn of `std::cout << x`. Holding output back would have swallowed the message before an `abort`, so a section that stops prints what it has for the standard error.
+Reading from a stream stays refused, and the build warns of it.

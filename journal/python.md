@@ -40,3 +40,26 @@ NumPy itself copied 256 MiB into a new array at 6.8 and 7.0 GB/s, but at 0.30 th
 
 The library reads straight into the new array, so the binding adds no copy. Nothing was tuned. `Try::read` fetches 4 MiB, waits for all of it, copies
 it, and only then asks for more. Keeping a second fetch in flight is the first thing to try.
+
+## On a quiet machine
+`bench/porting numpy` on 32 quiet cores, in turn, nine reads of each size. Cells give GB/s: the median and the range.
+
+| first read | a long read fills the cache | **only a repeated one does, and a thread clears the array's pages ahead** |
+|---|---|---|
+| 16 MiB | 0.60 (0.15 to 0.70) | 0.84 (0.68 to 1.57) |
+| 256 MiB | 0.73 (0.21 to 0.97) | 1.17 (1.10 to 1.42) |
+| 1 GiB | 1.02 (0.27 to 1.33) | 1.54 (1.15 to 1.88) |
+
+The price is the second read, which now fills the cache: 0.59 to 0.95 GB/s at 256 MiB, where it had 2.8 to 3.4. The third has 2.0 to 2.9, so the clearing thread seems to cost a tenth when all is cached.
+We chose for the script that attaches, reads once and ends, and which now also needs half the memory. A snapshot or a recent section caches at once.
+
+Each change by itself was timed only on four busy cores, with 256 MiB:
+
+| | GB/s | the reader's CPU, s a GB |
+|---|---|---|
+| filling the cache | 0.4 to 0.8 | 1.4 to 2.7 |
+| [filling it from a thread for each MiB](trials/threads-for-long-reads.patch) | 0.2 to 0.6 | 2.9 to 7.1 |
+| not filling it | 0.6 to 1.0 | 1.0 to 1.5 |
+| and clearing ahead | 0.4 to 1.4 | 0.8 to 2.3 |
+
+The threads were a wrong guess there: they doubled the CPU that a read takes. They were not tried on idle cores.
