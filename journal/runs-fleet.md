@@ -9,3 +9,4 @@ One machine cannot show what a packet costs between machines, nor how unequal th
 4. Where does a section's time go, and a machine's?
 
 A second sitting asked whether the cures hold under the stalls that had staged the collapse, and which of the first one's hints survive more repeats: a core for the node's loop, and a timetable that is always kept.
+A third, on 64 machines of one core, asked why their median was 2.5 times the yardstick's, and whether the period or the programs' pace explains it.
