@@ -9,11 +9,15 @@ use holdfast_wire::layout::NodeInfo;
 
 const MOST_NODES_PER_CORE: usize = 4;
 
+/// How many of the nodes run on this machine, whatever loopback address they go by.
+pub(crate) fn count_here(me: &NodeInfo, nodes: &[NodeInfo]) -> usize {
+    let is_loopback = |node: &NodeInfo| node.machine().parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    nodes.iter().filter(|node| node.machine() == me.machine() || is_loopback(node)).count()
+}
+
 /// Applies to this thread and to those that it starts.
 pub(crate) fn take_turns_if_crowded(me: &NodeInfo, nodes: &[NodeInfo]) {
-    let is_loopback = |node: &NodeInfo| node.machine().parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-    let nodes_here = nodes.iter().filter(|node| node.machine() == me.machine() || is_loopback(node)).count();
-    if nodes_here > crate::cores() * MOST_NODES_PER_CORE {
+    if count_here(me, nodes) > crate::cores() * MOST_NODES_PER_CORE {
         holdfast_transport::wake_without_preempting();
     }
 }

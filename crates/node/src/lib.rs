@@ -8,6 +8,7 @@
 
 #![deny(missing_docs)]
 
+mod calm_cores;
 mod core_gauge;
 mod crowding;
 mod disk_threads;
