@@ -127,13 +127,27 @@ impl Timeouts {
     pub fn steps_before_settling(&self, usual: Duration) -> u8 {
         let extra =
             (self.lag * 6).max(self.queueing * 3).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
-        extra.div_duration_f32(SETTLE_DELAY_STEP) as u8
+        // A home whose own machines are punctual shortens the usual wait in this proportion, unless it is asked for more.
+        let shortest = usual.mul_f32(self.timers.failover.div_duration_f32(self.timers.stall));
+        let needs_usual = (self.lag * 4).max(self.queueing * 3) > shortest;
+        (extra.div_duration_f32(SETTLE_DELAY_STEP) as u8).max(needs_usual.into())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn commits_that_take_a_good_part_of_a_homes_shortest_wait_ask_for_more() {
+        let ms = Duration::from_millis;
+        let steps = [30, 50].map(|took| {
+            let mut timeouts = Timeouts::new(Timers::new(ms(200)));
+            (0..1000).for_each(|at| timeouts.note_commit(ms(took), ms(at)));
+            timeouts.steps_before_settling(ms(400))
+        });
+        assert_eq!(steps, [0, 1]);
+    }
 
     #[test]
     fn a_burst_of_slow_commits_hardly_delays_settling_but_lasting_slowness_does() {
