@@ -10,3 +10,5 @@ One machine cannot show what a packet costs between machines, nor how unequal th
 
 A second sitting asked whether the cures hold under the stalls that had staged the collapse, and which of the first one's hints survive more repeats: a core for the node's loop, and a timetable that is always kept.
 A third, on 64 machines of one core, asked why their median was 2.5 times the yardstick's, and whether the period or the programs' pace explains it.
+A fourth, on both sizes, asked whether hops miss their step of the timetable, and whether later steps cure that.
+Four machines then showed whether the node finds the calm cores by itself, since that needs a small machine with its own devices.
