@@ -77,7 +77,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [congestion](congestion.md): how overload fed itself, and the window that ends it
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
 - [earlier-figures](earlier-figures.md): the tables and plots of earlier versions, and other systems beside them
-- [runs-box](runs-box.md), [runs-contention](runs-contention.md), [runs-scale](runs-scale.md): the story of the runs in [bench/results](../bench/results)
+- [runs-box](runs-box.md), [runs-contention](runs-contention.md), [runs-scale](runs-scale.md), [runs-fleet](runs-fleet.md): the story of the runs in [bench/results](../bench/results)
 
 ## The program's side
 - [compute-node](compute-node.md): one try, written once, and a few lanes

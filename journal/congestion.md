@@ -74,7 +74,7 @@ A second thread for the links took the loops from 62% busy to 45%, and the media
 **The minute flat out missed its target.** Good seconds made 190,000 to 220,000, but nine dips of a second or more, to 10,000 or 30,000, took the mean to 123,500. The slowest section took 12 s, and one machine's two homes changed leaders several times. Loading again caused elections.
 That machine had rounds of up to 0.67 s, and in the dips all the others had rounds of 0.1 to 0.4 s too. We infer a storm of inquiries: a home's patience went by *most* of its links, and so did not grow for one slow node.
 [This patch](trials/settle-in-a-crowd.patch) has a leader wait longer when many of its tries are overdue together. In the simulator it cut the inquiries about each of 200 tries from 24 to 7.
-It came too late to be taken, and has not run on real machines.
+It came too late to be taken. The inference was wrong: [the cause was the marks](runs-fleet.md#the-collapse-came-from-the-marks).
 
 **Open:** in the simulator's test of a fault among saturated machines, a section beside a starved one takes 2.07 s, with that patch and without. The test passed before the quicker stamps were merged. It is not traced.
 
