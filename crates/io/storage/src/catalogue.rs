@@ -10,8 +10,10 @@ use std::ops::Range;
 use holdfast_wire::GroupId;
 use holdfast_wire::disk::{Entry, FileId, Outline, Record, Remains};
 use holdfast_wire::ids::Position;
+use holdfast_wire::message::encode;
 use serde::{Deserialize, Serialize};
 
+use crate::encoded::Encoded;
 use crate::names::SegmentNumber;
 
 /// Where a frame is in the log.
@@ -34,7 +36,7 @@ pub(crate) struct Place {
 pub(crate) struct Base {
     pub place: Place,
     /// A [`Record::Base`].
-    pub record: Record,
+    pub record: Encoded<Record>,
     /// The last [`Record::State`].
     pub state: Option<Record>,
     pub outline: Outline,
@@ -53,7 +55,7 @@ pub(crate) struct Base {
 
 impl Base {
     pub fn file(&self) -> Option<FileId> {
-        if let Record::Base { file, .. } = self.record { file } else { None }
+        if let Record::Base { file, .. } = *self.record { file } else { None }
     }
 
     /// Whether some of the group's records may lie in that stretch of the log.
@@ -92,6 +94,12 @@ pub(crate) struct Catalogue {
 }
 
 impl Catalogue {
+    /// Appends it, and then its [halts](Catalogue::halts).
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        encode(self, out);
+        self.halts.values().for_each(|halt| encode(halt, out));
+    }
+
     /// Reads a catalogue and its [halts](Catalogue::halts).
     pub fn decode(bytes: &[u8]) -> Option<Catalogue> {
         let (mut catalogue, mut rest): (Catalogue, _) = postcard::take_from_bytes(bytes).ok()?;
@@ -110,7 +118,7 @@ impl Catalogue {
                 let old = self.void(group);
                 let base = Base {
                     place,
-                    record: record.clone(),
+                    record: Encoded::new(record.clone()),
                     state: None,
                     outline: Outline::after(at),
                     last_spot: place.spot,

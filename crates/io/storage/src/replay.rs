@@ -41,7 +41,7 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
     let mut damaged = BTreeSet::new();
     let mut readable = BTreeSet::new();
     for (&group, base) in &catalogue.bases {
-        into.record(base.record.clone());
+        into.record(Record::clone(&base.record));
         let salvage = match base.file() {
             _ if catalogue.forfeits.get(&group) == Some(&true) => Salvage::Nothing,
             None => Salvage::Whole,
