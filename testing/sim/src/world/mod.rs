@@ -522,7 +522,9 @@ impl World {
             false => self.process(from).pace.pause_after(sent, now).rest.as_micros() as Micros,
         };
         self.cores.charge(from, Work::of(packets.iter().map(|(_, packet)| packet)), self.now);
-        self.process(from).rests_until = self.cores.round_ends(from, self.now)
+        let node = if let Peer::Node(id) = from { self.node(id) } else { None };
+        let shortest = node.map_or(0, |node| node.shortest_round().as_micros() as Micros);
+        self.process(from).rests_until = self.cores.round_ends(from, self.now).max(self.now + shortest)
             + pause
             + self.network.limps.wait_for_core(from, &mut self.rng);
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
