@@ -41,3 +41,4 @@ which is their number over their rate, and takes the longest of 2, 4 and 8 ms th
 - **It is only for a cluster on one machine.** Others share no clock, and those with cells have the [timetable](timetable.md).
 
 `SCHED_BATCH`, yielding and doing without helpers added nothing to the beat, and were not taken.
+Nor was confining the nodes to two or three of the four cores, to keep their code in the caches: in slices on the busy machine that lost 3 to 8%.
