@@ -34,7 +34,7 @@ Gathering only behind an entry that is on its way made 13.8 and 1,250.
 | four cores, 16 threads | 2.06 | 1.92 | | |
 
 So the beat needs a shortage of cores and many open tries, and is best at about a quarter of a section's time. A node cannot see that time. It goes by how long tries are open at its leaders,
-which is their number over their rate, and takes the longest of 2, 4 and 8 ms that is within four fifths of that.
+which is their number over their rate, and takes the longer of 4 and 8 ms that is within four fifths of that.
 
 - **The shortage cannot set the length.** A loop wanted its core about twice as long as it had it, in every row for four cores, because the nodes all wake at the beat.
 - **Nor can the number of open tries.** It is the same on four cores and on eight.
@@ -42,3 +42,20 @@ which is their number over their rate, and takes the longest of 2, 4 and 8 ms th
 
 `SCHED_BATCH`, yielding and doing without helpers added nothing to the beat, and were not taken.
 Nor was confining the nodes to two or three of the four cores, to keep their code in the caches: in slices on the busy machine that lost 3 to 8%.
+
+## The rule itself, and its tuning
+A second sitting, on another such machine, gave [the rule and some overrides](trials/beat-overrides.patch) turns. The rule then also allowed 2 ms, and wanted 48 open tries for each leader.
+
+| | no beat | the rule | always 4 ms | always 8 ms |
+|---|---|---|---|---|
+| four cores, two lanes | 12.5; 175 | **16.3; 127** | | 15.0; 136 |
+| four cores, one lane | 13.3; 156 | 13.8; 140 | | 14.1; 141 |
+| four cores, two lanes, 200 threads | 9.0; 239 | 9.3; 236 | 11.9; 183 | |
+| eight cores | 27.0; 155 | 26.9; 132 | 28.5; 134 | 28.3; 113 |
+| 16 cores, where the rule chose no beat | 35.0; 178 | 33.6; 183 | 30.7; 169 | |
+
+In the first row the rule chose 8 ms, so its last two figures differ only by noise, and the gain is about a quarter. At 200 threads it mostly stayed off, which was a loss. So it now wants 24 open tries, and never takes 2 ms, which had paid little or nothing.
+With two lanes, a log that waited a twelfth, a sixth and a quarter of the beat made 1,570, 1,030 and 890 flushes a second, so it waits a quarter. Five or 16 rounds in a beat gained nothing over eight.
+A beat of 12 ms made 17.3 thousand there, but no more than 8 ms in the first sitting. **The tuned rule was not timed on a quiet machine.**
+
+On 32 cores, with the directories in memory and errors of 1%, no beat made 77.1 thousand. Forced beats of 1, 1.5, 2 and 3 ms, with no rest between rounds, made 75.6, 78.1, 75.4 and 68.5. So the main job gains nothing from this.

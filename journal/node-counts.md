@@ -41,3 +41,4 @@ The goal was 14 KB a section. The log has about 12, of which frames' padding, ca
 
 We suspected that files came and went, and so touched more of the disk than their size. They do not: in 42 s with `--whole-pages` they settled at 9,800 MiB, and all the blocks that they were seen to have came to 10,230.
 So under this format, fewer bytes mean larger files, which some hosts throttle. One held BOX to 0.8 GB/s even as it is, which is 43,000 sections a second, or 3,100 with whole pages.
+On a host that did not, a log of 640 MiB in place of 1 GiB wrote 23.9 KB a section for 19.2, and made 59,500 a second for 65,800, in one run each.

@@ -11,12 +11,14 @@ use holdfast_wire::time::Now;
 
 /// The wait is one in so many of the last flush's time, and at most a beat.
 const WAITS_PER_FLUSH: u32 = 6;
+/// All the leaders wake at a long beat, and the last must have had a core.
+const WAITS_PER_LONG_BEAT: u32 = 4;
 /// Records stop waiting after so many times in a row that no others came.
 const WAITS_IN_VAIN: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct Framing {
-    /// With a [long beat](super::long_beat), the wait is that part of the beat instead.
+    /// With a [long beat](super::long_beat), the wait is a part of that instead.
     pub long_beat: Option<Duration>,
     /// Since the first records found the log idle.
     moment: std::ops::Range<Now>,
@@ -37,7 +39,7 @@ impl Framing {
         let is_idle = self.unflushed.is_none();
         if is_idle && self.held_records == 0 {
             let usual = (self.flush_time / WAITS_PER_FLUSH).min(BEAT);
-            self.moment = now..now + self.long_beat.map_or(usual, |beat| beat / WAITS_PER_FLUSH);
+            self.moment = now..now + self.long_beat.map_or(usual, |beat| beat / WAITS_PER_LONG_BEAT);
             self.waits_left = self.waits_left.saturating_sub(1);
         } else if records > self.held_records && self.moment.start < now && now <= self.moment.end {
             self.waits_left = WAITS_IN_VAIN + 1;

@@ -16,6 +16,8 @@ use super::Node;
 const SHORTAGE: f32 = 1.4;
 /// The most that a beat takes of the time for which a try is open. The wait for the beat is part of that time, and must not feed itself.
 const SHARE_OF_OPEN_TIME: f32 = 0.8;
+/// A shorter one saves no flush.
+const LEAST_BEATS: u32 = 4;
 /// Stamps and reads wait only for a round, and a section has several of those.
 const ROUNDS_PER_BEAT: u32 = 8;
 /// How much the latest sample counts.
@@ -55,7 +57,7 @@ impl LongBeat {
         let pays = self.wanted > self.got * SHORTAGE && self.open_tries > (busy_tries * load.leaders) as f32;
         let most_s = SHARE_OF_OPEN_TIME * self.open_tries / self.commits_per_s;
         let fits = |period: &Duration| *period <= longest && period.as_secs_f32() <= most_s;
-        let periods = std::iter::successors(pays.then_some(BEAT * 2), |&period| Some(period * 2));
+        let periods = std::iter::successors(pays.then_some(BEAT * LEAST_BEATS), |&period| Some(period * 2));
         self.period = periods.take_while(fits).last();
     }
 }
@@ -82,7 +84,7 @@ impl Node {
             load.commits += commits;
         }
         let now = cx.clock.now;
-        self.long_beat.review(core, load, cx.shared.config.busy_tries, cx.timers.tick / 2, now);
+        self.long_beat.review(core, load, cx.shared.config.busy_tries / 2, cx.timers.tick / 2, now);
         let ahead = cx.clock.driver_time_of(now).saturating_sub(now);
         cx.shared.entry_departures = self.long_beat.period.map(|period| Departures::every(period, ahead));
     }
@@ -108,8 +110,8 @@ mod tests {
     #[test]
     fn it_follows_the_time_for_which_tries_are_open() {
         let beat = &mut LongBeat::default();
-        let periods = [2, 3, 6, 12, 1_000, 3].map(|open_ms| settle(beat, 50, 200, open_ms));
-        assert_eq!(periods, [None, Some(2), Some(4), Some(8), Some(8), Some(2)]);
+        let periods = [2, 3, 6, 12, 1_000, 6].map(|open_ms| settle(beat, 50, 200, open_ms));
+        assert_eq!(periods, [None, None, Some(4), Some(8), Some(8), Some(4)]);
     }
 
     #[test]
