@@ -708,7 +708,7 @@ plain, each of the simulator's switches for a kind of run but `--steps` alone, a
 | `--cells` | | 884321865 | The root of two nodes stays without a leader |
 
 - The six slow sections were [traced later](bug-starved-leader.md). With `--regime one-at-a-time`, 1,000 seeds each of `--cells` and `--limps` from 884600000 passed on both `02fbb696` and `e7fc13328`. That is too few to compare misses this rare.
-- In the first two runs of 30 nodes, all homes were being moved to six new nodes, and the last few were under way. 884210049 fails with the same message on `02fbb696`. The other six were not traced.
+- In the first two runs of 30 nodes, all homes were being moved to six new nodes, and the last few were under way. 884210049 fails with the same message on `02fbb696`. The other six were traced later, and are the same: two to five homes were in mid-move at the end, and the root had logged 7 to 22 entries a second since the storm.
 - The pair's trace matches [half-refilled-pair-waits](bug-half-refilled-pair-waits.md): one node was killed between a copy and the entry that would admit it, and then counted as empty.
 
 Reading found no fault in the trailing prepare and its count of orders, dormancy, a gateway's own asks and joins, early parts of copies, Raft's flat messages, or the wait for notices.
