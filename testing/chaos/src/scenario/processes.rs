@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use super::trial::{A_WHILE, SILENCE, Trial, now};
 use crate::lab::shim::Knob;
+use crate::lab::status::Status;
 use crate::lab::{Host, TIMEOUT, poll};
 
 /// Just over the time within which a silent compute node's sections must be settled.
@@ -26,6 +27,13 @@ impl Trial<'_, '_> {
 
     /// Returns every group's term, once no more hand-overs are to come.
     pub(super) fn await_quiet(&mut self) -> Result<Vec<u64>> {
+        // A node that has lost its replicas to downtime gets them back when that has run off.
+        let repair_ms = self.lab.args.repair_after().as_millis() as u64;
+        let is_rested = |status: &Status| status.nodes.iter().all(|node| node.downtime_ms < repair_ms);
+        if !is_rested(&self.status) {
+            self.lab.await_whole(is_rested)?;
+            self.hold(A_WHILE)?;
+        }
         // Leaders may still be moving back after the last fault, some only after a probation of several seconds.
         let mut mover = self.lab.mover()?;
         poll(TIMEOUT, || Ok(mover.has_preferred_leaders().then_some(())))?
