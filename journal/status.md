@@ -26,6 +26,8 @@ election. Rate and verification had hidden it.
   Making it false for every refusal would break that meaning. But a replica on a full disk already counted as failed, so it is no longer
   listed as caught up. The other shortages get the verdict `FULL`, and fields of their own.
   That left a script reading `"healthy": true` while full memory refused every write. So the printed field now follows the verdict, and `whole` has the old meaning, which the commands still wait for.
+- A home was full while it had fewer free pages than the last try that it refused. But each of a node's homes sees all of the node's free pages, so a section over six homes was refused again and again under `HEALTHY`.
+  A refusal now stands for 20 s, unless the home frees pages or its room becomes plenty.
 - For allocations we considered having programs report their refusals. One absurd request would then mark the cluster as full, and a
   job that exits at once might report nothing. Attaching would need the root, and add an epoch for each look. So the command
   peeks at the top of each stripe's tree: one read of 2,304 bytes for each home. The live page does not make these reads.

@@ -810,3 +810,19 @@ fn a_leader_says_that_its_home_is_full_while_it_refuses_writes() {
     world.nodes().for_each(|node| world.disk(node).set_capacity(world.disk(node).used_bytes()));
     assert!(world.run_until(5 * SECOND, is_full));
 }
+
+#[test]
+fn so_does_one_whose_share_of_a_refused_section_would_fit_alone() {
+    let is_full = |world: &World| {
+        world.nodes().any(|node| !world.node(node).unwrap().status(false).full_homes.is_empty())
+    };
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    restart_with_memory_for(&mut world, 2, 56);
+    world.run_for(2 * SECOND);
+    assert_eq!(scatter(&mut world, a, 0..32, 1), Ok(()));
+    assert!(!is_full(&world));
+    assert_eq!(scatter(&mut world, a, 32..64, 1), Err(Failure::NoSpace));
+    assert!(!world.run_until(10 * SECOND, |world| !is_full(world)));
+    assert_eq!(perform(&mut world, a, |it| it.zero(0, 32)), Ok(()));
+    assert!(world.run_until(2 * SECOND, |world| !is_full(world)));
+}

@@ -92,6 +92,8 @@ pub(super) struct Growth {
     credit: (u64, Now),
     /// The new pages of the last try that did not fit, and when it was refused.
     refused: Option<(u64, Now)>,
+    /// How many pages the home held when it last refused a try for want of room.
+    held_at_refusal: u64,
 }
 
 impl Growth {
@@ -106,6 +108,7 @@ impl Growth {
             first_in_line: None,
             credit: (0, Now::ZERO),
             refused: None,
+            held_at_refusal: 0,
         }
     }
 
@@ -189,7 +192,10 @@ impl Growth {
         match taken {
             Ok(()) => self.unapplied_bytes += bytes,
             Err(Shortage::Passing) if !leadership.out_of_room => return Err(Refusal::Stale),
-            Err(_) => return Err(Refusal::NoSpace),
+            Err(_) => {
+                self.held_at_refusal = pages.count();
+                return Err(Refusal::NoSpace);
+            }
         }
         Ok(())
     }
@@ -258,8 +264,12 @@ impl Growth {
     }
 
     /// With room for fewer, the home counts as full. Its last few pages are of no use to a program that needs more.
-    pub fn needed_pages(&self, cx: &Host) -> u64 {
-        self.refused.filter(|&(_, at)| cx.clock.now < at + cx.timers.memory).map_or(1, |(pages, _)| pages)
+    /// A node's homes all count the same free pages, so a refusal stands until this home has freed some, however many seem left.
+    pub fn needed_pages(&self, pages: &Pages, cx: &Host) -> u64 {
+        match self.refused.filter(|&(_, at)| cx.clock.now < at + cx.timers.memory) {
+            Some(_) if pages.count() >= self.held_at_refusal => u64::MAX,
+            refused => refused.map_or(1, |(new_pages, _)| new_pages),
+        }
     }
 
     /// How many more pages every voter has room for, unless that is plenty.
