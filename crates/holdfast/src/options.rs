@@ -57,7 +57,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Options {
         Options {
-            lanes: (cores() / CORES_PER_LANE).clamp(1, MOST_LANES_BY_DEFAULT),
+            lanes: default_lanes(1),
             sections_per_lane: 224,
             tries_in_flight: None,
             cache_mib: default_cache_mib(),
@@ -107,6 +107,21 @@ impl Options {
             },
             purpose: Purpose::Program,
         })
+    }
+
+    /// The most lanes for a cluster on so many machines. The default was chosen before that was known.
+    pub(crate) fn lanes_for(&self, machines: usize) -> usize {
+        let is_default = self.lanes == default_lanes(1) && env::var_os("HOLDFAST_LANES").is_none();
+        if is_default { default_lanes(machines) } else { self.lanes }
+    }
+}
+
+/// Beside a whole cluster, a lone lane gets too small a share of the cores. Between machines a second would double the packets.
+/// See journal/program-counts.md.
+fn default_lanes(machines: usize) -> usize {
+    match cores() / CORES_PER_LANE {
+        1 if machines == 1 => 2,
+        lanes => lanes.clamp(1, MOST_LANES_BY_DEFAULT),
     }
 }
 

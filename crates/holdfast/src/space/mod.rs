@@ -132,7 +132,8 @@ impl Space {
                     .into(),
             ));
         }
-        let options = Options { purpose: key::purpose_for(&cluster, options.purpose)?, ..options };
+        let lanes = options.lanes_for(cluster.layout.machine_count());
+        let options = Options { purpose: key::purpose_for(&cluster, options.purpose)?, lanes, ..options };
         let cache = Arc::new(Cache::new(
             cluster.layout.homes,
             cluster.layout.border(),
