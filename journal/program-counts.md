@@ -1,7 +1,7 @@
 # The program in counts: a tenth fewer instructions, and why cores idle
 
 **The problem.** On BOX the program took 118 us of CPU a section, and the aim was 90. On four cores a sixth of the time went unused, and we blamed the one lane.
-It now takes about 110, so **we missed**, and the lane was not to blame. [two-sleeps](two-sleeps.md) and [timeline](timeline.md) have the earlier work.
+It now takes about 110, so **we missed**, and the lane was only partly to blame. [two-sleeps](two-sleeps.md) and [timeline](timeline.md) have the earlier work.
 
 *Quiet* is a virtual machine of 32 EPYC cores. *Busy* is four cores of one on which compilers ran. Every run verified its data.
 
@@ -35,6 +35,15 @@ Each gain is in the functions that the change touched, between one count before 
 
 Two more do not show in that count. A salt from the processor takes 43 ns, and one from the kernel 412 with warm caches; that was a thread's only system call beside its sleeps and wake-ups.
 And a try no longer fetches its cold tables before it sleeps, nor after its commit just to drop them. Those prefetches had been 2% of the busy profile.
+
+All but the benchmark's change together, busy, in turn, for 4 s each against the same nodes. They were not timed against the old code on a quiet machine.
+
+| | sections a second | threads, us | the lane |
+|---|---|---|---|
+| before | 9,350; 9,962; 9,234 | 55; 55; 54 | 43; 43; 46 |
+| after | 12,049; 11,098; 10,898 | 41; 44; 46 | 35; 37; 37 |
+
+In one busy run each, Rust made 13,400 a second, C 11,600 and C++ 12,700. Their programs took 91, 90 and 96 us.
 
 ## Lanes and waking on 32 cores
 [These switches](trials/program-switches.patch), for `138ee860`, took turns in shuffled slices of 120 to 300 ms. Quiet, one run for each column, with errors of 1 to 2%. Thousands of sections a second, and the program's microseconds for each.
@@ -71,6 +80,17 @@ Rates over the mean of the column. The quiet column is four runs at once, each o
 | those, with rounds of 2 ms at least | | 1.01 | 1.01; 76 |
 
 Errors are 1.5 to 3 points. In an earlier busy run, a second thread for waking and a short time slice for the lane gained nothing.
+
+**On the disk a second lane does pay,** so a program with 4 to 7 cores now has two for a cluster on one machine. Between machines it keeps one, since a gateway's loop is the limit there. Busy, with the long beat:
+
+| sections a second | one lane | two | two, helped after rounds of over 24 |
+|---|---|---|---|
+| whole runs, in turn | 7,231; 8,918; 9,147; 8,625 | 8,601; 9,130; 10,817; 9,684 | |
+| slices of 400 ms | 9,588 | 11,359 | 11,915 |
+| slices of 800 ms | 11,220 | 12,076 | 11,948 |
+| whole runs, in turn | 11,548; 11,082; 12,475 | | 11,031; 15,078; 10,403 |
+
+Quiet and on the disk, one run each made 13,800 with one lane and 16,300 with two. The help was not taken. In the second row, help after every round made 12,217, and waking the next as one goes to sleep 12,509. Neither showed on the quiet machine, and a thread that computes between sections would break the latter's chain.
 
 With the lane relieved, a tenth of the cores still went unused. One second of the scheduler's events, busy, shows why: **for nine tenths of the time in which a core ran none of our threads, one of them was waiting for another core.**
 The yardstick left as much unused, with 3.35 cores busy. We infer that the kernel stops looking for an idle core once they are nearly full. A library can do nothing about that, short of pinning its program's threads.
