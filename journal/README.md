@@ -22,6 +22,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [forgetful-voters](forgetful-voters.md): no running process vouches for another's lost disk, which also ends [rejected-majority](bug-rejected-majority.md)
 - [upgrades](upgrades.md): one level for the whole cluster, raised in two steps
 - [release](release.md): what is packed, and how it is tested
+- [staging-under-load](staging-under-load.md): tests of commands that failed on a crowded machine
 - [switches](switches.md): four that are off by default, and trade no speed
 - [trusted-disks](trusted-disks.md): a majority recovers by itself, if the log names each directory
 - [narrow-programs](narrow-programs.md): who decides how long others wait for a program with a bad link, and links that stand still

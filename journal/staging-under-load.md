@@ -1,0 +1,22 @@
+# Tests of commands that failed on a crowded machine
+
+**The problem.** Several tests in `cli/commands` failed now and then at a load of over 100. No logs were kept, so they were read, and run on three cores beside 24 to 45 spinning processes.
+Only the test of a full node failed there. The other causes come from reading, or from [an earlier record](../bench/results/checks/2027-01-06-repeats.json).
+
+| test | at fault | cause | change |
+|---|---|---|---|
+| `mistakes::`, restores | the product | `restore` gave up if its first look did not show a healthy cluster. A change of leader was enough, or its own stall. | It waits for 10 s, as `restart` does. |
+| | the staging | A step was a millisecond of the clock, in which the command might get no core. Each look between steps made new connections. So a restore could be fenced before its pause. | A step lasts until it has had a millisecond of CPU, or sleeps. The looks keep their connections. |
+| | the staging | One restore was caught in a wait of 0.3 s, and another after 1,500 steps. | The kernel stops the command as it writes a line: its pipe's `F_SETSIG` is `SIGSTOP`. |
+| `attaching::programs_are_refused_*` | the staging | Its 84 programs were attachments of one process. Test dials are sampled by process, so all made them. The profile was full of handshakes, and the last attach timed out before it was told why. | Each program is a process. |
+| `status::conflicts_advises_*` | the staging | Each burst of sections could end before the command had started. | The load lasts until the advice comes. |
+| `resize::*_its_note_*` | the staging | A second `restart`, meant to watch the first, could begin after that had ended, and order another. | It begins before the nodes can go on. |
+| `identity::a_root_that_is_forced_on_*` | the staging | It made up to forty clusters, until one had the placement that it needs. | Node 0 is removed and added again, beside two added nodes of its machine. That leaves only one even placement. |
+| a port in use | the staging | The transport's tests took ports from the clusters' range without reserving them. | They have a range of their own. |
+
+**A wrong guess.** We first took the handshakes for hedged connections that a full node kept refusing. But hedges need lost packets, and this was the loopback.
+
+**Afterwards.** Beside 45 spinners the test of a full node took 47 to 50 s and passed three times of three. Before, it took 205 and 214 s, and failed once of two.
+The tests of restores, the note and the forced root passed four times of four beside 30.
+
+**What is left.** A stopped cluster of `up` or `run` holds no reservation, so another cluster can draw its ports before it starts again. One process with dozens of attachments still makes a test dial for each.
