@@ -23,3 +23,6 @@ We had expected to lose the tenth that fat LTO [once gained](winning-back-box.md
 Our guess is that the job now waits more than it computes. Compare again once the common path is cheap: `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
 
 Thin LTO takes half as much CPU again, so on four cores a release builds no sooner than before. That is why the demo has its own profile. It builds in 120 s on four cores (451 CPU seconds; one run, at `c497e2ff`).
+
+## The inner loop
+With nothing to compile, `make quick` took 18 s on three cores of a crowded machine, at `67b018e8`. There, `make demo` in a fresh clone took 283 s in all, and 700 CPU seconds, of which the demo itself runs for 45 s.

@@ -46,6 +46,8 @@ The hooks use `cfg!`, so they are always compiled and cannot rot.
 | 2 | 37 s | 52 ms | 208 ms | 107 ms | yes |
 | 3 | 35 s | 50 ms | 199 ms | 112 ms | yes |
 
+At `67b018e8`, in a job of 45 s, the upgrades took 38 s, the p99 was 46 ms and the longest section 184 ms. It verified.
+
 It has not been run at the full size of the main job.
 
 ## Golden bytes
