@@ -103,7 +103,7 @@ impl Router {
     /// None if the cluster has no cells, so that every message goes directly.
     pub fn new(me: NodeId, layout: &Layout, view: &View, now: Now) -> Option<Router> {
         let grid = Grid::of(layout)?;
-        let timers = Timers::of_nodes(layout);
+        let timers = layout.node_timers();
         let mut router = Router {
             me,
             timers,

@@ -43,7 +43,7 @@ pub(crate) fn new_host(config: Config) -> Host {
     };
     let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
     let view = View::knowing(&config.layout, added);
-    let timers = Timers::of_nodes(&config.layout);
+    let timers = config.layout.node_timers();
     let note = config.note.clone();
     let budget_bytes = config.memory_budget_bytes;
     let shared = Shared {

@@ -9,8 +9,8 @@
 
 use std::time::Duration;
 
-use crate::layout::Layout;
-use crate::message::BEAT_INTERVAL;
+/// How often compute nodes send a [`Beat`], and nodes a [`Report`]. The time to a fence counts on it.
+pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Among more, quiet nodes beat half as often. All must agree on that, so it goes by the machines at the founding.
 const MANY_MACHINES: usize = 128;
@@ -60,10 +60,10 @@ impl Timers {
         }
     }
 
-    /// The waits of this cluster's nodes.
-    pub fn of_nodes(layout: &Layout) -> Timers {
-        let beats = if layout.machine_count() > MANY_MACHINES { 2 } else { 1 };
-        Timers { quiet_beat: BEAT_INTERVAL * beats, ..layout.timing.timers() }
+    /// The waits of nodes on so many machines.
+    pub(crate) fn among(self, machines: usize) -> Timers {
+        let beats = if machines > MANY_MACHINES { 2 } else { 1 };
+        Timers { quiet_beat: BEAT_INTERVAL * beats, ..self }
     }
 
     /// How much longer than usual a quiet node may be silent.

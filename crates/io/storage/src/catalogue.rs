@@ -16,6 +16,10 @@ use serde::{Deserialize, Serialize};
 use crate::encoded::Encoded;
 use crate::names::SegmentNumber;
 
+/// A catalogue up to this size is in every frame. That is some 30 groups. A larger one waits until as much has been logged since the
+/// last.
+pub(crate) const SMALL_CATALOGUE_BYTES: usize = 4 << 10;
+
 /// Where a frame is in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Spot {

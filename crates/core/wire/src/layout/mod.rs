@@ -101,6 +101,11 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The waits of this cluster's nodes.
+    pub fn node_timers(&self) -> Timers {
+        self.timing.timers().among(self.machine_count())
+    }
+
     /// With the default timing, and the cells that suit its size.
     pub fn new(nodes: Vec<NodeInfo>, homes: u32, replicas: u32, space_bytes: u64) -> Layout {
         let layout = Layout { nodes, homes, replicas, space_bytes, timing: Timing::default(), cells: 0 };

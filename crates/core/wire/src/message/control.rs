@@ -14,14 +14,12 @@ use crate::lease::Lease;
 use crate::levels::Level;
 use crate::reach::{Findings, Suspects};
 use crate::time::{Time, Uptime};
+pub use crate::timers::BEAT_INTERVAL;
 use crate::view::census::Holdings;
 use crate::view::orders::Order;
 use crate::view::restores::Purpose;
 use crate::view::{View, ViewUpdate};
 use crate::voucher::Voucher;
-
-/// How often compute nodes send a [`Beat`], and nodes a [`Report`]. The time to a fence counts on it.
-pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What is sent to the root, by compute nodes, nodes, relays and the operator's commands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
