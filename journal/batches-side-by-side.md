@@ -89,3 +89,36 @@ They had been waiting for lines. As plain sections they then recall what the exe
 | `--calls --replaced` 882054088 | Only its set-up was read: cells with a packet every 3.4 ms, as in [calls-through-slow-cells](bug-calls-through-slow-cells.md). |
 
 Nothing that we read there points to batches side by side.
+
+## The roofline, and three small changes
+[trials/call-timers.patch](trials/call-timers.patch) has the timers, and applies to `6abe633f`. All runs on BOX here were verified, with 3 s after 3 s of warming, and `--one` with `--data 256MiB`.
+
+**One queue is a chain.** Two batches of about 300 calls take turns, and the next is packed only when the last has committed. So the rate is 312 calls over the time from one sealing to the next, and 43,000 needs 7.3 ms.
+That took 11.3 ms: 3.2 to pack and sync, and 8.1 for two rounds of votes, in which the queue's home also locks and enacts thousands of scattered lines. It now takes 7.6 to 8.7.
+The executor's thread spends 23 µs on a call, which alone allows about 44,000. A quarter of that waits for memory.
+
+**Many queues fill every thread on the way.** The executor is 85% busy with 19,000 calls a second, each of which brings or returns 9 lines and misses 0.45 times. The four I/O threads are over 90% busy.
+A call that runs in its caller takes six round trips: stamp, head, the heap's books, shipment, truck and commit.
+
+| each by itself, single runs on BOX | `queues --calls` | with `--one` |
+|---|---|---|
+| before | 25,300 | 27,500 |
+| no whole pages fetched ahead. **Built for calls,** which fetch no neighbours at all | 27,800 | |
+| no subscriptions outside the books. The next rows of this column have that too | 27,300 | |
+| **rounds of 0.3 ms, and not 2** | 28,700 | 28,800 |
+| a shallow crawl of one pointer, and not three | 25,300 | |
+| a line is busy from 40 calls a second | 27,700 | |
+| 60 sections to an I/O thread | 23,700 | |
+| one batch in flight for each home | 28,500, and later 25,700 against 32,000 | |
+| followers report to the executor | | 26,400 |
+
+The third change is at the home, which **fetches a long try's lines 32 at a time** as it enacts them, and looks up no hold for a line that nobody has claimed. On four cores, in turn, `--one` went from 15,800 and 15,700 to 18,100 and 17,200.
+
+| together, with that day's other work | sections a second | target |
+|---|---|---|
+| `queues --calls` | 31,800; 32,100 | twice 18,000: **missed** |
+| with 1 home; with 128 | 21,700; 22,400 | 70%: met |
+| `queues --one --calls` | 33,500; 36,900; 33,400 | 43,000: **missed** |
+| `depots` with 1 key; with 8 | 1,907; 15,580 | six times: met |
+
+Not tried: asking for a batch's stamp and syncs before packing it, and sending the last vote before enacting it. Each should take about 1 ms off the chain. A home could also send the books of the blocks that it follows pointers to.

@@ -30,3 +30,18 @@ The last of those runs of `trees` had a section of 5.3 s, which was not traced.
 
 ## What is left
 The homes lock and unlock all 200 lines that a section has only read. A hit still goes through the whole asynchronous path of a read.
+
+## Convoys near the root
+With smaller trees, sections of seconds were the rule, with no fault. The slow log showed hundreds of readers waiting for one line near a root, behind a retry that fetched its 200 lines one by one. The cache had nearly all of them.
+
+| `trees --entries 60000 --parts 2 --threads 256`, 10 s on four cores | sections a second | p99 ms | slowest ms |
+|---|---|---|---|
+| before | 1,396; 1,779; 1,690 | 1,983; 1,196; 1,475 | 5,553; 6,271; 3,883 |
+| A try that the cache served claims the line that it lost on shared, and a rehearsal uses the cache. | 2,245; 2,449; 2,059 | 430; 463; 1,163 | 3,163; 2,978; 7,577 |
+| That, and long walks take no turns. Dropped. | 1,508; 1,390 | 1,589; 1,655 | 3,811; 4,605 |
+| **The second row, and a long walk spends no round trip on one cached line,** for a claim or because it was once queued with it. | 1,764; 1,997; 2,043 | 590; 520; 451 | 1,094; 5,737; 1,311 |
+
+The first three rows ran in turn. Six more runs of the last had 0.6 to 1.2 s as their slowest, so we never saw that 5.7 s in a log.
+We wrongly suspected the turns, and then the limit on tries in flight. Lifting that changed nothing.
+
+On BOX, with the full trees, one verified run then made 25,300 sections a second, at 3.5 round trips and 1.01 tries each. Three of those trips are the stamp, the notices and the commit, which the guarantees need.

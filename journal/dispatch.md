@@ -70,3 +70,13 @@ ahead would hide them, and was not tried. The runs are the sitting `exact-dispat
 
 A procedure cannot open the read-only section for the search, and should not spend a millisecond on one. So a worker searches after its call, and
 its next call stores the offers. They are then used at the shipment's next turn, one period later than with plain sections.
+
+## Its processor time
+A section takes 2.7 rounds of reads, and 1.04 tries on BOX, so there is no round trip left to remove. Its thread spent much of its time moving futures, since that of every read had room for a whole round trip.
+
+| four crowded cores, without LTO, each pair in turn | sections a second | against |
+|---|---|---|
+| **the parts of a read that wait are boxed** | 4,623; 4,575; 4,582 | 3,650; 3,715; 4,193 |
+| the solver uses mimalloc. Dropped: it also took 1.2 GiB, and not 170 MiB | 3,037; 2,716; 3,530 | 2,948; 3,325; 3,612 |
+
+The box cost the main job nothing that we could see: 128 to 134 µs in its program, against 135 to 146. On BOX one verified run then made 61,600 a second, and the solver's own threads took 180 µs of the 350 for each.
