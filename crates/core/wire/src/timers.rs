@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-/// How often compute nodes send a [`Beat`], and nodes a [`Report`]. The time to a fence counts on it.
+/// How often compute nodes send a beat, and nodes a report. The time to a fence counts on it.
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Among more, quiet nodes beat half as often. All must agree on that, so it goes by the machines at the founding.
