@@ -10,6 +10,8 @@ Once one has saved and founds a new cluster, it deletes those disks, with whatev
 **Fix.** Two copies of a folder hold the same bytes, so only the disks can tell them apart. Each run draws a mark, records it, and then renames a file on each machine's disk to it, before the nodes start there.
 A disk with an unknown mark starts no nodes, and is not deleted. A run that dies halfway leaves only marks that its folder knows. Two copies that run on different machines of one cluster cannot both have a majority.
 
+A second reader found one way left: a saved folder that is copied while a run is starting knows that run's mark. So a saved folder knows none after its backup's.
+
 **Rejected.**
 - Never deleting a predecessor's disks. Each copy would still see the other's commits, and every job would leave its data behind.
 - A mark in the cluster's replicated state, such as a revoked key. A run on other machines, or with other options, deletes without ever starting those nodes.

@@ -53,8 +53,7 @@ impl Marks {
         command
     }
 
-    /// Deletes `data`, if the last run's backup has all its commits. A known mark is not enough for that: this folder may have
-    /// been copied while that run was starting.
+    /// Deletes `data`, if the last run's backup has all its commits.
     pub fn delete(&self, site: &Site, machine: &str, data: &Path) -> Command {
         let mut command = site.command(machine, "delete", "sh");
         command.args(["-ec", DELETE, "holdfast"]).arg(data).args([&self.own, &self.last]);

@@ -90,8 +90,10 @@ impl Record {
         Ok(Some(Record { dir: dir.into(), ..record }))
     }
 
+    /// A saved folder disowns the marks of later starts. It may be a copy from just then, and it has its backup.
     pub fn draw_mark(&self) -> Marks {
-        Marks::draw(&self.mark, &self.marks)
+        let last = self.marks.iter().position(|it| self.is_saved && *it == self.mark);
+        Marks::draw(&self.mark, last.map_or(&self.marks, |last| &self.marks[..=last]))
     }
 
     /// Must come before the last run's disks get the new mark.

@@ -114,6 +114,12 @@ fn so_does_a_saved_copy_at_the_originals_own_path() {
     shell(folder, "cp -a state saved");
     count_and_kill(folder, 10);
     shell(folder, "mv state original");
+    // As if it had been copied while the second run was starting.
+    let path = |name: &str| folder.join(name).join("run.json");
+    let read = |name| serde_json::from_slice::<serde_json::Value>(&fs::read(path(name)).unwrap()).unwrap();
+    let mut record = read("saved");
+    record["marks"] = read("original")["marks"].take();
+    fs::write(path("saved"), record.to_string()).unwrap();
     for options in ["--disks disks", "--disks others"] {
         shell(folder, "cp -a saved state");
         assert_eq!(count_in_run(folder, options, 100), 101);
