@@ -64,6 +64,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [rounds](rounds.md): what shapes a node's rounds, and a second thread for its links that gained little
 - [long-beat](long-beat.md): fewer entries, flushes and rounds where a machine is short of cores
 - [node-counts](node-counts.md): the nodes beside the yardstick, small gains, and why the bytes written stay
+- [light-load](light-load.md): why a thousand nodes on one machine collapsed under a load that was light for each
 - [quiet](quiet.md): what an idle node costs, and starting a thousand on one machine
 - [timeline](timeline.md): where a section's time goes, and a disk that slows down
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
