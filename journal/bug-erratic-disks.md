@@ -1,6 +1,7 @@
 # erratic-disks: disks that all stall make a busy line wait for over 2 s (open)
 
-**How it shows.** When every disk stalls for half of the time, sections that share a line take 2 to 3 s. So they do if all disks stall once for 0.8 s while every flush takes 0.2 s (`hiccup-on-slow-disk`).
+**How it shows.** When every disk stalls for half of the time, sections that share a line take 2 to 3 s. So they do if all disks stall once for 0.8 s while every flush takes 0.2 s (`hiccup-on-slow-disk`), which took [up to 2.44 s](stalling-disks.md#a-hiccup-on-a-slow-disk).
+Chaos first showed it with [2.02 s](bugs-chaos.md#the-two-that-were-seen-only-once). Its `erratic-disks`, four times over on 8 cores, [missed the bound](stalling-disks.md#on-real-processes) in three runs of four, with up to 2.5 s, and 2.7 s on a busy machine. The simulator saw up to 2.8 s.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T11.
 

@@ -1,6 +1,6 @@
 # executor-saturates: calls wait for seconds when more come than one thread can run (partly open)
 
-**How it showed.** On 64 machines, calls took up to 11 s once the executor was at its limit. In the simulator, 3,000 calls of 1 ms each came at once, and the last took 3.05 s.
+**How it showed.** On 64 machines, calls took up to 11 s once the executor was [at its limit](successors.md#results), with 7,000 to 16,000 calls a second. In the simulator, 3,000 calls of 1 ms each came at once, and the last took 3.05 s.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T3.
 

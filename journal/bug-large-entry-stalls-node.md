@@ -7,7 +7,7 @@
 **Cause.** The try's share is one message and one log entry, of 19 MB here. In one round the leader decodes, validates, encodes and seals it, and copies it for each follower. In a profile, validating and locking took about 60 ms. The rest was copying, mostly the kernel's clearing of fresh memory. For the section that had only read them, it was checking and releasing its 200,000 claims.
 
 **What was tried.** [Enacting in steps, and a list for the locks](bug-wide-try-stalls-node.md), removed the stalls of seconds. A cure for this one would validate in steps, log the yes in parts, and vote after the last. That needs a prepared try that is not whole yet, which a successor drops and no inquiry takes for a yes. It changes how a vote is made, and was not built.
-The leader now [announces the round](bug-large-entry-election.md), so one of up to a second costs no election. The round itself remains, and a longer one still does: at a load of 200 one took 2 s.
+The leader now [announces the round](bug-large-entry-election.md), so one of up to a second costs no election. The round itself remains, and a longer one still does: at a load of 200 one took 2 s. On that crowded machine its lines stayed locked for up to 6 s, until its steps had reached them.
 A follower's round for the entry took up to 0.5 s there. It announces nothing, so it may lose other homes that it leads.
 A lower limit on a try would break the promise of 16 MiB.
 

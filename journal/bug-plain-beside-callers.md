@@ -2,7 +2,7 @@
 
 This stands for three reports: plain-beside-callers, call-loses-21-times and calls-seed-4573.
 
-**How it showed.** `holdfast chaos --callers 64` with the faults of executors had sections and calls of 2.5 to 3.4 s on a crowded machine. On nine machines, one call took 2.11 s with no fault.
+**How it showed.** `holdfast chaos --callers 64` with the faults of executors had sections and calls of 2.5 to 3.4 s on a crowded machine, mostly just after a paused process woke. On nine machines, one call took 2.11 s with no fault.
 In the simulator, about one run in 1,000 of `--calls --regime one-at-a-time` missed the bound, and with `--cells` about one in 200. No answer was wrong.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as rows T4, T5 and T6.

@@ -122,7 +122,7 @@ In the seed itself a removed node that knew of the successor was within reach. T
 
 An independent reader staged both runs: A serves, and in B a program reads the value from before the successor's write. The proof holds, but it shows a choice: a pair could wait for the operator in both runs.
 The same stale read was staged in three more ways. A twin meets an empty disk among three with one dismissed, or two old disks among five with two dismissed. Or two of three come back with disks from while the third was dismissed.
-Nothing keeps a storm from the first of those. All are now among the [known misses](../KNOWN_ISSUES.md#other-known-misses), since a replica kept the write in each.
+Nothing keeps a storm from the first of those. All are now among the [known misses](../KNOWN_ISSUES.md#open-bugs), since a replica kept the write in each.
 
 ## A newcomer deposed a healthy leader
 In seed 93001118 with `--cells --replaced`, a reader got a conflict with no fault near. The root was spreading replicas after the replacement, so a leader handed over just as a new replica was probing.

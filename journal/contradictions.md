@@ -51,7 +51,7 @@ A promise that is still broken keeps its words, and points to the [known issues]
 | F6, F8, F11, F12 | Mended before the list was made. |
 | F7 | It passed seven runs of seven under load. Which of four causes it had is still unknown. |
 | F9 | These tests judge the 2 s in real time, so an overloaded machine can fail them. They are unchanged. |
-| F10 | Still open, and not in `make test`: [the known misses](../KNOWN_ISSUES.md#other-known-misses) have each. |
+| F10 | Still open, and not in `make test`: [the known misses](../KNOWN_ISSUES.md#open-bugs) have each. |
 | F13 | Those of `force`, of the log's end and of readers at a hand-over are fixed. The section of 2.06 s was never traced. |
 
 The other tests on real processes passed once at a load of 150 on 32 cores. Ten such runs are still to be made.

@@ -180,7 +180,7 @@ Each keeps three flushed copies, unless it says otherwise. But for the first row
 | THOUSAND: half of FLEET's rate for each core, within the gates | a twentieth, outside them |
 | Python: reads into NumPy at 1 GB/s | met from the cache, but [half of it](#python) from the nodes |
 
-Sections that took over 2 s are among the guarantees' [known misses](../KNOWN_ISSUES.md#other-known-misses).
+Sections that took over 2 s are among the guarantees' [known misses](../KNOWN_ISSUES.md#open-bugs).
 
 ## Repeating it
     make build

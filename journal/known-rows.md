@@ -145,7 +145,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | O4 | 16 MiB in strewn pieces are refused | known issue, with no fix tried | [16-MiB-refused](bug-16-MiB-refused.md) | [`sixteen_mebibytes_commit_as_three_bytes_of_each_page`](../crates/holdfast/tests/sections/bytes.rs) † |
 | O5 | A copy in doubt gets `HF_FORGOTTEN` | known issue | [copy-gets-forgotten](bug-copy-gets-forgotten.md) | [`a_copy_in_doubt_gets_its_answer_however_long_it_was_away`](../testing/sim/tests/suite/copies.rs) † |
 | O6 | Outcomes forgotten after `force` | refused, as L32 | [forgotten-after-force](bug-forgotten-after-force.md) | [`an_order_to_force_the_witness_on_makes_it_forget_no_commit`](../testing/sim/tests/suite/doubts.rs) |
-| O7 | A leader with no majority serves readers | allowed, unchanged: its answers are true | [protocol](../crates/core/protocol.md#failover) | [`trap_07_a_deposed_leader_cannot_mislead_a_reader`](../testing/sim/tests/suite/traps.rs) |
+| O7 | A leader with no majority serves readers | allowed, unchanged: its answers are true. It stepped down within 25 ms after `kill -9`, and 0.5 s after a pause | [protocol](../crates/core/protocol.md#failover) | [`trap_07_a_deposed_leader_cannot_mislead_a_reader`](../testing/sim/tests/suite/traps.rs) |
 | O8 | Others wait for a lost home | fixed for blocks that fit between its runs; else known issue | [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md) | [`a_large_block_is_allocated_while_a_home_is_lost`](../crates/holdfast/tests/sections/faults.rs) † |
 | O9 | A short timeout blamed a healthy home | fixed earlier, and now tested | [short-timeout-unavailable](bug-short-timeout-unavailable.md) | [`a_read_with_a_short_timeout_behind_a_slow_section_does_not_blame_the_home`](../testing/sim/tests/suite/timeouts.rs) |
 | O10 | Load alone causes a failover | known issue; impossible | [load-causes-failover](bug-load-causes-failover.md) | [`a_leader_that_waits_for_a_core_keeps_its_home`](../testing/sim/tests/suite/overload.rs) † |
