@@ -4,6 +4,7 @@ Why Holdfast is as it is. Each entry gives a problem, the options with their fig
 Entries tell of the time when they were written; [docs](../docs/README.md) says what is true now. "The starting
 design" is the sketch that we had before any code, and "traps" are the twelve mistakes that it warned of
 ([listed here](simulator.md)). BOX, RACK, FLEET and the like are [the set-ups](../bench/workloads.md).
+The work was done by language models. Where an entry speaks of a tester, a reader or someone who wrote none of the code, that is another run of a model.
 
 ## The protocol
 - [earlier-work](earlier-work.md): what we took from failure-atomic shared memory and hierarchical fault tolerance
@@ -159,9 +160,9 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [bugs-guests-and-limits](bugs-guests-and-limits.md): a reading of the C and Rust interfaces, and of every fixed limit
 - [bugs-freight](bugs-freight.md): the solver
 
-## The last round, one file for each bug
+## One file for each bug
 Each says how the bug showed, its cause, the fix, the test and the cost. [cost-of-fixes](cost-of-fixes.md) sums the costs up, and [second-readings](second-readings.md) has the attempts to break the fixes.
-[known-rows](known-rows.md) says how each fault that was known at the round's start has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
+[known-rows](known-rows.md) says how each fault that was known at `b30b8ef7` has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
 [16-MiB-refused](bug-16-MiB-refused.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),

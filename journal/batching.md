@@ -95,5 +95,5 @@ it gave 65,730 and 64,610 against 58,629 and 57,532, probably since the log is s
 
 ## On paper only
 - **Local sockets** would save perhaps 8 us a section. But they would pass by a firewall on the nodes' ports, and do nothing for nodes in namespaces or on several machines.
-- **A hand-written encoding.** Serde was again only a few percent of the samples. Waking threads was about a sixth.
+- **An encoding of our own.** Serde was again only a few percent of the samples. Waking threads was about a sixth.
 - **One beat for all of a machine's nodes** might save 0.4 ms of 8, but all logs would then meet at the disk at once.

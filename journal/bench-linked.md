@@ -1,6 +1,6 @@
 # Benchmarks on linked data
 
-`rewrite` knows all its addresses beforehand, and `dispatch` has sharded queues and prefetches placed by hand. So neither showed
+`rewrite` knows all its addresses beforehand, and `dispatch` has sharded queues and explicit prefetches. So neither showed
 what a customer's own trees and queues cost. The programs in [bench/linked](../bench/linked) do, and this entry says how they
 came to be [as they are](../bench/workloads.md#linked-and-busy-data).
 
@@ -38,7 +38,7 @@ Shipments and trucks lie in one array, since allocating 230 million of them one 
 cannot learn their size from the heap.
 
 ## Do the checks work?
-The tests plant lost, doubled and partial updates, a wrong result and a leak. The invariants were tried once by hand, with a
+The tests plant lost, doubled and partial updates, a wrong result and a leak. The invariants were tried once, outside the tests, with a
 mistake in each structure: an uncle left red, a sloppy comparison in the pairing heap, levels of the skip list left linked, and the wrong
 child in the binary heap. Each was reported. The tree's went unseen at first, in a short run on 20,000 nodes: loaded at that size, no red node has
 a red sibling, so the faulty line probably never ran.

@@ -3,7 +3,7 @@
 **How it showed.** Two threads allocate blocks of 128 KiB while a home loses its majority. From then on no program can allocate such a block, though it [fits between that home's runs](bug-others-wait-for-a-lost-home.md).
 Each gets `HF_UNAVAILABLE`, which names a healthy home. Small blocks go on, nothing is lost, and it ends when the home is back.
 
-**Found by.** A tester of the nodes, on real processes.
+**Found by.** A model that tested the nodes, on real processes.
 
 **Cause.** A try with a share at the lost home stays prepared at the others, and keeps its locks. One is its district's turnstile, at which the next search queues.
 Another is the line with that district's marks, which a free locks too. A search does not see the prepared block, so it offered the same district each time.

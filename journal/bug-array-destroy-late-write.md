@@ -2,7 +2,7 @@
 
 **How it showed.** In C++, `for (long &cell : a.at(s, 1)->cells) cell = 777; a.destroy(s); Array::create(s, 4)` saved the new array with 777 in it. It took no fault.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** A change through a kept reference is written late, so a free must drop it. `Section::free` did, but `Array::destroy` and `hf_free` went past the copies.
 

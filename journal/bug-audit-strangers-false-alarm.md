@@ -2,7 +2,7 @@
 
 **How it showed.** `testing/audit/audit.py strangers` failed in two runs of two on four busy cores. Once the stranger had heard no connection begin, and once it said that nodes kept two of its replays open.
 
-**Found by.** A tester of the core, on real processes.
+**Found by.** A model that tested the core, on real processes.
 
 **Cause.** The test was wrong. It restarted a program a second after it started the stranger, which might not listen yet. And its capture probably dropped frames, so that it replayed only part of a greeting.
 A node waits 15 s for the rest, and so did the stranger. On an idle cluster, nodes hung up on whole replays within 0.01 s.

@@ -3,7 +3,7 @@
 **How it showed.** The cluster was idle and healthy, and the command ran on a machine with a link of 8 to 20 Mbit/s. A backup of 24 MiB failed after a minute with "home 0 did not answer within the timeout".
 A restore failed with "the commit's answer was lost", and left the cluster `RESTORING`. Running either again failed again.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** Both had 16 MiB under way, whatever the link, with a timeout of 10 s. The backup kept nothing of a round that ran out of time, and asked for the same 16 MiB again. The restore's sixteen sections shared the link, and the first to run out of time ended it.
 
@@ -11,7 +11,7 @@ A restore failed with "the commit's answer was lost", and left the cluster `REST
 A restore also runs a section of pages up to three times. A run that was left in doubt can commit only within its pass, and with the same bytes, by the guard that [copies](copies.md) of a restore already needed. No format changed.
 
 **Test.** `starved::a_backup_crosses_a_narrow_link` in the simulator, where the link is narrow from the start, or becomes so. The simulator does not run the restore's own code. On real nodes, `slow_sections_are_sent_one_at_a_time` and
-`a_section_that_has_timed_out_is_run_again_but_not_for_ever`, in `crates/holdfast/src/backup/restore.rs`, stage the slowness and the timeout by hand.
+`a_section_that_has_timed_out_is_run_again_but_not_for_ever`, in `crates/holdfast/src/backup/restore.rs`, stage the slowness and the timeout directly.
 
 On real processes: three nodes and six homes, with `tc tbf` on the command's link. The machine was crowded, and each row is one run.
 

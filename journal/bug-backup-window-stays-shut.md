@@ -3,7 +3,7 @@
 **How it showed.** A backup ran 300 ms away from the cluster, on a wide link, beside a program that changed one word in random pages. The link stalled once, for 3 s or more, in the second pass.
 From then on the backup fetched 512 pages a round trip, and took two to four times as long. With a `--memory-budget` of 2 MiB it ended as outrun after seven minutes. No byte was wrong.
 
-**Found by.** A tester of the fix for [backup-restore-narrow-link](bug-backup-restore-narrow-link.md), on real processes. That fix caused it.
+**Found by.** A model that tested the fix for [backup-restore-narrow-link](bug-backup-restore-narrow-link.md), on real processes. That fix caused it.
 
 **Cause.** After the first pass, a step asks for one page for each 512 bytes of the window. But the window was told the bytes that came, here 64 for each page. So a full step looked like a link that carries an eighth of the window,
 and the window grew only if a round trip took under 250 ms. Where a home lists pages that have not changed, nothing comes, and it did not grow at any distance.

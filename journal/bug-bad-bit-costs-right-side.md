@@ -3,7 +3,7 @@
 **How it showed.** A home of two was in dispute, and the wrong replica led. The right one restarted with a bad bit in another page, or without its end records. It took a whole copy from the leader, and deleted its files.
 The home stayed in dispute, but no disk had the right bytes any more, so no salvage could give them.
 
-**Found by.** A tester of the fix for [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
+**Found by.** A model that tested the fix for [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
 
 **Cause.** Only an undamaged replica refused a copy in a dispute. And a damaged one that heard of a leader fetched no pages, since a copy would come anyway.
 

@@ -5,7 +5,7 @@
 **How it showed.** A home of three was in dispute, and its third replica was behind the others' logs. That one refused its copy, and `status` said only that it was catching up. The operator emptied the wrong node, as `status` advised.
 The home then lacked a majority, and once the third was emptied too it was `LOST`. The right bytes stayed on their disk, for a salvage.
 
-**Found by.** A tester of the fix for [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
+**Found by.** A model that tested the fix for [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
 
 **Cause.** The refusal is needed, since that replica may be the only right one. But nothing showed it, and the advice did not say that the order matters.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A program at its limit of threads (`ulimit -u`) was the only caller of a procedure. Once their line was busy, its calls each waited for the whole timeout, and ended in `HF_UNAVAILABLE`, which named a healthy home. In 20 s, 2 succeeded and 60 failed.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** An executor takes two threads. A volunteer that could not start them said nothing, since the home would ask another caller. With no other, the home asked the same one for ever, and the waiting calls kept the line busy.
 

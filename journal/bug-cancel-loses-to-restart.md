@@ -2,7 +2,7 @@
 
 **How it showed.** The cancel said that another command had given an order, and the restart went on.
 
-**Found by.** A tester of the fix for [cut-off-before-order](bug-cut-off-before-order.md), on real processes.
+**Found by.** A model that tested the fix for [cut-off-before-order](bug-cut-off-before-order.md), on real processes.
 
 **Cause.** Each command waited 0.3 s between its first look and its order, for the views to catch up. So the restart's order came in the middle of the cancel's wait.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `restart` waited for a dead node. `restart --cancel` said that no more nodes would restart. The node returned, and all restarted.
 
-**Found by.** A tester of the fix for [chaos-restart-race](bug-chaos-restart-race.md), on real processes.
+**Found by.** A model that tested the fix for [chaos-restart-race](bug-chaos-restart-race.md), on real processes.
 
 **Cause.** A cancel that found nobody restarting gave no order, so the waiting command was not overtaken.
 

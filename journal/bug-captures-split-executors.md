@@ -14,7 +14,7 @@
 
 With 20 programs, or 50 with 20 threads, the slowest took 1.0 s. Whether padding differs is up to the compiler. Nothing tells the user that it has happened.
 
-**Found by.** A tester of the fixes, on real processes.
+**Found by.** A model that tested the fixes, on real processes.
 
 **Cause.** A procedure's id covers the raw bytes of its closure. Heap addresses and padding differ between processes, so each has a procedure of its own, and an executor for it. A hundred executors then pass the line round.
 Captured values that really differ do the same.

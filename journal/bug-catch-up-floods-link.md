@@ -3,7 +3,7 @@
 **How it showed.** Three nodes with the default timings and no program. One needs copies, and its incoming link carries 10 to 50 Mbit/s. After 80 s no home had caught up, though the link had carried
 five to nine times the data. The cluster served, but stayed `DEGRADED`, and `replace` did not end. Nothing was lost or wrong.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** There were two.
 

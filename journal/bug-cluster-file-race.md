@@ -2,7 +2,7 @@
 
 **How it shows.** Two `add`s read the file. The later writes both new nodes, and then the earlier writes only its own. The second node cannot start from that file until its `add` is run again.
 
-**Found by.** A tester of the operator's tools, by reading. The race itself was not seen.
+**Found by.** A model that tested the operator's tools, by reading. The race itself was not seen.
 
 **Cause.** Nothing kept a command from replacing the file between another's reading and writing.
 

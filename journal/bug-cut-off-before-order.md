@@ -2,7 +2,7 @@
 
 **How it showed.** `remove` began on a machine that reached only one node. Others removed that node and added it again. The cut healed, and the first command removed it.
 
-**Found by.** A tester of the fix for [paused-before-order](bug-paused-before-order.md), on real processes.
+**Found by.** A model that tested the fix for [paused-before-order](bug-paused-before-order.md), on real processes.
 
 **Cause.** While a command had seen no leader of the root, each look replaced what it took for the last order, since views may then be behind.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `remove` reached only one node, which had restarted behind the cut. Others removed a node and added it again. The cut healed within 20 s, and the first command removed it. No data was lost.
 
-**Found by.** A tester of the fix for [cut-off-before-order](bug-cut-off-before-order.md), on real processes.
+**Found by.** A model that tested the fix for [cut-off-before-order](bug-cut-off-before-order.md), on real processes.
 
 **Cause.** That node had no view, so the command had no last order to compare with. It acted as one that began when the cut healed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With a timeout of 0, 38 of 40 detaches left a thread and a file behind, and at 5 ms, 13 of 40.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** A model that tested the clients, on real processes.
 
 **Cause.** An idle executor sleeps until its lane answers, and only then saw that it was dismissed. A detach that would not wait so long stopped the lane, which then never answered.
 

@@ -11,7 +11,7 @@ No wrong answer was seen. One more restart of node 2 cured it, in 2 runs of 2.
 
 It takes replicas that differ under good checksums. To get them, the cluster ran twice from copies of the same directories, with one write of a different value, and node 0 was given its directory of the other run. That makes the root's replicas differ too.
 
-**Found by.** A tester of node faults, on real processes, at `1dbda07c`. It showed in 2 of 4 runs of a script, and in 5 of 9 of a random harness. `e6a76805` hung once at the same step.
+**Found by.** A model that tested node faults, on real processes, at `1dbda07c`. It showed in 2 of 4 runs of a script, and in 5 of 9 of a random harness. `e6a76805` hung once at the same step.
 It did not show with replicas that agree (0 of 3), nor after a restart in a dispute with nobody paused (0 of 3).
 
 **Cause.** The root's difference, not the home's. Node 0's wrong replica of the root led for two seconds before it was outvoted. It had node 2's last registration at another version, and a registration takes effect only after the one that it names.

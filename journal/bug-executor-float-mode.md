@@ -3,7 +3,7 @@
 **How it showed.** A thread that rounded upward, or flushed tiny numbers to zero, got its own answer from a call while the line was quiet, and another once it was busy. So did an ordinary thread, if the executor had inherited
 such a mode or an earlier run had left it in one.
 
-**Found by.** A developer of the C++ bindings, by reading. It was then staged with real nodes.
+**Found by.** A model that worked on the C++ bindings, by reading. It was then staged with real nodes.
 
 **Cause.** The floating-point mode belongs to a thread, and only a call's input travels.
 

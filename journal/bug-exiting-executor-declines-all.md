@@ -2,7 +2,7 @@
 
 **How it showed.** The executor's process exited without detaching, and had an exit handler of 8 s. The other programs fell from 34,000 calls a second to 200, and a call took up to 6.1 s.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** No run counts once an exit has begun, so the executor declined each call. But it kept its place, so no other took over.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A section has read a line on each of 20,000 pages, and its link carries 100 KB/s. It then waits for a change, or has to confirm those reads. Its program was fenced, with no fault anywhere.
 
-**Found by.** A tester of the clients, by reading. It then showed in the simulator.
+**Found by.** A model that tested the clients, by reading. It then showed in the simulator.
 
 **Cause.** Only prepares and calls [went in pieces](bug-fenced-by-own-write.md). A `Confirm` or a `Watch` lists every page, and was handed over whole, and again with each repeat. The beats queued behind those.
 

@@ -3,7 +3,7 @@
 **How it showed.** A node is removed, and added again with another copy of the cluster file. A salvage begins from the old copy, and that node is slow to start. `force --accept-loss` did not wait for it, and asked for no `--without`.
 Where it had the only copy, the home started afresh. The plan did say that the node was left out, and the cluster's own directories were untouched.
 
-**Found by.** A tester of the operator's tools, by reading.
+**Found by.** A model that tested the operator's tools, by reading.
 
 **Cause.** `force` excused the silent nodes that the file lists as removed. That list is only a hint for `holdfast node`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A process executed `plain::call`s that read a table of strings, and forked meanwhile. One child in some hundreds hung for ever in `hf_define`.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** The executor's thread tells constants from variables by `dl_iterate_phdr`, whose lock the C library does not release in a child. `hf_define` needs that lock.
 A fork beside another thread's `hf_define` had the same effect, and one could also catch the lock of the table of twins.

@@ -2,7 +2,7 @@
 
 **How it showed.** The freight solver's README advised 16 shards a thread, and the guide eight for each section. For 40,000 threads, `freight load` refused that: a queue has at most 65,536 shards.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** Neither document named the limit.
 

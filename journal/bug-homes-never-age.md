@@ -4,7 +4,7 @@
 
 **How it showed.** Short programs filled three small nodes with their outcomes. One node was then restarted every 90 s. Thirteen minutes later the outcomes were still not packed, and no program could attach. Nothing was lost.
 
-**Found by.** A tester of the nodes, on real processes.
+**Found by.** A model that tested the nodes, on real processes.
 
 **Cause.** A step of ageing was logged after ten minutes of one term, and each leader began the count anew. The times of earlier steps, by which the marks of freed pages are swept, were the leader's alone too.
 

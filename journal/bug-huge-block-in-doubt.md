@@ -5,7 +5,7 @@
 **How it shows.** A try that allocates or frees a block of 16 MiB for each home, or more, is in doubt when a home is lost. In a space of up to 1 GiB for each home, no block of any size can then be allocated.
 Each gets `HF_UNAVAILABLE`, which names a healthy home. Nothing is lost, and it ends when the home is back. In a larger space small blocks went on, but by reading each process needed 150 s to place one of 128 KiB.
 
-**Found by.** A tester, on real processes, while attacking the fix for [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md).
+**Found by.** A model, on real processes, while attacking the fix for [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md).
 
 **Cause.** Such a block covers a whole band, and so writes marks of level 1. One line of those speaks for 1 GiB of each home, and every block beneath it must read that line to know that its place is free.
 A large block stepped past one district at a time, and there are 256 beneath the line.

@@ -2,7 +2,7 @@
 
 **How it showed.** Everything that the nodes need was on local disks, but their user's home was on a file server that was down. They hung before their first line of log, with intact directories.
 
-**Found by.** A tester of the [second marker](bug-refound-from-first-file.md), on real processes. That fix had brought it, and was never released without this one.
+**Found by.** A model that tested the [second marker](bug-refound-from-first-file.md), on real processes. That fix had brought it, and was never released without this one.
 
 **Cause.** Each start looked at the home's owner on its main thread, to find the place of that marker.
 

@@ -4,7 +4,7 @@
 In 27 s, 250 to 890 pops end in `HF_UNAVAILABLE`, a job waits for 3 to 9 s, and leaders are replaced. With 50,000 jobs waiting, the same workers have no error, and the slowest pop takes 0.43 s. 100 workers on 800 shards have none either.
 All that was on a crowded machine, where the program and the nodes together got one or two cores. The threshold on a quiet one is not known.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** A pop may say "empty" only once it has read a line of every shard, and each thread does that for itself. With shards in proportion to the workers, the work grows with their square: 3.1 million lines here.
 By reading, each sleeper also watches all those lines, and one push wakes them all to look again.

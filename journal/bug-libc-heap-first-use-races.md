@@ -2,7 +2,7 @@
 
 **How it showed.** A C program with jemalloc, or a `malloc` of its own, attached from four threads at once. In a fifth of its runs glibc aborted it when they ended.
 
-**Found by.** A tester of the fix for [own-allocator-rewound](bug-own-allocator-rewound.md), on real processes. That fix brought it.
+**Found by.** A model that tested the fix for [own-allocator-rewound](bug-own-allocator-rewound.md), on real processes. That fix brought it.
 
 **Cause.** The library takes its memory from the C library's heap, which is set up at its first use, with no lock. In such a program nothing had used it before, so two threads both set it up.
 

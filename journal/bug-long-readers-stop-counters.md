@@ -2,7 +2,7 @@
 
 **How it showed.** 32 threads added to 64 counters while some 1,700 read-only tries were open, each for 25 s, at another home. After 35 s the counters' home committed nothing for 7 to 14 s, and lost its leader several times. There was no fault, and no wrong answer.
 
-**Found by.** A tester of the nodes, on real processes.
+**Found by.** A model that tested the nodes, on real processes.
 
 **Cause.** When an undo record went, the line's image was made for each pinned reader that lacked one, and each image took a walk over the page's whole chain of records. That chain is long when the horizon lags, as it does once a program has over 256 readers open.
 Every add also scanned all the images of its page, in case it fell before one. Busy lines that are written, not added to, took the same walks.

@@ -4,7 +4,7 @@
 
 **How it showed.** A block ran `for (int i = 0; i < 12; ++i) to->stops[i] = from.stops[i];`, where each stop pointed to a string literal. At `-O2` it committed, and the next process crashed on the pointers. At `-O1` it was refused, as the guide promises.
 
-**Found by.** A tester of plain pointers, on real processes.
+**Found by.** A model that tested plain pointers, on real processes.
 
 **Cause.** The pass knows a pointer by the type that is stored, and it looks at a twin after the optimiser. By then GCC had made a `memcpy` or a `memmove` of the loop, and those have [no type](bug-local-pointers-in-space.md).
 

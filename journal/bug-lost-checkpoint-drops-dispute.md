@@ -2,7 +2,7 @@
 
 **How it shows.** A home of two is in dispute, and the wrong replica leads. The right one loses its whole checkpoint, takes the other's state, and loses power within a second. The cluster is then healthy, and serves bytes that nobody wrote. It showed in seven runs of seven.
 
-**Found by.** A tester of the fix for [damage-forgets-dispute](bug-damage-forgets-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
+**Found by.** A model that tested the fix for [damage-forgets-dispute](bug-damage-forgets-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
 
 **Cause.** A start dropped a group whose checkpoint was beyond repair, and then ignored the dispute's record in its log. The replica heard of the dispute again only a second later.
 

@@ -5,7 +5,7 @@
 **How it shows.** A home of two is in dispute. The right node restarts with its whole log and its end records destroyed. Its checkpoint is intact, and has the only right bytes.
 It takes the wrong leader's copy, and deletes that file. The home stays in dispute, and serves no wrong read.
 
-**Found by.** A tester of the fix for [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), on real processes. The first difference was forged.
+**Found by.** A model that tested the fix for [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), on real processes. The first difference was forged.
 
 **Cause.** Only the log says which checkpoint is a home's base. Without that there is no draft, and so no side to keep.
 

@@ -3,7 +3,7 @@
 **How it showed.** 64 programs, all at their limit of threads, called one procedure on one line. About half of the calls ended in `HF_UNAVAILABLE` (234 of 480), in a healthy cluster. The counter stayed exact.
 It is what was left of [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md).
 
-**Found by.** A tester who tried to break that fix, on real processes.
+**Found by.** A model that tried to break that fix, on real processes.
 
 **Cause.** A program learned that it could not start an executor only when a home asked it to, and a home asks one every 0.2 s. To ask 64 takes longer than the timeout.
 

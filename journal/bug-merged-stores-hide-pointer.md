@@ -2,7 +2,7 @@
 
 **How it showed.** A block copied `struct Leg { int from; const char *name; int to; }`, packed, field by field, and `name` was a literal. At `-O2` it committed, and the next process crashed on the pointer. At `-O1` it was refused.
 
-**Found by.** A tester of the fix for [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), on real processes.
+**Found by.** A model that tested the fix for [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), on real processes.
 
 **Cause.** GCC merged the three stores into two of numbers before the pass saw the twin.
 

@@ -3,7 +3,7 @@
 **How it showed.** A section began in the program, and its first `->` was in a library built with `-fvisibility=hidden`. After 256 such sections in a space of 256 GiB, or 8,192 in one of 8 GiB,
 every one that followed a part and then a whole across pages was [refused](bug-ptr-whole-refused.md), until the process was started again. It came with [the mirrors](bug-ptr-part-retry.md).
 
-**Found by.** A tester of the C++ interface, on real processes.
+**Found by.** A model that tested the C++ interface, on real processes.
 
 **Cause.** The library and the program each had a count of the mirrors' addresses. The library added to its own, and the program, which ended the section, subtracted from the other.
 

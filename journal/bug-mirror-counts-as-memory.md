@@ -3,7 +3,7 @@
 **How it showed.** In a space of 1 GiB, after all sections had ended. Under a `ulimit -d` of 8 GiB, the program's own `malloc` of 2 GiB failed. And `mlockall` made 2,079 MiB resident, against 31.
 It came with [the mirrors](bug-ptr-part-retry.md).
 
-**Found by.** A tester of the C++ interface, on real processes.
+**Found by.** A model that tested the C++ interface, on real processes.
 
 **Cause.** A mirror is writable from end to end, and up to 64 were kept for later sections. Their allowance heeded only `ulimit -v`.
 

@@ -3,7 +3,7 @@
 **How it showed.** `replace` of a node with one idle home of 300 MiB took 23 s, where it had taken 7 s, and longer still with a longer failover time.
 With 350 MiB, and the leader paused for 0.6 s every 12 s, it was not done after 100 s. All the while `status` said that the leaver was "not yet in step". No answer was wrong.
 
-**Found by.** A tester of the fix for [removal-costs-right-side](bug-removal-costs-right-side.md), on real processes. That fix caused it.
+**Found by.** A model that tested the fix for [removal-costs-right-side](bug-removal-costs-right-side.md), on real processes. That fix caused it.
 
 **Cause.** A move waits until its leaver has been compared on every page. Each sample of 256 pages waited for a tick and a heartbeat. A replica forgot its pass when it lost the lead,
 and also how long a dead leaver had been silent.

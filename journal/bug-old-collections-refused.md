@@ -8,6 +8,6 @@
 
 **Fix.** They are accepted again. A map of version 1 hashes as it did.
 
-**Test.** `collections_of_layout_1_are_still_read_and_written`, which also finds each key by hand where that layout has it.
+**Test.** `collections_of_layout_1_are_still_read_and_written`, which also finds each key by its offsets, where that layout has it.
 
 **Cost.** Such a map has no salt, so chosen keys can still make it deep.

@@ -3,7 +3,7 @@
 **How it showed.** A home was lost. 32 threads each counted up a cursor at a healthy home, worked for 20 ms, counted up the slot that the cursor named, and read a word at the lost home. They only ever called `hf_retry`.
 Another program needed only the cursor and the slots. Its slowest section took 5.0, 10.3 and 10.6 s in three runs. Nothing was lost or wrong.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** A model that tested the clients, on real processes.
 
 **Cause.** The fix for [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md) covered only the one try after `HF_UNAVAILABLE`. That try has no claims, so on a busy line it lost before it came to the lost home.
 The next knew nothing of the outage. It claimed the cursor, and held it for 0.3 s at the lost home, or for its whole bound once it was starved. Each thread did so in turn.

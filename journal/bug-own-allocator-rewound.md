@@ -20,7 +20,7 @@ And nothing that the program did not ask for comes from its allocator while a bo
 **What the fix leaves to the program.** A `new`, a `throw` or a static's initialiser in the middle of taking from the pool allocates as it would with no section. An initialiser cannot start again, so there the loader's memory counts as its own.
 
 **Bugs of this fix.** A tester of the C++ interface found three, on real processes. The library at first used the C library's heap only if it saw the runtime, which `--exclude-libs` hides. A lane that started inside a block took from the pool.
-And with `-fsanitize=leak` every program with plain pointers crashed, since that replaces `__libc_memalign` but not `__libc_free`. Blocks are now aligned by hand. Another tester found [a fourth](bug-libc-heap-first-use-races.md).
+And with `-fsanitize=leak` every program with plain pointers crashed, since that replaces `__libc_memalign` but not `__libc_free`. The runtime now aligns blocks itself. Another tester found [a fourth](bug-libc-heap-first-use-races.md).
 
 **Test.** `no_restart_winds_back_the_programs_own_heap`, for each kind of write. `the_runtime_takes_nothing_from_a_pool_that_a_section_is_changing`, and `nor_do_the_libraries_beneath_it_from_a_pool_behind_malloc`. `with_the_leak_sanitizer`.
 

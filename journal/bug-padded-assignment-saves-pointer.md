@@ -2,7 +2,7 @@
 
 **How it showed.** With `struct Job { const char *name = nullptr; int amount = 0; }`, a block's `*saved = job` committed a pointer to the process's own memory. The next process crashed on it.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** The pass [finds pointers by their type](bug-local-pointer.md). A derived class may use the padding at the end of a class that is no C struct, so GCC assigns such a class as an array of bytes.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `remove` was paused 0.2 s after it had looked at the cluster. Another `remove` took that node out, and `add` put it back. The first was resumed, and removed it again.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** A command refuses if another's order has taken effect meanwhile. But it counted from when it first sent its own, which is 0.3 s after its first look, or longer while the root has no leader.
 

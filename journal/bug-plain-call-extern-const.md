@@ -2,7 +2,7 @@
 
 **How it showed.** Two workers each set an `extern const long worker_id` as they started. 3,981 of the second's 4,000 calls were credited to the first, and all returned normally.
 
-**Found by.** A tester of the client libraries, on real processes. The same tester found the copy and the name, and a reading of the runtime the function pointer.
+**Found by.** A model that tested the client libraries, on real processes. The same tester found the copy and the name, and a reading of the runtime the function pointer.
 
 **Cause.** An executor sends a call back to its caller before it reads the process's memory. These reads went unchecked:
 

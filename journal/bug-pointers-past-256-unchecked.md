@@ -2,7 +2,7 @@
 
 **How it showed.** With `struct Route { Stop stops[300]; }`, `std::copy` of routes into the space saved a literal's address in `stops[256]`, and the next process crashed on it. So did the assignment of a struct with `const char *names[7][300]`.
 
-**Found by.** A tester of the fix for [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), on real processes.
+**Found by.** A model that tested the fix for [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), on real processes.
 
 **Cause.** The pass lists a type's pointers as rows. For an array it made one row for each pointer of an element, and silently stopped at 256.
 

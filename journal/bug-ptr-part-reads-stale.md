@@ -2,7 +2,7 @@
 
 **How it showed.** In C++, `const long &weight = load->weight; truck->fill(weight);` saved 1000 where ordinary pointers give 30. `load` points into `*truck`. It took no fault.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** A copy cannot grow, so [the whole got a second one](bug-ptr-copies.md). The part's was brought up to date only at the end of an expression, and nothing can see a read of it before that.
 

@@ -8,7 +8,7 @@ Three bugs of the first fix for [a stale read](bug-ptr-part-reads-stale.md). Eac
 - *ptr-part-terminates.* If the `->` to the whole was in a destructor, the process ended in `std::terminate`.
 - *ptr-part-overaligned.* An `alignas(128)` type from `alloc<T>()` was refused as misaligned.
 
-**Found by.** A tester of the C++ interface, on real processes.
+**Found by.** A model that tested the C++ interface, on real processes.
 
 **Cause.** The first try kept its copies apart. On meeting the whole it threw `Retry` out of `->`, and left a wish for a mirror in a thread-local variable, which the thread's next section took, whichever that was.
 And a mirror keeps an address's alignment, but `alloc<T>()` gave no more than the heap's.

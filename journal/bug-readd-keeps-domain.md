@@ -2,7 +2,7 @@
 
 **How it showed.** A removed machine's address was added again with another `--domains`. The command said that replicas were spread. Half of the homes had two in one rack, and stopped when that lost power.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** A known address keeps its number, and with it the domain that it first had. Nothing compared the two.
 

@@ -3,7 +3,7 @@
 **How it shows.** A home is in dispute, the wrong replica leads, and the third is gone. The right one's node is down for longer than `--repair-ms`, or is replaced. Its replica is rebuilt from the leader, all voters agree, and the home serves bytes that nobody wrote.
 The right node deletes its copy when it returns.
 
-**Found by.** A tester of the fix for [damage-forgets-dispute](bug-damage-forgets-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
+**Found by.** A model that tested the fix for [damage-forgets-dispute](bug-damage-forgets-dispute.md), on real processes. The first difference was forged in a stopped node's checkpoint, under good checksums.
 
 **Cause.** The root goes on moving a home that is in dispute, and a comparison asks only the present voters.
 

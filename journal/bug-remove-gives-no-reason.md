@@ -2,7 +2,7 @@
 
 **How it showed.** A node that holds nothing is dead, and is the only place for a leaver's replicas. `remove` printed "2 replicas left to drain" for ever, while `status` said HEALTHY.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** The line named only what ails a group, and no group has that node.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** The nodes had been started through a symbolic link. It was turned to a new release, and `restart` said "Done". Every node still ran the old one, until its next crash.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** A node asked the kernel for its program's file, and got it with all links resolved.
 

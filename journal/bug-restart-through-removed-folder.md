@@ -2,7 +2,7 @@
 
 **How it showed.** The nodes had been started as `../bin/holdfast`, from a folder that was later removed. The first to restart could not find its program.
 
-**Found by.** A tester of the fix for [restart-through-link](bug-restart-through-link.md), on real processes.
+**Found by.** A model that tested the fix for [restart-through-link](bug-restart-through-link.md), on real processes.
 
 **Cause.** The path that it kept led through that folder.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A block of 100 MiB was freed and another filled while a backup ran, and the backup took a second pass. A cluster like the source had no room for the restore. A larger one used 200 MiB, and no program could free half of that.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** A later pass has a freed page as all zero, to cover what an earlier one had. The restore wrote every pass in turn, and a page that is written takes room, zeroes or not.
 

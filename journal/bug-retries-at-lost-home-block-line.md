@@ -5,7 +5,7 @@
 **How it showed.** A home was lost while all was idle. 32 threads counted up a word at a healthy home, read one at the lost home, and called `hf_retry` after each `HF_UNAVAILABLE`.
 Another program needed only the first word. After a minute it made 4 to 19 commits in 10 s in place of 750, and its slowest section took 13 to 57 s. Nothing was lost, and nothing was in doubt.
 
-**Found by.** A tester of the nodes, on real processes.
+**Found by.** A model that tested the nodes, on real processes.
 
 **Cause.** A try that had run out of time counted as a loss like any other. So each retry claimed the word ahead of all younger sections, and gave it up only after waiting 0.3 s for the lost home. The threads did so in turn, which took up to 10 s.
 The fix for [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md) made that worse: after a minute each such section was starved, and kept its claim for its whole bound.

@@ -2,7 +2,7 @@
 
 **How it showed.** A cluster died during `restart`. Its salvage's nodes restarted in turn, and a `force` that looked just then advised leaving out a node whose disk was fine.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** The order is part of the root's state, which the salvage copies.
 

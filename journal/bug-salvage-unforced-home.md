@@ -2,7 +2,7 @@
 
 **How it showed.** Six machines were imaged under load, a second apart, and the images were salvaged. Every group elected a leader, and `force` found nothing to force. Every `backup` then timed out at one home.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** A model that tested the operator's tools, on real processes.
 
 **Cause.** The older home had a try in doubt whose commit the newer one had forgotten. A home does not answer such a question, since in a running cluster only a deposed leader asks it. It made an exception only for a home or a root that had been forced on.
 

@@ -3,7 +3,7 @@
 **How it showed.** A try took its id, and assigned `p->state = 1` or called `hf_map_insert` where that value was there already. `hf_commit` said `HF_OK`, and `hf_outcome` then said `HF_CONFLICT`.
 A program that replays the tries which did not commit would repeat it, over what others have written since. No fault is needed.
 
-**Found by.** A tester of the client libraries, on real processes.
+**Found by.** A model that tested the client libraries, on real processes.
 
 **Cause.** Typed updates write only the bytes that differ. A try without writes only confirmed its reads, and never told its witness. The promise is "for a try that wrote", but the program cannot know that this one did not.
 

@@ -7,7 +7,7 @@
 
 With one call for the same 10 s there was no election, and the slowest section took 0.04 s. The machine was crowded, at a load of 40 to 90.
 
-**Found by.** A tester of the nodes, on real processes, while attacking the fix for fenced-by-own-questions. It is older than that fix.
+**Found by.** A model that tested the nodes, on real processes, while attacking the fix for fenced-by-own-questions. It is older than that fix.
 
 **Cause.** Each call sent a new `Watch` with the whole list, under a new id. When its time was up the round was dropped, and nothing else was.
 The leader keeps a watch for 1 s, with an entry for each page, and then checks all its lines once more. A copy in the program's `Backlog` was still sent.

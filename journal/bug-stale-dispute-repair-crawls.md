@@ -3,7 +3,7 @@
 **How it showed.** The wrong replica of a dispute went down. The other two ended the dispute and went on. Then all lost power, and the wrong one came back with a bad bit in its checkpoint.
 The home served nobody for about 50 ms for each commit that it had missed: 26 s for 500, and over 90 s for 5,000.
 
-**Found by.** A tester of the fix for [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), on real processes. The first difference was forged in a stopped node's checkpoint.
+**Found by.** A model that tested the fix for [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), on real processes. The first difference was forged in a stopped node's checkpoint.
 
 **Cause.** Its disk still knew of the dispute, so it took one entry from each answer, lest a peer's entry replace its own. It did so beyond the end of its own log too. The restarted peers waited for it.
 

@@ -3,7 +3,7 @@
 **How it showed.** A home of three was in dispute. One node went down, and the other two ended the dispute and served a steady load. The node came back with half of a checkpoint of 100 MiB damaged.
 It was not repaired while the load lasted, so the home had no replica to spare. It was healthy 3 to 8 s after the load stopped. No read was wrong.
 
-**Found by.** A tester of the fix for [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), on real processes. That fix brought it in.
+**Found by.** A model that tested the fix for [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), on real processes. That fix brought it in.
 
 **Cause.** The node's disk still told of the dispute, so it kept its draft and fetched the lost pages, though the home was led. Its peers had trimmed the entries that would make those fit.
 But after each fetch they had a newer state to offer, so it tried again, and never came to have done what it could. Until then a damaged replica heeds nothing but repairs. So it dropped the leader's word that the dispute was over.

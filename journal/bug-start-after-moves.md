@@ -2,7 +2,7 @@
 
 **How it showed.** Three nodes held 165 MiB with a limit of 288 MiB, and a wandering hot spot had moved 52 slots. They were stopped, and each exited at its next start, saying that it needed 549 MiB. Nothing was lost.
 
-**Found by.** A tester of the core, on real processes.
+**Found by.** A model that tested the core, on real processes.
 
 **Cause.** The pages of a slot that has left are emptied by a chore, and a start does no chores. A try's write to a new page first empties one of those, but an arriving slot did not. So a replay held every slot that the home had had since its checkpoint.
 

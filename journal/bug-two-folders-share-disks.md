@@ -3,7 +3,7 @@
 **How it shows.** A run with `--disks` is killed. Its `--dir` is copied, and the original is moved. Runs in both then go on from the same disks.
 Once one has saved and founds a new cluster, it deletes those disks, with whatever the other has committed since and not saved. The other then refuses to start.
 
-**Found by.** Using `holdfast run` by hand.
+**Found by.** Trying `holdfast run` from a shell.
 
 **Cause.** `run.json` names the disks' owner by its path. A folder counts as moved if no run is at that path, and as the owner if it is there itself.
 

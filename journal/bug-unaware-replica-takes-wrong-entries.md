@@ -3,7 +3,7 @@
 **How it showed.** Two replicas differed from the third in one entry, and were in dispute. The right one went down before it heard of that, and came back with a bad bit in an earlier entry.
 It was mended with a peer's version of the entry that differs. The home stayed in dispute, but a salvage of that node gave the wrong bytes.
 
-**Found by.** A tester of the fix for [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), on real processes. The first difference was forged in stopped nodes' logs, under good checksums.
+**Found by.** A model that tested the fix for [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), on real processes. The first difference was forged in stopped nodes' logs, under good checksums.
 
 **Cause.** A peer answers with a run of entries. Only a replica that itself knew of a dispute cut that run to the one entry that it lacks.
 

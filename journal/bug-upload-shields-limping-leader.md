@@ -5,7 +5,7 @@
 **How it showed.** Three nodes. One program on a link of 20 Mbit/s wrote 4 MiB at home 0, again and again. That home's leader stalled for 350 ms and ran for 60 ms, for 20 s. It still led at the end in 5 runs of 5.
 Another program made 212 to 318 commits there, against 3,800 with no upload, and its slowest section took 1.2 to 2.9 s.
 
-**Found by.** A tester of the fixes, on real processes.
+**Found by.** A model that tested the fixes, on real processes.
 
 **Cause.** The fix for [large-entry-election](bug-large-entry-election.md) announced a silence at every piece, although only the round after the last is long. So the whole upload was covered, and the stalls prolonged it.
 An announcement stops all three ways to lose the lead: the timeout, the node's verdict on itself, and its followers' samples of delay.

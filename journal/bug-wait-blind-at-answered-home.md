@@ -3,7 +3,7 @@
 **How it showed.** A try has read a word at each of two homes, and one of them loses its majority. The word at the other is changed, but `hf_wait_for_change` sleeps to its end, and says that nothing changed.
 So did a wait of 800 ms that took up [an earlier wait's watches](bug-short-waits-pile-up.md) after one home's failover.
 
-**Found by.** A tester of the nodes, on real processes.
+**Found by.** A model that tested the nodes, on real processes.
 
 **Cause.** A home answers a watch after a second, and then watches no longer. It was asked again only when all homes had answered.
 

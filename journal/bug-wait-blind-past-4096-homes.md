@@ -2,7 +2,7 @@
 
 **How it showed.** A try read a word at each of 4,100 homes, and waited for 12 s. One word was changed after 3 s, but the wait slept to its end and said that nothing had changed.
 
-**Found by.** A tester of the fix for [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), on real processes. By reading, that fix brought it.
+**Found by.** A model that tested the fix for [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), on real processes. By reading, that fix brought it.
 
 **Cause.** A round holds 4,096 questions, and a try asks its rounds one after another. A round of watches now renews itself, so the first took the whole wait.
 

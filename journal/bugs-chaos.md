@@ -66,7 +66,7 @@ a short run would notice.
 - The last bug was long missed, because constant reads keep every home's clock near the newest stamp. That kind was left to the
   simulator and its `trap_06`, and on real nodes to `rules::a_reader_sees_no_write_without_an_earlier_one_at_another_home`. That keeps its cluster quiet, and caught the
   planted bug in three runs of three. The last recorder of a chaos run now stages the same, once the load has stopped. With the bug planted it failed in three runs of three, while the recorded load showed nothing.
-  That was tried by hand, and no test in `make test` repeats it, since the real nodes are built without planted bugs.
+  That was tried from a shell, and no test in `make test` repeats it, since the real nodes are built without planted bugs.
 - Every register was at first on a page that changed constantly, so caches held next to nothing. The quiet registers were added for that.
 
 ## From the last check

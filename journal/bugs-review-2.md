@@ -138,7 +138,7 @@ and has dropped the commit. That one keeps silent, since "aborted" would leave h
 Read without a finding: the sixth reading's fix, with a root that has forgotten one process of a node or none; `may_hold_strays` across two forcings of a home or of the root.
 
 ## Identity: an eighth reading
-Five readings had each found one more way to lose a write among moved slots and `force`, all by hand. So this one began with a simulator mode, `--forces`.
+Five readings had each found one more way to lose a write among moved slots and `force`, all without a search. So this one began with a simulator mode, `--forces`.
 Its seeds take replicas down, move slots, leave those replicas as the survivors, and force groups on in any order, while sections run. Homes stay away, leaders and twins
 sleep through orders, and the root is often lost again while it deals with one. A ledger judges every read. The staged tests are in `testing/sim/tests/suite/forced.rs`.
 
@@ -557,7 +557,7 @@ sections that nest, throw, allocate and free, against a model and the heap's cou
 ### A fourth reading
 | what | why it was missed | fix |
 |---|---|---|
-| **`delete` of an object with a virtual `HOLDFAST_PURE` destructor freed it in each try,** and the program crashed. GCC copies the mark to the variant of the destructor that also frees. | The tests' pure functions were all written by hand. | That variant gets a twin, which calls the pure destructor. |
+| **`delete` of an object with a virtual `HOLDFAST_PURE` destructor freed it in each try,** and the program crashed. GCC copies the mark to the variant of the destructor that also frees. | The tests' pure functions were all written out in the source. | That variant gets a twin, which calls the pure destructor. |
 | **A program's own `malloc` was undone if it was an alias,** as allocators often make it, and so was its `memalign`. A restart wound back a heap that the runtime had used since, and the program crashed. | The test's allocator had only the names that we had listed, and defined each directly. | An allocator is known by any of its names, and the list has all that the C library lets a program replace. |
 | **With `#pragma GCC optimize("no-threadsafe-statics")`, a static was initialised in each try:** an id was 3, not 1. | The third reading checked the command line, not the code. | A twin that writes a static's guard stops the program. That also covers files that meet the pass only at the link. |
 | **A static's initialiser kept what a failed try had written,** if it read by an atomic load, a gather or an `asm` operand. | Reads that need no help elsewhere were left alone before initialisers came to mind them. | Twins declare these reads. |
@@ -719,7 +719,7 @@ Both tests that the fifth reading changed are as strict as before. We found noth
 (restarts between its two frames, entries that replace those of a later term, copies).
 
 ## Damaged disks: a seventh reading
-Three readings had each found one more placing of bad bits by hand, so this one enumerated them. `disks/pairs.rs` in the simulator's suite stages four histories: plain commits, an election,
+Three readings had each found one more placing of bad bits by reasoning, so this one enumerated them. `disks/pairs.rs` in the simulator's suite stages four histories: plain commits, an election,
 a checkpoint and a repair. It damages headers, catalogues, cells and checkpoint blocks on the two disks that have the commit, and works out from the bytes whether the group must serve or may block.
 
 | what | why it was missed | fix |

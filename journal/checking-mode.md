@@ -1,6 +1,6 @@
 # Refusing overruns, with no red zones and no new conflicts
 
-**The problem.** A new user's trial wrote `mine[2]` into a block of two, and so into its neighbour, and then wrote to a freed block. Both committed, and AddressSanitizer saw nothing.
+**The problem.** A model that played a new user wrote `mine[2]` into a block of two, and so into its neighbour, and then wrote to a freed block. Both committed, and AddressSanitizer saw nothing.
 A check that is on by default must also leave every correct program working.
 
 Only the chosen design was built. The others were weighed on paper.

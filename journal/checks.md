@@ -74,7 +74,7 @@ one was paused for 10 s, one lost power and came back with an empty disk, one lo
 
 `check` is not told the faults' times, so here it does not judge P3, P5, P6 or P7. The recorders' times are read from their records.
 
-## By hand, through the C interface
+## One-off programs, through the C interface
 Separate C programs recorded transfers, adds, allocations and snapshots, for a separate checker.
 Nine nodes in 3 cells were killed, paused, and restarted with empty, old and damaged disks, singly and while all restarted. A majority was lost, and programs were killed and paused.
 
@@ -224,9 +224,9 @@ The last four have had no second reader.
 | `calls::aftermath::nor_if_its_executor_was_still_catching_up_with_an_earlier_call` | Renamed and restaged; `seen == None` became `seen != Some(5)`, which the author's list omits | Acceptable: the earlier call reads another word, and 5 is the one wrong answer |
 | `detach` to `detach_at_once`, in tests and the nemesis | A leaver in mid-commit is no longer fenced at once | Right: it keeps the harder case |
 | Planted `OwnCommitUnseen` | Gone with its mechanism; two new ones | Right |
-| The two tests of late-fenced-write and unchanged-then-fenced-write that are expected to fail (the reader's change) | Their staging is fixed, so they now suspend the home | The old staging is a passing test, at 13 moments, with and without cells. **No third person has checked this** |
+| The two tests of late-fenced-write and unchanged-then-fenced-write that are expected to fail (the reader's change) | Their staging is fixed, so they now suspend the home | The old staging is a passing test, at 13 moments, with and without cells. **Nobody else has checked this** |
 | `a_dead_copys_write_is_not_applied_long_after_the_original_has_left`, `…though_its_fence_cannot_be_logged`, the coordinator's bench (the reader's change) | Helpers drawn out; the bench fills the new field | Same steps and assertions |
-| The simulated operator in a salvage (`seed/mod.rs`, the reader's change) | The fixes shifted the seeds. In seed 284 the operator ordered a force for 30 s of a root that had no leader, since it waited for the operator's word on an emptied disk. The operator now gives that word in the same loop | Same deadline and demands. Seed 284 and 150 reckless seeds pass. **No third person has checked this** |
+| The simulated operator in a salvage (`seed/mod.rs`, the reader's change) | The fixes shifted the seeds. In seed 284 the operator ordered a force for 30 s of a root that had no leader, since it waited for the operator's word on an emptied disk. The operator now gives that word in the same loop | Same deadline and demands. Seed 284 and 150 reckless seeds pass. **Nobody else has checked this** |
 
 ### Memory, room and copies
 | test | change and why | verdict |
@@ -347,7 +347,7 @@ Otherwise it is outvoted before it can be elected. The limits and the assertions
 | `the_c_functions_see_a_write_through_a_kept_reference` | no longer expected to fail; four more cases | stricter |
 | `unseen.cpp` | if a stall makes its own process the executor, it attaches anew; only runs in a worker count | weaker for a while, and now as strict as at first. [Read again](#unseencpp) |
 | `node_line`, in the tests of `force` | follows the path that running.md now gives | as strict |
-| patterns on `ToHome` and `FromHome`; requests made by hand | they carry a voucher, and so reach the same code | as strict |
+| patterns on `ToHome` and `FromHome`; requests that the tests build | they carry a voucher, and so reach the same code | as strict |
 | `a_plausible_time_that_was_never_issued_hides_no_commit` | no longer expected to fail; seven kinds of request | as strict for a confused program. A time that is forged on purpose has no test of its own now, and falls under one-key-no-roles |
 | `a_large_section_that_has_lost_commits_over_a_narrow_link`, `a_section_that_only_subtracts_*` | no longer expected to fail; also in large steps | stricter |
 | `a_section_over_all_homes_gets_its_turn_*` | four speeds of disk, and it must commit once there is room | stricter, but a check that small sections go on was added and then dropped: they nearly stop |

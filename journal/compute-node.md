@@ -9,7 +9,7 @@ threads, futures, and the simulator. The main job has 625 threads in one process
 **Where a try lives** (weighed on paper).
 
 1. *All of it in the I/O thread's state machine.* Every read of a prefetched record would be two thread switches.
-2. *A hand-written state machine on the program's thread.* Reading has nested loops that wait (fetch, confirm, fetch again).
+2. *An explicit state machine on the program's thread.* Reading has nested loops that wait (fetch, confirm, fetch again).
 3. *Async code that awaits only a small port.* The compiler writes the state machine; a blocking call is a parked thread.
 
 We chose 3. The coordinator sees only questions to put side by side, and packed commits. A section of the main job sleeps

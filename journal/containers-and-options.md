@@ -18,6 +18,6 @@ so `main` installs one that exits, and a command that stops in good order takes 
 **`--memory-limit 4096`** meant bytes, and gave a healthy cluster that refused every write. We first meant to refuse every bare number, but `restore --check` prints one for `--space`, and scripts compute them.
 So a bare number is refused below 1 MiB, which covers up to 1 TiB typed in mebibytes. Gibibytes typed in kibibytes still pass for bytes.
 
-**`--log warning`** was taken for a module's name, and silenced everything. Both of `tracing-subscriber`'s parsers do that, so the list is now split by hand, and what it does not name stays at `info`.
+**`--log warning`** was taken for a module's name, and silenced everything. Both of `tracing-subscriber`'s parsers do that, so the list is now split by our own code, and what it does not name stays at `info`.
 
 The cluster file already read a byte order mark and CRLF. In UTF-16 it is refused, and the message now names the encoding.

@@ -1,6 +1,6 @@
 # What one access costs from C++
 
-**The problem.** A new user's trial found `p->` 34 times as dear as `*p`, and a search by plain pointers nine times as slow as in local memory. Each `p->` walked a tree three times and read its object
+**The problem.** A model that played a new user found `p->` 34 times as dear as `*p`, and a search by plain pointers nine times as slow as in local memory. Each `p->` walked a tree three times and read its object
 again. Each plain load went into the library, and each local store into two logs. The aims were `p->` at the price of `*p`, and a warm search within twice the local time by `Ptr` and four times by plain pointers.
 
 All figures are `bench/access`, on three cores that also ran three nodes, on a machine with a load of over 100. [The present ones](earlier-figures.md#each-access-from-c) are in the reference.

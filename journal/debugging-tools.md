@@ -1,6 +1,6 @@
 # Names of sections, gdb and ThreadSanitizer
 
-**The problem.** In a new user's trial, `conflicts` and the slow log named no code. gdb printed `{id = 0, kilos = 0}` for `{7, 1200}`. ThreadSanitizer gave nine warnings for one thread with one section.
+**The problem.** In a model's trial as a new user, `conflicts` and the slow log named no code. gdb printed `{id = 0, kilos = 0}` for `{7, 1200}`. ThreadSanitizer gave nine warnings for one thread with one section.
 
 ## Names
 

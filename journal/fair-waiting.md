@@ -1,6 +1,6 @@
 # Fair waiting: a busy line holds up only those who need it
 
-On RACK, hand-written linked queues of skewed popularity made 800 sections a second, and on FLEET some waited for 100 s.
+On RACK, a program's own linked queues of skewed popularity made 800 sections a second, and on FLEET some waited for 100 s.
 [Contention](contention.md) tells how turns, claims and the limit on tries came about. This is what was wrong with them, and what replaced the rules for a "crowd".
 Every run is in [fair-waiting.csv](../bench/results/fair-waiting.csv).
 

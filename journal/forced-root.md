@@ -85,7 +85,7 @@ A program that attaches while a home is `LOST` is refused once that home is forc
 check that its section had no effect, and that the next program's write stays.
 
 ## A restore's receipts
-The reviewer's suspicion was right: with the root in doubt about a restore's end, and the home of its one note forced on, another run erased every home.
+The review's suspicion was right: with the root in doubt about a restore's end, and the home of its one note forced on, another run erased every home.
 A restore now leaves a receipt in every slot before it opens the cluster. A slot that has a program's commit has the receipt too.
 
 ## The ledger of `--forces`

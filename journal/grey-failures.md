@@ -68,7 +68,7 @@ virtual machine has no forerunner. It only [grows](bugs-chaos.md#late-packets-lo
 The test for lost packets was [later made sharper, and the first two of these were made cheap](lost-packets.md).
 - A lossy compute node, or a single lossy link: no other leader would do better, or it cannot be told which would.
 - Loss among only two nodes, for the same reason.
-- The simulator has no TCP, so its tests feed the samples in by hand.
+- The simulator has no TCP, so its tests script the samples.
 
 ## One lucky follower
 The test of erratic disks passed by its seed: in 8 of 40 variants of it, a leader handed over. Its flush had taken two seconds, a majority was ahead of it at that instant, and one follower had so far

@@ -6,7 +6,7 @@ edited cluster file or a restore into emptied nodes mixed two histories, and att
 A replica's lives had random names and no order, and histories had no name at all.
 
 The rule for voting again ([restarts](restarts.md)) had grown a special case for each bug that we had found: ballots, a term that must
-be left, members that are new, learners of a pair, signposts. Each was a hand-made quorum argument beside Raft's own.
+be left, members that are new, learners of a pair, signposts. Each was a quorum argument of ours beside Raft's own.
 
 **Why it was missed.** The simulator had one machine for each node, so it could not say "two at once". It spoiled no disk of a lone voter,
 never emptied node 0, and killed every program before `force`. Those exclusions were written down as assumptions of the test, and
@@ -20,7 +20,7 @@ nobody asked whether the documents made them too. They did not: they told the op
 | The root as the arbiter of every group | one place | The root has the same problem itself, and a home could not commit without it. |
 | **An admission in the group's own log, and a unanimous election when there is no quorum for one** | One entry for a restart. Quorums are counted by the library, never by us. | A restarted replica needs the root before it rejoins a home. |
 
-We chose the last. The old "all must first leave the term" turned out to be a Raft election written by hand, so it became one. The
+We chose the last. The old "all must first leave the term" turned out to be a Raft election written anew, so it became one. The
 signposts became the election's ordinary check of the log, with the last change of members as a floor: a node that knows better does
 not point anywhere, it just does not vote. Ballots, floors, `members_are_new`, the pinned founders, the wait until all know the newcomers,
 and the files `roster` and `signpost` all went.

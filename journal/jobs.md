@@ -1,7 +1,7 @@
 # One command for a job, here or under Slurm
 
 ## The problem
-The solver's users get their machines from Slurm, for some hours, and other machines next time. A new user's report found a systemd unit and nothing else. By hand, a job needs `init`, a node on each machine, a wait, the program, and a backup before the limit; and the next needs to know whether that backup is the newest state. A cluster's addresses are sealed, so its disks are of no use on other machines.
+The solver's users get their machines from Slurm, for some hours, and other machines next time. A model that played a new user found a systemd unit and nothing else. Without help, a job needs `init`, a node on each machine, a wait, the program, and a backup before the limit; and the next needs to know whether that backup is the newest state. A cluster's addresses are sealed, so its disks are of no use on other machines.
 
 ## What Slurm does
 Seen on 22.05, in `scripts/slurm-lab`, before the design was fixed:

@@ -102,7 +102,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | H18 | A program stood still for 10 s | fixed for a link that crawls; that run is not explained | [program-stood-still-10s](bug-program-stood-still-10s.md) | [`so_is_one_that_crawls_either_way`](../crates/io/transport/src/tests/relayed.rs) |
 | H19 | A moving slot refused half its prepares | fixed | [slot-locked-in-doubt](bug-slot-locked-in-doubt.md) | [`a_slot_that_cannot_leave_for_a_section_in_doubt_goes_on_serving`](../testing/sim/tests/suite/moves.rs) |
 | H20 | Endless offers of a replica | fixed | [endless-offers](bug-endless-offers.md) | [`a_replica_is_not_offered_to_unreachable_nodes_by_turns_while_another_could_take_it`](../testing/sim/tests/suite/repairs.rs) |
-| H21 | Two leaders cannot reach each other | allowed wait, unchanged. The test has only the way round | [guarantees](../KNOWN_ISSUES.md#other-known-misses) | [`two_leaders_that_cannot_reach_each_other_settle_through_their_followers`](../testing/sim/tests/suite/grey.rs) |
+| H21 | Two leaders cannot reach each other | allowed wait, unchanged. The test has only the way round | [guarantees](../KNOWN_ISSUES.md#waits-by-design) | [`two_leaders_that_cannot_reach_each_other_settle_through_their_followers`](../testing/sim/tests/suite/grey.rs) |
 | H22 | A call in doubt outlasts its timeout | allowed wait, unchanged | [guarantees](../docs/reference/guarantees.md#calls) | [`a_call_in_a_prepared_batch_outlasts_its_timeout`](../testing/sim/tests/suite/calls/traps.rs) |
 | H23 | A cluster file whose nodes are all gone | refused, as before | [guarantees](../KNOWN_ISSUES.md#other-known-misses) |  |
 | H24 | A single replica's old disk keeps a lock | allowed wait | [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md) | [`a_single_replicas_old_disk_gives_no_half_of_a_section_that_it_has_in_doubt`](../testing/sim/tests/suite/limits.rs) |

@@ -81,7 +81,7 @@ questions (the term, the log's end, the members, who counts), so Raft, the membe
 - **Left out:** that no entry's term is above the replica's. A damaged disk has a say in both, and bad input must not stop a node.
 
 ## A first reading of the protocol
-An engineer who knew databases but not Holdfast read only the README, [the protocol](../crates/core/protocol.md) and the glossary, wrote down answers to ten questions, and then checked them and the page against the code.
+A model that had not seen Holdfast read only the README, [the protocol](../crates/core/protocol.md) and the glossary, wrote down answers to ten questions, and then checked them and the page against the code.
 Eight were right, one was half right, and one was wrong.
 
 | question | answer |

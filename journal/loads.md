@@ -1,8 +1,8 @@
 # Loads: building large data in private
 
 ## The problem
-A new user's road graph took 11 to 35 s to load with plain pointers, against 0.05 s locally. A `Map` took 30 s and 85,000 round trips for its first 100,000 inserts.
-Each load had to be cut by hand into sections of 16 MiB, and one that was killed leaked all that it had made.
+In a model's trial as a new user, a road graph took 11 to 35 s to load with plain pointers, against 0.05 s locally. A `Map` took 30 s and 85,000 round trips for its first 100,000 inserts.
+Each load had to be cut by its program into sections of 16 MiB, and one that was killed leaked all that it had made.
 
 ## Options
 | | verdict |

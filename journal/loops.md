@@ -20,7 +20,7 @@ A try on the leader's loop, busy. Each time is the middle one of three cores.
 | change | instructions | leader, ns | follower, ns |
 |---|---|---|---|
 | before | 20,057 | 3,635 | 972 |
-| Prepares and decisions are written and read by hand, to the same bytes. Records stay in their places, and a repeated search is one comparison. A prepare is not moved. The table of locks shrinks after a load. | 16,411 | 2,973 | 830 |
+| Prepares and decisions are written and read without serde, to the same bytes. Records stay in their places, and a repeated search is one comparison. A prepare is not moved. The table of locks shrinks after a load. | 16,411 | 2,973 | 830 |
 | Short sums that stay in the process use the processor's CRC. A page's map is found without hashing. Reads are fetched ahead in batches. | 15,186 | 2,717 | 747 |
 
 Those two rows together, quiet, in turn, with timers in both:
@@ -37,7 +37,7 @@ With `prefetcht0` those waits went. On the leader's loop, busy, with 30 MB swept
 With 3 MB the gain was 1, 12 and 30%. We infer that the processor drops hints for its second cache when it is busy, and did not confirm that with counters.
 **On the quiet Zen 3 it gained nothing that showed:** 75.4, 77.2 and 75.3 thousand against 74.6, 76.7 and 75.6, in slices of three runs in memory. Nor did batches of 16 or 128 requests, or followers' tasks of a quarter of the size.
 
-**Raft's usual messages are written and read by hand.** That was not timed for rate. In one busy profile before and one after, their encoding and decoding went from 1.4 to 1.1 times the cost of handling them, which is about 1% of a loop.
+**Raft's usual messages are written and read without serde.** That was not timed for rate. In one busy profile before and one after, their encoding and decoding went from 1.4 to 1.1 times the cost of handling them, which is about 1% of a loop.
 
 **A throttled disk hides it all.** One quiet host slowed its disk after two or three seconds. In runs of 12 s `02fbb696` made 37,400, 36,500 and 43,600 there. With these changes, apart from the last, and the shorter log,
 it made 57,700, and about 44,000 and 42,000 by the counts of each second.

@@ -27,7 +27,7 @@ Repeating the fault some 500 times showed three ways in which the hand-over fail
 | with all of the next part (`f19fb8d`; the 39 losses of the worst seed) | 0.5 s | 0.98 s |
 
 **The price is more needless hand-overs.** The long memory had also damped them, which we had not seen. When a loss that all suffered came back, nodes wanted to leave just as their followers
-turned suspect: 45 hand-overs in 8 faults, now fixed. A reviewer then found that losses near the threshold kept homes going round. So a node with two spells in 20 s is shunned for 20 s.
+turned suspect: 45 hand-overs in 8 faults, now fixed. A review then found that losses near the threshold kept homes going round. So a node with two spells in 20 s is shunned for 20 s.
 
 | elections in a simulated minute: 5 nodes, 3 groups of 5 replicas | the old rule | the new | and damped |
 |---|---|---|---|

@@ -42,7 +42,7 @@ each is now a rule that a test leaves out.
 
 1. **A slow election gathers one fault after another.** Node 0 stands and node 1 votes. Node 1 stands and node 2 votes. Node 2 is
    emptied, votes for node 0, and catches up. Now node 0 may fail: it comes back old, and votes for node 1, which wins without what was committed.
-   By hand this seemed to need five voters. A random walk found it with three. So an election names its voters when it begins.
+   On paper this seemed to need five voters. A random walk found it with three. So an election names its voters when it begins.
 2. **A lone root and a node that never hears.** The root grows from one voter, which then comes back old and asks the only other node that it knew. So it
    grows only when the other nodes have noted those that joined.
 3. **A woken twin is an old disk,** if it votes in a recovery election. Beside a second bad disk that loses a write. So a home counts no
@@ -70,7 +70,7 @@ need not ask which incarnation holds its write, since the leader sends it to no 
   what is assumed, but the group goes on where it had better stop. Asking for whole disks among the former voters too cured it in two small
   scopes. It was [later cured another way](bugs-review-2.md#identity-a-second-reading), which is now a rule of the model. A walk then found two leaders in one term by another way, with two of three disks emptied. So the walks with unlimited empty disks keep their members fixed.
 - **Two bad disks in five** are borne by the root only once all five know that they are five. Otherwise two old disks and a replica that slept through the growth
-  are the former three in full. This was seen by hand, and the model's count of faults allows for it.
+  are the former three in full. This was seen on paper, and the model's count of faults allows for it.
 
 ## Wrong turns
 Most early counterexamples against the full rules were faults in the model, above all in how it counts twins. A leader that admits a replaced twin again, or a

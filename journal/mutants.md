@@ -1,6 +1,6 @@
 # Would a test notice if this check were gone?
 
-**The problem.** A review took single safety checks out of the code by hand, and three were missed by every test of the simulator:
+**The problem.** A review took single safety checks out of the code one at a time, and three were missed by every test of the simulator:
 
 | the check | what it prevents | why no test saw it |
 |---|---|---|

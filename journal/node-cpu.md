@@ -97,7 +97,7 @@ checkpoints.** But the code from before all this fell too, from 70,000 to 24,000
 So a shortest round is not for BOX: 625 threads that each wait for five rounds lose more rate than the nodes save. Between machines the
 pacer has one.
 
-On paper only: a hand-written encoding of the five hot messages (serde is about 5% of the nodes' samples), and shorter headers. Of the 14.9 KB
+On paper only: our own encoding of the five hot messages (serde is about 5% of the nodes' samples), and shorter headers. Of the 14.9 KB
 that a section sends, 11.8 are its data and 0.5 its failed tries; the rest is about 330 bytes for each home, of which we saw how to save 55.
 
 ## Where it ended
@@ -120,5 +120,5 @@ On the busy Xeon, with rounds of 1.5 ms and 30,000 to 35,000 offered, the nodes 
 costs without the thin packets. In a quiet run of sitting 3 the nodes' samples were: the protocol and its encoding 38%, the own threads' system calls 22%,
 their copies 8%, the cipher 4%, the log's threads 14%, and the helpers 12%.
 
-What we would try next: local sockets between processes of one machine; a hand-written encoding;
+What we would try next: local sockets between processes of one machine; an encoding of our own;
 and a prepare's ops left in the buffer in which they came.

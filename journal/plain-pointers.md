@@ -35,7 +35,7 @@ program on the rest.
 Local memory is left as it is, because the exception object was built by logged stores and undoing them would destroy it.
 
 **An inner cancel** needs part of a try undone, which sections cannot do. Inside a block that may be cancelled, the runtime
-reads before it writes and puts the old bytes back by hand, and holds frees until the commit. Other blocks pay nothing.
+reads before it writes and puts the old bytes back itself, and holds frees until the commit. Other blocks pay nothing.
 
 ## What the tests found in GCC 12
 

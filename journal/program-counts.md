@@ -28,7 +28,7 @@ Each gain is in the functions that the change touched, between one count before 
 | Answers are taken where they lie, and a read looks its page up once. | 2,800 |
 | A commit's parts are sorted by reference. | 1,200 |
 | A request is made where it waits, and encoded from there. That also spares 70 copies. | about 2,500 |
-| A commit's buffer comes back without being copied onto itself, and participants are listed by hand. | about 2,500 |
+| A commit's buffer comes back without being copied onto itself, and participants are listed in a plain loop. | about 2,500 |
 | The lane does no arithmetic of times for each message. | 1,500 |
 | **all of them** | **from 190,400 to 171,000, and from 448 copies to 341** |
 | *The benchmark's own:* a record is masked without being copied first. | 2,900, and 38 copies |

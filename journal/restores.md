@@ -39,7 +39,7 @@ Asking of every command "what if it sleeps here for a day?" found two more, and 
 A woken `add` could also write an older list of nodes over the cluster file; it now reads the file again first. That one was only read, and has no test. Cut, changed and spliced backup files were already refused by the chain of checksums.
 
 ## Why it was missed
-Every test paused programs and nodes, and none paused a command. The one test of a restore that dies did not run a restore that died: it set the view's mark by hand. The simulator had no restores at all.
+Every test paused programs and nodes, and none paused a command. The one test of a restore that dies did not run a restore that died: it set the view's mark directly. The simulator had no restores at all.
 
 The command's tests now run it a millisecond at a time, and stop it when `status` shows the wanted state (`mistakes.rs`). All seven fail on the old code. The simulator's `--restores` starts restores
 that never check their turn, among programs and faults. 10,000 seeds passed. With a bug planted, of 500 seeds:

@@ -20,7 +20,7 @@ verified unless it says otherwise. Most were made once, so read differences unde
 | replication costs at most 1.5 times on the commit call; the goal is 1.3 | 1.25, 1.27 and 1.31 | met, and the goal nearly |
 
 ## How to run it
-`bench/fleet` starts the machines of a cluster file and merges one benchmark across them. By hand, on machine `I` of `N`:
+`bench/fleet` starts the machines of a cluster file and merges one benchmark across them. Without it, on machine `I` of `N`:
 
     holdfast node --cluster cluster.toml --dir DIR --memory-budget 1GiB
     holdfast bench rewrite --cluster cluster.toml --data 64GiB --threads 625 --think-ms 400 --seconds 300 --part I/N --run NAME --json

@@ -47,7 +47,7 @@ The model; a real firewall (the rejection is simulated); chaos, the recorder and
 - **Old and swapped slots.** Every pair of versions that the slots had in 24 flushes, in either file, over intact frames: the last entry is always found, or the end is unknown.
 - **Full disks.** A base is recorded at every distance from the slots' ends. A record that must grow by more than its headroom waits, and goes on when there is room.
 - **Short reads and recycled segments** were read, not staged.
-- **Thirteen faults put into storage by hand.** Eight were caught. Five passed every test of crashes, damage, ends and histories: outdated copies left in a slot, no check of the gap between logs, an earlier log's record deleted too early, no headroom, and no frame after a doubt ends. Each now has a test in `ends` that fails with it.
+- **Thirteen faults planted in storage.** Eight were caught. Five passed every test of crashes, damage, ends and histories: outdated copies left in a slot, no check of the gap between logs, an earlier log's record deleted too early, no headroom, and no frame after a doubt ends. Each now has a test in `ends` that fails with it.
 - `planted::` passes (with `SkippedFlush`), as do the simulator's `disks::` and the 22 tests of disks on real processes.
 
 **Not reviewed.**

@@ -34,7 +34,7 @@ is loaded. Loading 4 GiB onto such a disk of 8 GiB, running for 5 s and verifyin
 real machines, leaders that were loading had handed over for a stuck disk, most likely for this reason.
 
 **The test above then failed once,** with a full disk, and passed six times more. Our first guess was the window between the two flushes of a base, and the keeper was made to wait for the second. Fourteen runs on one or two cores
-with three or four busy loops beside them all passed, so we staged the keeper's moments by hand instead, on the disk in memory (`moments.rs`). There were four ways to fail, and the log of the failed run does not tell which it was:
+with three or four busy loops beside them all passed, so we staged the keeper's moments one by one instead, on the disk in memory (`moments.rs`). There were four ways to fail, and the log of the failed run does not tell which it was:
 
 | way | cause | now |
 |---|---|---|

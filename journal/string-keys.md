@@ -35,4 +35,4 @@ A second implementation in C++ would have been instrumented like any code, but t
 
 - The pass checks pointers only when they are stored in the space. A value is therefore first copied to a place on the stack that the runtime watches, and gets the same check by its type.
   Searching its bytes for addresses would [refuse right programs](bug-local-pointers-in-space.md).
-- The runtime reverses an inner section's writes by hand, and does not see the library's. So an exception that leaves an inner section after a change to a collection fails the whole section.
+- The runtime reverses an inner section's writes itself, and does not see the library's. So an exception that leaves an inner section after a change to a collection fails the whole section.

@@ -31,7 +31,7 @@ It must print one fixed line, since `/bin/true` also exits with 0. It runs at ea
 
 It does not replay the log, which would double the node's memory. Restarts that a node decides on by itself are not rehearsed, since it cannot go on anyway.
 
-By hand, with the real 0.1: its `restart` onto this release drops the first node, as expected, and one stop from there gives a healthy cluster with a verified job. This release refuses to restart onto 0.1.
+From a shell, with the real 0.1: its `restart` onto this release drops the first node, as expected, and one stop from there gives a healthy cluster with a verified job. This release refuses to restart onto 0.1.
 
 ## The second build
 A release that differs only in its number would pass whatever the code did. With the feature `next-level`, each message and each log entry has a byte that this release cannot decode, and two tests show that it cannot.
@@ -51,6 +51,6 @@ At `67b018e8`, in a job of 45 s, the upgrades took 38 s, the p99 was 46 ms and t
 It has not been run at the full size of the main job.
 
 ## Golden bytes
-Hand-written samples of some 150 variants would have been stale within the hour. A search finds them instead: it changes one byte, pads, decodes, and keeps what prints a new pair of words.
+Written-out samples of some 150 variants would have been stale within the hour. A search finds them instead: it changes one byte, pads, decodes, and keeps what prints a new pair of words.
 The first version took 253 s and wrote 2 MB, because escaped quotes made strings look like words, and each field was explored again in every value that contains it. It now takes 4 s and writes 370 kB.
 It cannot see inside packed payloads.
