@@ -99,6 +99,77 @@ One run for each row. Each was verified, and none had a fault unless it says so.
 **The bottleneck** of busy lines is the [executor's](../crates/core/client/calls.md) one thread, which mostly waits for memory. On FLEET about three calls in ten reach it, and each took 24 to 110 us, by the machine and the backlog.
 Without calls, 10,000 threads on `queues` wait for over a minute.
 
+## The freight solver
+
+All on BOX: one machine of 32 cores, 6 nodes, 12 homes, 3 replicas, real flushes. **The machine was shared, with load
+averages of 40 to 160**, and the rates follow that load. Every run was verified. Edges changed 3,000 times a second.
+
+### `dispatch`
+
+The worker's writing section without the search, on 625 threads. There are 65,536 trucks, 524,288 shipments and 16,384
+shards, about 190 MiB in all. A section touches **11 to 14 pages on 4.3 homes**, the heap's books included, and waits for
+3.4 to 3.8 rounds of reads.
+
+| run | load average | sections/s | p50 ms | p99 ms | slowest ms | tries |
+|---|---|---|---|---|---|---|
+| 12 s | 42 | 24,700 | 20 | 102 | 346 | 1.04 |
+| 12 s | 42 | 26,700 | 20 | 75 | 201 | 1.04 |
+| 12 s | 149 | 11,100 | 52 | 136 | 266 | 1.04 |
+| 12 s | 127 | 22,200 | 24 | 87 | 250 | 1.04 |
+| 12 s | 109 | 10,800 | 54 | 133 | 256 | 1.04 |
+| **faulty, 5 minutes** | 98 to 152 | **21,900** | 20 | 104 | 810 | 1.05 |
+
+In the faulty run two nodes were killed, two cut off and one paused. One of the four benchmark processes was killed and
+later paused, and "slowest" is of the other three. Its p99 misses the 100 ms gate by 4 ms; a paced run has not been made.
+[dispatch](dispatch.md) has the earlier, slower runs.
+
+```sh
+bench/box --workload dispatch --faults faulty
+freight bench dispatch --threads 625 --part 3/16 --run monday     # on the fourth of 16 machines, after `freight load`
+```
+
+### `dispatch` from an exact queue
+
+One run each, in one sitting: 256 threads in four processes, at load averages of 62 to 86.
+
+| queue | sections/s | p50 ms | p99 ms | slowest ms |
+|---|---|---|---|---|
+| 16,384 shards | 5,300 | 45 | 110 | 195 |
+| exact, by calls | 2,200 | 114 | 241 | 280 |
+| exact, by calls, while a leader and a benchmark process are killed | 1,900 | 118 | 373 | 1,768 |
+| exact, by plain sections | 72 | 3,506 | 3,866 | 3,866 |
+
+Calls make exact order 30 times as fast, at 40% of the sharded rate. They will not scale with machines as shards do: each dispatch touches data that
+no earlier one did, and the one executor [waits for it](dispatch.md#an-exact-queue-by-calls).
+
+```sh
+bench/box --workload dispatch --shards 1 --calls --parts 4 --threads 256
+```
+
+### `route`
+
+A shortest path between two random nodes, in one read-only section. It takes the whole graph from the cache, **2,209 pages
+on all 12 homes**, whether the search gets to them or not, and fetches the pages that have changed in one round.
+
+| load average | threads | searches/s | one warm search, ms | the same code on local memory, ms | ratio | aborted |
+|---|---|---|---|---|---|---|
+| 75 | 8 | 110 | 46 | 23 | 1.98 | 0 |
+| 152 | 16 | 72 | 61 | 30 | 2.04 | 0 |
+| 161 | 16 | 76 | 51 | 26 | 1.99 | 0 |
+
+A failover can abort a search, which then runs again: with a leader and a benchmark process killed, searches took 1.001
+tries each. Run it with `bench/box --workload route --threads 16`.
+
+### `cvrp`
+
+Two processes of two threads on 3 nodes, for three spells of 8 s. A node was killed in each spell, and both processes at
+its end. Each spell began with the routes that the last had left.
+
+| instance | first routes | after 1 s | 7 s | 15 s | 23 s | best known |
+|---|---|---|---|---|---|---|
+| X-n101-k25 | 34,382 | 27,981 | 27,825 | 27,825 | 27,825 (0.85% above) | 27,591 |
+| Flanders2 | 6,417,064 | 6,223,646 | 5,672,327 | 5,356,293 | 5,257,886 (20% above) | 4,373,244 |
+
 ## Contention and overload
 All *earlier*. The plot has one run of 6 s for each case, on 16 cores; plain `rewrite` ran first and last.
 

@@ -192,7 +192,7 @@ fn a_block_that_fits_goes_round_an_allocation_in_doubt() {
     }
 }
 
-/// Each step of these once had the whole timeout, and an allocation takes one or two at every home.
+/// The steps must share the timeout, since an allocation takes one or two at every home.
 #[test]
 fn a_call_of_many_steps_has_one_timeout() {
     const TIMEOUT: Duration = Duration::from_secs(1);
