@@ -50,6 +50,11 @@ class Container(Opaque, shows="container"):
             element = decode(place, self._hf_type.holds[0])
             yield (element.first, element.second) if is_map else element
 
+    def __contains__(self, wanted: object) -> bool:
+        """A map is asked for a key. It is a search through all the elements."""
+        is_map = class_of(self._hf_type).endswith("map")
+        return any((each[0] if is_map else each) == wanted for each in self)
+
     def numpy(self) -> NDArray[Any]:
         """A copy of the elements, which outlives the try. A map's are records of `first` and `second`."""
         element = self._hf_type.holds[0]

@@ -62,6 +62,7 @@ def test_python_reads_the_standard_containers(cluster, space, name, depot):
         assert list(stored.log) == list(range(-100, 100)) and len(stored.log) == 200
         assert [list(crew) for crew in stored.crews] == [[b"Al", b"Bo"], []]
         assert {key: wide.number for key, wide in stored.bays} == {1: 2, 3: 4}
+        assert 5 in stored.rates and -5 not in stored.rates and 3 in stored.bays and -7 in stored.log
         assert (stored.waiting, stored.some, stored.none) == ([8, 6], 30, None)
 
     cluster.run(depot, "fill", name)
