@@ -83,6 +83,15 @@ fn programs_are_refused_before_a_node_runs_out_of_files() {
             thread::park();
         }
     }
+    assert_refused_before_files_run_out(start_idler);
+}
+
+#[test]
+fn so_are_the_attachments_of_one_process() {
+    assert_refused_before_files_run_out(|file| Space::attach(file).map_err(|why| format!("Err({why:?})")));
+}
+
+fn assert_refused_before_files_run_out<T>(attach_one: impl Fn(&Path) -> Result<T, String>) {
     const FILES: usize = 256;
     let mut cluster = Cluster::create(3, 3, |_| {});
     let folder = cluster.folder().to_owned();
@@ -107,7 +116,7 @@ fn programs_are_refused_before_a_node_runs_out_of_files() {
     let mut others = Vec::new();
     let refusal = loop {
         assert!(others.len() < FILES);
-        match start_idler(cluster.cluster_file()) {
+        match attach_one(cluster.cluster_file()) {
             Ok(idler) => others.push(idler),
             Err(refusal) => break refusal,
         }

@@ -64,7 +64,7 @@ impl Stepped {
     /// The same, by the cluster's status. It keeps its connections, or the command would stand still for a handshake in each step.
     pub fn until_status(cluster: &Cluster, words: &str, reached: impl Fn(Status) -> bool) -> Stepped {
         let mut surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
-        Stepped::until(cluster.folder(), words, || surveyor.status().is_ok_and(&reached))
+        Stepped::until(cluster.folder(), words, || reached(surveyor.status().unwrap()))
     }
 
     /// Runs it until just after it has said this.
@@ -224,20 +224,33 @@ fn what_a_restore_read_from_an_overwritten_file_does_not_stay() {
     assert_words(folder, MIBS, 0);
 }
 
-#[test]
-fn a_restore_leaves_a_cluster_alone_that_a_program_has_used_since_it_looked() {
+/// The restore that `stop` returns has found the cluster empty and has joined, and is fenced before it has closed it.
+fn assert_a_used_cluster_is_left_alone(stop: impl Fn(&Cluster, &str) -> Stepped) {
     let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
     let folder = target.folder();
     let space = attach(folder);
     fails(folder, &ones.restore(), "a program is attached");
     drop(space);
     await_vacancy(&target);
-    // It has found the cluster empty and has joined, and is fenced before it has closed it.
-    let restore = Stepped::until_it_says(folder, &ones.restore(), "Closing the cluster");
+    let restore = stop(&target, &ones.restore());
     await_vacancy(&target);
     put(folder, 2);
     assert!(!restore.wake());
     assert_words(folder, 0, 2);
+}
+
+#[test]
+fn a_restore_leaves_a_cluster_alone_that_a_program_has_used_since_it_looked() {
+    assert_a_used_cluster_is_left_alone(|target, words| {
+        Stepped::until_it_says(target.folder(), words, "Closing the cluster")
+    });
+}
+
+#[test]
+fn so_does_one_that_had_only_just_joined() {
+    assert_a_used_cluster_is_left_alone(|target, words| {
+        Stepped::until_status(target, words, |status| !status.computes.is_empty())
+    });
 }
 
 #[test]

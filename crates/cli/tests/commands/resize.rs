@@ -471,7 +471,7 @@ fn a_node_keeps_trying_to_write_its_note_and_restarts_only_then() {
     let newcomer = addresses(1);
     succeeds(cluster.folder(), &format!("add --cluster cluster.toml --nodes {newcomer} --no-wait"));
     eventually("every node has failed", || count("will keep trying") >= 3);
-    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --no-wait --timeout 120");
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --no-wait");
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(count("listening"), 3);
 

@@ -33,6 +33,8 @@ impl Trial<'_, '_> {
         if !is_rested(&self.status) {
             self.lab.await_whole(is_rested)?;
             self.hold(A_WHILE)?;
+            // That was no fault, so it excuses no try that failed.
+            self.fault.from = now();
         }
         // Leaders may still be moving back after the last fault, some only after a probation of several seconds.
         let mut mover = self.lab.mover()?;
