@@ -177,6 +177,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
+[cut-start-leaves-disks](bug-cut-start-leaves-disks.md), [letters-overtake-output](bug-letters-overtake-output.md), [show-misses-keys](bug-show-misses-keys.md),
 [narrow-leader](bug-narrow-leader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),

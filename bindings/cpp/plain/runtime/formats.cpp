@@ -242,10 +242,9 @@ int print_list_unbounded_checked(char *to, int, size_t object_bytes, const char 
 
 // ---- Printing to files ----
 
-size_t put_bytes(FILE *file, std::string_view bytes, bool flushes = false) {
+bool put_bytes(FILE *file, std::string_view bytes, bool flushes = false) {
   const OwnString copy(bytes);
-  uninstrumented([&] { print_later({file}, copy, flushes); });
-  return copy.size();
+  return uninstrumented([&] { return print_later({file}, copy, flushes); });
 }
 
 // `Flag` is nothing, or that of _FORTIFY_SOURCE.
@@ -258,24 +257,23 @@ int print_list_to(FILE *file, Flag..., const char *format, va_list list) {
   if (len < 0) return len;
   OwnString text(len, 0);
   print_list(text.data(), text.size() + 1, format, list);
-  return put_bytes(file, text);
+  return put_bytes(file, text) ? len : EOF;
 }
 
 template <class... Flag>
 int print_list_out(Flag..., const char *format, va_list list) { return print_list_to<>(stdout, format, list); }
 
-size_t put_items(const char *items, size_t item_bytes, size_t count, FILE *file) { return put_bytes(file, {items, item_bytes * count}) ? count : 0; }
-int put_text(const char *text, FILE *file) { return put_bytes(file, text), 1; }
-int put_line(const char *text) { return put_bytes(stdout, OwnString(text) + '\n'); }
+size_t put_items(const char *items, size_t item_bytes, size_t count, FILE *file) { return put_bytes(file, {items, item_bytes * count}) && item_bytes ? count : 0; }
+int put_text(const char *text, FILE *file) { return put_bytes(file, text) ? 1 : EOF; }
+int put_line(const char *text) { return put_bytes(stdout, OwnString(text) + '\n') ? std::strlen(text) + 1 : EOF; }
 
 int put_letter(int number, FILE *file) {
   const char letter = number;
-  put_bytes(file, {&letter, 1});
-  return static_cast<unsigned char>(letter);
+  return put_bytes(file, {&letter, 1}) ? static_cast<unsigned char>(letter) : EOF;
 }
 
 int put_letter_out(int number) { return put_letter(number, stdout); }
-int flush_file(FILE *file) { return put_bytes(file, {}, true); }
+int flush_file(FILE *file) { return put_bytes(file, {}, true) ? 0 : EOF; }
 
 // ---- Scanning ----
 

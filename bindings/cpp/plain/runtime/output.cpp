@@ -32,11 +32,15 @@ bool print_to_buffer(const Sink &sink, std::string_view text, bool flushes) try 
   return false;
 }
 
+bool print_to_file(std::FILE *file, std::string_view text, bool flushes) {
+  const bool is_written = text.empty() || std::fwrite(text.data(), 1, text.size(), file) == text.size();
+  return (!flushes || std::fflush(file) == 0) && is_written;
+}
+
 // The section has committed, so a failure only shows in the state of the file.
 void print(const Sink &sink, std::string_view text, bool flushes) try {
   if (!sink.buffer) {
-    if (!text.empty()) std::fwrite(text.data(), 1, text.size(), sink.file);
-    if (flushes) std::fflush(sink.file);
+    print_to_file(sink.file, text, flushes);
   } else if (!print_to_buffer(sink, text, flushes) && sink.stream) {
     sink.stream->setstate(std::ios::badbit);
   }
@@ -64,16 +68,17 @@ void add_piece(const Sink &sink, std::string_view text, bool flushes) try {
 
 }  // namespace
 
-void print_later(Sink sink, std::string_view text, bool flushes) {
+bool print_later(Sink sink, std::string_view text, bool flushes) {
   Block::decline_if_executing();
   Block &block = Block::current();
-  if (block.is_for_good()) return print(sink, text, flushes);
+  if (block.is_for_good()) return sink.buffer ? print_to_buffer(sink, text, flushes) : print_to_file(sink.file, text, flushes);
   if ((sink.file && fileno(sink.file) < 0) || block.is_private(sink.buffer)) {
     refuse({"a section cannot print to a FILE in memory, nor to a file that ends before it does"});
   }
   if (block.is_private(sink.stream)) sink.stream = nullptr;
   block.reserve_action();
   add_piece(sink, text, flushes);
+  return true;
 }
 
 void print_last_words() {

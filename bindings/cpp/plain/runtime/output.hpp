@@ -15,8 +15,8 @@ struct Sink {
   std::ostream *stream = nullptr;
 };
 
-// `text` is in local memory.
-void print_later(Sink sink, std::string_view text, bool flushes);
+// `text` is in local memory. A static variable's initialiser prints at once, and gets false if that fails.
+bool print_later(Sink sink, std::string_view text, bool flushes);
 // For a try that is about to stop the program: what it has printed to the standard error may say why.
 void print_last_words();
 

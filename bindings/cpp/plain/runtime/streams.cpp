@@ -158,8 +158,7 @@ bool put_in_buffer(ostream &stream, string_view text, bool flushes) {
   if (is_exactly<std::stringbuf>(buffer)) return static_cast<StringBuffer *>(buffer)->put(text);
   if (is_exactly<std::filebuf, __gnu_cxx::stdio_filebuf<char>, __gnu_cxx::stdio_sync_filebuf<char>>(buffer)) {
     const OwnString copy(text);
-    uninstrumented([&] { print_later({nullptr, buffer, &stream}, copy, flushes); });
-    return true;
+    return uninstrumented([&] { return print_later({nullptr, buffer, &stream}, copy, flushes); });
   }
   const std::streamsize len = text.size();
   return (len == 0 || buffer->sputn(text.data(), len) == len) && (!flushes || buffer->pubsync() == 0);

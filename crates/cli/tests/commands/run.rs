@@ -130,6 +130,24 @@ fn so_does_a_saved_copy_at_the_originals_own_path() {
 }
 
 #[test]
+fn a_start_that_was_cut_short_leaves_no_disks_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_in_run(folder, "--disks disks", 1);
+    // All that a run has changed once it has started its nodes.
+    let path = folder.join("state/run.json");
+    let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    record["marks"].as_array_mut().unwrap().push("cut".into());
+    fs::write(path, record.to_string()).unwrap();
+    shell(folder, "cd disks/*; mv run-* run-cut");
+
+    assert_eq!(count_in_run(folder, "--disks disks", 1), 2);
+    holdfast_known::known_issue("cut-start-leaves-disks", "the old disks are left", || {
+        assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the old disks are left");
+    });
+}
+
+#[test]
 fn disks_that_were_put_back_give_way_to_the_newer_backup() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

@@ -150,6 +150,23 @@ fn show_decodes_the_standard_containers() {
     }
 }
 
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn show_finds_every_key_of_a_standard_map() {
+    let cluster = Cluster::start(1, 2);
+    let source = program("cpp/layouts/odd_keys.cpp");
+    run(&cluster, &compile(&cluster, "g++ -std=c++20", &source, "holdfast-plain"), &[]);
+    let holdfast = crate::tools::prefix().join("bin/holdfast");
+    let show = |path: &str| {
+        let words = format!("show --cluster cluster.toml --limit 1 'keys.{path}'");
+        shell(&cluster, &format!("'{}' {words} 2>&1 || true", holdfast.display()))
+    };
+    assert_eq!(show("real[1.0]"), "5\n");
+    for path in ["real[1]", &format!("lengthy[{}]", "x".repeat(101))] {
+        known_issue("show-misses-keys", "there is no element", || assert_eq!(show(path), "5\n"));
+    }
+}
+
 /// What GCC and Clang say of a program that has these declarations, and this in the body of a section.
 fn complaints(cluster: &Cluster, declarations: &str, body: &str) -> [String; 2] {
     let source = format!(

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use super::{FORCE_RESTARTS, for_each, is_clang};
+use holdfast_known::known_issue;
+
+use super::{FORCE_RESTARTS, build, for_each, is_clang};
 use crate::tools::{program, run, shell};
 
 const FLAGS: &str = "-Wall -Werror $(pkg-config --cflags --libs holdfast-plain)";
@@ -16,6 +18,24 @@ fn library_calls_do_what_they_do_outside_a_section() {
             shell(cluster, &format!("{compiler} '{}' {FORCE_RESTARTS} {FLAGS} 2>&1", source.display()));
         assert_eq!(said, "", "the build found fault with calls that work");
         run(cluster, &cluster.folder().join("a.out"), &[]);
+    });
+}
+
+#[test]
+fn an_initialiser_hears_of_a_full_disk() {
+    for_each(&["-O2"], &["-O2"], |cluster, compiler| {
+        let binary = build(cluster, compiler, &program("cpp/plain_output.cpp"));
+        run(cluster, &binary, &["an_initialiser_hears_of_a_full_disk"]);
+    });
+}
+
+#[test]
+fn letters_that_go_straight_into_a_buffer_keep_their_order() {
+    for_each(&["-O2"], &[], |cluster, compiler| {
+        let binary = build(cluster, compiler, &program("cpp/plain_output.cpp"));
+        known_issue("letters-overtake-output", "printed ==", || {
+            run(cluster, &binary, &["letters_that_go_straight_into_a_buffer"]);
+        });
     });
 }
 
