@@ -77,6 +77,7 @@ void construct_base(void *place) {
 }
 
 constexpr auto initialise = Member<ios, void, std::streambuf *>::call<&Ios::init>;
+constexpr auto get_fill = ask<static_cast<char (ios::*)() const>(&ios::fill)>;
 constexpr auto set_fill = Member<ios, char, char>::call<&ios::fill>;
 constexpr auto clear_state = Member<ios, void, ios::iostate>::call<&ios::clear>;
 constexpr auto add_state = Member<ios, void, ios::iostate>::call<&ios::setstate>;
@@ -85,6 +86,7 @@ constexpr auto add_state = Member<ios, void, ios::iostate>::call<&ios::setstate>
 
 struct StringBuffer : std::stringbuf {
   static constexpr auto point_at = Member<std::stringbuf, void, char *, size_t, size_t>::call<&StringBuffer::_M_sync>;
+  static constexpr auto begin = Member<std::stringbuf, void, ios::openmode>::call<&StringBuffer::_M_stringbuf_init>;
 
   template <class Stream>
   static StringBuffer &in(const Stream &stream) { return *static_cast<StringBuffer *>(stream.rdbuf()); }
@@ -94,6 +96,15 @@ struct StringBuffer : std::stringbuf {
   void set_text(string_view text) {
     _M_string = text;
     point_at(*this, _M_string.data(), 0, _M_mode & (ios::ate | ios::app) ? text.size() : 0);
+  }
+
+  static std::string copy_text(const StringBuffer &buffer) { return std::string(buffer.text()); }
+  static void replace_text(StringBuffer &buffer, const std::string &text) { buffer.set_text(text); }
+
+  static std::string take_text(StringBuffer &buffer) {
+    std::string taken = copy_text(buffer);
+    buffer.set_text({});
+    return taken;
   }
 
   void release() { std::string().swap(_M_string); }
@@ -118,14 +129,9 @@ struct StringBuffer : std::stringbuf {
 
 template <class Stream>
 struct StringStream {
-  static std::string text(const Stream &stream) { return std::string(StringBuffer::in(stream).text()); }
+  static std::string text(const Stream &stream) { return StringBuffer::copy_text(StringBuffer::in(stream)); }
   static void set_text(Stream &stream, const std::string &text) { StringBuffer::in(stream).set_text(text); }
-
-  static std::string take_text(Stream &stream) {
-    std::string taken = text(stream);
-    set_text(stream, {});
-    return taken;
-  }
+  static std::string take_text(Stream &stream) { return StringBuffer::take_text(StringBuffer::in(stream)); }
 
   static void construct_with(Stream &stream, const std::string &text, ios::openmode mode) {
     construct<Stream>(&stream, mode);

@@ -22,6 +22,13 @@ fn library_calls_do_what_they_do_outside_a_section() {
 }
 
 #[test]
+fn string_streams_work_whatever_the_compiler_inlines() {
+    for_each(&["-O0 -std=c++20", "-O2", "-Os", "-Os -std=c++20"], &[], |cluster, compiler| {
+        run(cluster, &build(cluster, compiler, &program("cpp/plain_string_streams.cpp")), &[]);
+    });
+}
+
+#[test]
 fn an_initialiser_hears_of_a_full_disk() {
     for_each(&["-O2"], &["-O2"], |cluster, compiler| {
         let binary = build(cluster, compiler, &program("cpp/plain_output.cpp"));
