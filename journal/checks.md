@@ -714,3 +714,50 @@ plain, each of the simulator's switches for a kind of run but `--steps` alone, a
 Reading found no fault in the trailing prepare and its count of orders, dormancy, a gateway's own asks and joins, early parts of copies, Raft's flat messages, or the wait for notices.
 A rehearsal keeps the span that the home gave for its snapshot, so its commit is validated like any other. The leader's shorter path was read only in part.
 The closing of unused links, the congestion window and the home's scheduler were not read. No new fault was staged, and nothing ran on real processes.
+
+## The tests that changed for 0.2.0, by a second reader
+2027-01-08, by a model that wrote none of the code. It covers `bd537ca0..7dfe6be2`, from the diff. No test was deleted, and no seed changed. **Five had become looser, and are as strict again.**
+The restored tests passed once each, on four cores of a machine with a load of about 100. So did `holdfast chaos --faults up-for-moments,calm --seed 88590001`.
+
+| test or harness | verdict |
+|---|---|
+| `programs_are_refused_before_a_node_runs_out_of_files` | **Was looser.** After it failed beside 45 spinners, its attachments became processes, which make fewer test dials. The old workload is back beside it, as `so_are_the_attachments_of_one_process`. The cause of that failure is [not fixed](staging-under-load.md), so it can fail again under such load. |
+| chaos's `await_quiet` | **Was looser in one way.** The wait is right: a node gets its replicas back by plan (in the run above, three hand-overs came 3 s after their return), so the old test was wrong to demand constant terms then. But the wait lay within the fault's time, which excuses fenced and unanswered tries, and `calm` used to judge ten seconds of it. The fault now begins after the wait. |
+| `a_node_keeps_trying_to_write_its_note_*` | **Was looser.** Its order could wait 120 s for health, and has its 10 s again. Starting the watcher first changes no count. |
+| `a_restore_leaves_a_cluster_alone_*` | **Was narrower.** It always stopped after the restore's own check for emptiness. The old stop, as soon as it has joined, is back as `so_does_one_that_had_only_just_joined`. |
+| `Stepped::until_status` | **Was looser.** It passed over a survey that failed, where the tests used to fail. They do again. |
+| `Stepped` otherwise, in `mistakes` and two tests of `backup` | As strict. The predicates, the deadline and the assertions are the same. A stop at each line only shortens a step. |
+| `a_restore_that_waited_for_another_*` | Stricter. It demands the state that 1,500 steps were meant to reach. |
+| `nor_is_it_left_in_doubt_there` | Stricter: the first failure of any kind counts. Its twelve old cases write the same pages. They lie within the expected failure, so a doubt that came back there would not be noticed. |
+| `a_root_that_is_forced_on_*` | As strict. Each home has a replica on an added node outside the root, now by demand. The fault and the assertion are the same. |
+| `conflicts_advises_a_call_*` | As strict. The advice goes by how many wait, and the same 32 threads do. |
+| `a_time_that_a_read_only_key_has_forged_*`, `a_copy_of_the_folder_*` | Stricter. They are no longer expected to fail. |
+| `a_space_that_is_all_allocated_*`, `a_removed_node_loses_its_key_*`, `show_decodes_*`, `standard.cpp`, `gdb_plain.cpp`, `pages.cpp`, `plain_library.cpp`, `depot.cpp` | Stricter. They only gain data and checks. |
+| `plain_refused.cpp`, `plain_reported.cpp`, `calls/plain.cpp` | As strict. Printing is allowed now, so they make other calls that are not. |
+| chaos's `Status` | As strict: `whole` is the old `healthy`. The audit, the benchmarks and `upgrades` still read `healthy`, and so demand more. |
+| The simulator's shortest round, and its limps of one link | As strict. The first is the node's own rule. The second leaves older limps as they were. |
+| The models' `after`, `crowd_one_line`, `uplink`'s `used`, the coordinator's clock, `outcomes`' `drop_marked`, the transport's ports, the fuzzer of messages, the main job's `mask` | As strict. Code moved, or follows a new argument. |
+| `home-state.txt`, `harmless.txt` | As strict. No golden byte differs, and the excused mutant is the same bound in its new file. |
+| `bench/many`, `bench/backup/run` | They verify what they did. The second now reads the backup before it times the restore, so that figure is for a cached file. A restore just after a backup reads from the disk. |
+
+**Programs of `94057aa9`.** Its documents promise `healthy` only if all is caught up, which still holds. A script that waits for it on a full cluster has its step in the changelog.
+One break had no step: the second fault below, which is fixed.
+
+### Trying to break the bindings and commands
+On real processes. **No data in a space was lost. The first two faults were wrong answers.**
+
+| fault | outcome |
+|---|---|
+| In Python, `key in map` was false for every key of a C++ map, since it compared with the pairs. | Fixed. |
+| In a static variable's initialiser, `fwrite` and `fflush` to a full disk reported success, and a stream did not throw. | Fixed. A short `fwrite` there returns 0, and not its count. |
+| With GCC at every level but `-O0`, a program with three string streams stopped at `stringbuf::str`. In the larger program of the tests it had been inlined. | Fixed, with `fill()` and the constructor from a temporary string. |
+| [letters-overtake-output](bug-letters-overtake-output.md), [show-misses-keys](bug-show-misses-keys.md), [cut-start-leaves-disks](bug-cut-start-leaves-disks.md) | Open. |
+
+| what held | how it was tried |
+|---|---|
+| Streams, printing, and stores to a try's own blocks | 1,500 random sections that lose, throw, nest or fail, against the same code outside a section, with GCC and Clang. Twelve threads' sections and calls printed each number once. |
+| The handle's last lines, and `->` | 449 tries of 1,500 random reads and changes through overlapping types, against a model. No try of eight threads' transfers saw a wrong sum. |
+| Containers in Python and `show` | 41 fields, with odd sizes, wide alignments, functions with state, and nesting. |
+| Long NumPy reads | 982 of 4 to 38 MiB, beside a writer and two kills. None was torn or stale. |
+| Backups and restores | One each of 38 MiB to ext4 and tmpfs, with a kill, passed `restore --check`; no other file system was tried. Ten rounds of restores of the first, with a kill, other orders, and in five a second restore. All ended whole, three after the command was run again as it asked. |
+| `holdfast run`, without Slurm | 289 rounds with copies and swaps of the folder, 183 kills, and 78 rotations, with 57 more commands of a rotation racing the run's end. Each run had its folder's state, or was an unsaved copy and was refused. |
