@@ -80,6 +80,11 @@ impl Status {
         }
     }
 
+    /// What scripts and alerts get as `healthy`.
+    pub fn is_healthy_with_room(&self) -> bool {
+        self.healthy && self.refusal().is_none()
+    }
+
     /// What programs are refused for want of room, if anything, and what to do about it.
     pub fn refusal(&self) -> Option<String> {
         let is_full_of_outcomes = |node: &crate::Node| node.fullness.is_some_and(|it| it.is_full_of_outcomes);

@@ -22,7 +22,7 @@ Examples:
   holdfast init --nodes a1:7000,a2:7000,b1:7000,b2:7000,c1:7000,c2:7000 --domains a,a,b,b,c,c \\
                 --homes 12 --space 64GiB --out cluster.toml
 
-Then copy the file to each machine, and run `holdfast node` there.";
+Then make each machine its file with `holdfast grant node`, and run `holdfast node` there.";
 
 /// Write the file that describes a new cluster and holds its secret. Starts nothing
 #[derive(clap::Args)]

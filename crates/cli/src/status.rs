@@ -64,6 +64,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn json_of(status: &Status) -> serde_json::Result<serde_json::Value> {
     let mut json = serde_json::to_value(status)?;
     json["whole"] = status.healthy.into();
-    json["healthy"] = (status.healthy && status.refusal().is_none()).into();
+    json["healthy"] = status.is_healthy_with_room().into();
     Ok(json)
 }

@@ -21,7 +21,11 @@ pub fn of_cluster(history: &History) -> Response {
     let status = &history.status;
     let activity = &history.activity;
     let mut all = Snapshot::default();
-    all.gauge("healthy", "1 if every group has a leader and all its replicas", u64::from(status.healthy));
+    all.gauge(
+        "healthy",
+        "1 if every group has a leader and all its replicas, and nothing is full",
+        u64::from(status.is_healthy_with_room()),
+    );
     all.gauge(
         "machines_may_fail",
         "How many more may fail with everything served",
