@@ -14,9 +14,9 @@ use anyhow::{Context, bail, ensure};
 use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
 use holdfast_admin::{GroupState, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
-use holdfast_wire::Peer;
 use holdfast_wire::keys::KeyId;
 use holdfast_wire::role::Role;
+use holdfast_wire::{Epoch, Peer, Term};
 use rustix::process::Signal;
 
 use super::disks::Marks;
@@ -59,6 +59,14 @@ struct Machine {
     /// When they last started or ended.
     since: Instant,
     restart_after: Duration,
+}
+
+/// The programs that may write just now, and the traces of those that have gone.
+struct Writers {
+    names: BTreeSet<String>,
+    next_epoch: Epoch,
+    /// Each home's, which it counts afresh in each term.
+    commits: Vec<(Term, u64)>,
 }
 
 /// What has come of starting the nodes.
@@ -262,16 +270,30 @@ impl<'a> Cluster<'a> {
 
     /// Shuts the programs out, and takes a backup. Returns the names of any that may have written since, with other keys.
     pub fn back_up(&mut self, path: &Path) -> anyhow::Result<BTreeSet<String>> {
+        self.revive();
         self.revoke_programs()?;
         let before = self.writers_after(FENCE_TIMEOUT)?;
         // With a node's key it only reads, and so is not taken for one of them.
         let words = ["backup".as_ref(), "--out".as_ref(), path.as_ref()];
         self.command_with(&self.folder.join(NODES_FILE), &words, &AtomicBool::new(false))?;
-        Ok(&before | &self.writers_after(Duration::ZERO)?)
+        let after = self.writers_after(Duration::ZERO)?;
+        let names = &before.names | &after.names;
+        // The backup took one epoch itself.
+        let has_missed_one = after.next_epoch > before.next_epoch + 1 && after.commits != before.commits;
+        ensure!(!has_missed_one || !names.is_empty(), "another program has committed meanwhile");
+        Ok(names)
+    }
+
+    /// Starts the nodes that have ended, with no further wait.
+    fn revive(&mut self) {
+        self.tend();
+        self.machines.values_mut().for_each(|it| it.restart_after = Duration::ZERO);
+        (0..self.machines.len()).for_each(|_| self.tend());
+        self.machines.values_mut().for_each(|it| it.restart_after = RESTART_AFTER);
     }
 
     /// The programs that may write, and have not gone within the `patience`.
-    fn writers_after(&mut self, patience: Duration) -> anyhow::Result<BTreeSet<String>> {
+    fn writers_after(&mut self, patience: Duration) -> anyhow::Result<Writers> {
         let began = Instant::now();
         loop {
             self.tend();
@@ -283,7 +305,8 @@ impl<'a> Cluster<'a> {
             if status.root.leader.is_none() {
                 ensure!(began.elapsed() < FENCE_TIMEOUT, "{}", status.verdict());
             } else if names.is_empty() || began.elapsed() >= patience {
-                return Ok(names);
+                let commits = status.homes.iter().map(|it| (it.term, it.commits)).collect();
+                return Ok(Writers { names, next_epoch: survey.view.next_epoch, commits });
             }
             thread::sleep(TICK);
         }

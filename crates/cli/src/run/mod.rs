@@ -123,11 +123,10 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     cluster.admit_programs()?;
     let outcome = supervise(&args, &site, &mut cluster, &mut copies, &stop);
     copies.stop(&mut cluster);
-    save(&site, &mut cluster, &mut record).context(
+    save(&site, cluster, &mut record).context(
         "the space was not saved. The nodes' disks have every commit, so the next run needs these machines",
     )?;
     let code = outcome?;
-    drop(cluster);
     holdfast_transport::log::flush();
     std::process::exit(code.into())
 }
@@ -175,7 +174,7 @@ fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<Syste
     Some(term.end - margin)
 }
 
-fn save(site: &Site, cluster: &mut Cluster, record: &mut Record) -> anyhow::Result<()> {
+fn save(site: &Site, mut cluster: Cluster, record: &mut Record) -> anyhow::Result<()> {
     let mut attempts = 0;
     let (strangers, draft) = loop {
         site.refresh();
@@ -189,6 +188,8 @@ fn save(site: &Site, cluster: &mut Cluster, record: &mut Record) -> anyhow::Resu
         }
         thread::sleep(SAVE_PAUSE * attempts);
     };
+    // At once, since a program that attached now would go unnoticed.
+    drop(cluster);
     let path = record.take_backup(&draft, strangers.is_empty())?;
     ensure!(
         strangers.is_empty(),

@@ -236,6 +236,42 @@ fn a_backup_that_fails_is_tried_again() {
 }
 
 #[test]
+fn so_is_one_during_which_another_program_came_and_committed_and_went() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let mut command = run(folder, "", "echo $HOLDFAST_CLUSTER; exec cat");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut run = Background(command.spawn().unwrap());
+    let file = BufReader::new(run.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    // The backup stands still until it gets its cluster file through this pipe.
+    let pipe = Path::new(&file).with_file_name("nodes.toml");
+    let (keys, text) = (pipe.parent().unwrap(), fs::read(&pipe).unwrap());
+    shell(keys, "mv nodes.toml kept; mkfifo -m 600 nodes.toml");
+    drop(run.0.stdin.take());
+    let mut writer = fs::File::options().write(true).open(&pipe).unwrap();
+    shell(keys, "mv kept nodes.toml");
+    count(&attach(&folder.join("state")), 1);
+    let status = || succeeds(folder, "status --cluster state/cluster.toml --json");
+    eventually("it has gone", || status().contains(r#""computes":[]"#));
+    std::io::Write::write_all(&mut writer, &text).unwrap();
+    drop(writer);
+    let said = std::io::read_to_string(run.0.stderr.take().unwrap()).unwrap();
+    assert_contains(&said, "trying the backup again: another program has committed");
+    assert_eq!(run.exit_code(), Some(0));
+    assert_eq!(count_in_run(folder, "--disks others", 0), 1);
+}
+
+#[test]
+fn nodes_that_have_just_ended_are_started_for_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = "for it in $(cat /proc/$PPID/task/$PPID/children); do [ $it = $$ ] || kill -9 $it; done";
+    let output = run(folder.path(), "", script).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_contains(&said, "starting the nodes on");
+    assert!(output.status.success(), "{said}");
+}
+
+#[test]
 fn a_signal_stops_the_program_and_saves_the_space() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
