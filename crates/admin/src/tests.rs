@@ -152,6 +152,7 @@ fn full_disks_and_homes_that_refuse_writes_are_not_called_healthy() {
     let mut scene = Scene::new(3, 3, 1);
     scene.of_node(0).full_homes = vec![0];
     assert!(scene.status().verdict().starts_with("FULL: 1 of 1 homes refuse writes."));
+    assert!(scene.status().healthy && !scene.status().is_healthy_with_room());
     scene.of_node(0).full_homes.clear();
     scene.of_node(2).disk_low = true;
     let status = scene.status();

@@ -86,7 +86,7 @@ impl Status {
     }
 
     /// What programs are refused for want of room, if anything, and what to do about it.
-    pub fn refusal(&self) -> Option<String> {
+    fn refusal(&self) -> Option<String> {
         let is_full_of_outcomes = |node: &crate::Node| node.fullness.is_some_and(|it| it.is_full_of_outcomes);
         if !self.full_homes.is_empty() {
             let (full, all) = (self.full_homes.len(), self.homes.len());

@@ -23,7 +23,7 @@ pub fn of_cluster(history: &History) -> Response {
     let mut all = Snapshot::default();
     all.gauge(
         "healthy",
-        "1 if every group has a leader and all its replicas, and nothing is full",
+        "1 if every group has a leader and all its replicas, and no home refuses writes",
         u64::from(status.is_healthy_with_room()),
     );
     all.gauge(
