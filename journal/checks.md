@@ -761,3 +761,25 @@ On real processes. **No data in a space was lost. The first two faults were wron
 | Long NumPy reads | 982 of 4 to 38 MiB, beside a writer and two kills. None was torn or stale. |
 | Backups and restores | One each of 38 MiB to ext4 and tmpfs, with a kill, passed `restore --check`; no other file system was tried. Ten rounds of restores of the first, with a kill, other orders, and in five a second restore. All ended whole, three after the command was run again as it asked. |
 | `holdfast run`, without Slurm | 289 rounds with copies and swaps of the folder, 183 kills, and 78 rotations, with 57 more commands of a rotation racing the run's end. Each run had its folder's state, or was an unsaved copy and was refused. |
+
+## The promises of 0.2.0
+On 2027-01-08 a model that had written none of the code [listed the promises afresh](../bench/results/checks/promises.md), and checked `7dfe6be2` with seeds from 8860000 ([the data](../bench/results/checks/2027-01-08-promises-4.json)).
+D30 is gone, since no document promises it now, and D78 to D82 are new. **Among 2.08 million commits that the recorder and the audit judged, nothing was lost and no answer was wrong.**
+Those runs had 4,059 loads, half a million sections of snapshots, and 30,721 refused writes of a read-only key. The crowd passed on three seeds of three, with at most 1.76 s.
+Three of the recorder's four runs passed, and 17 of the audit's 18 scenarios. Its control failed, as it must. The main job's slowest section took 0.54 s through seven rotations, and 0.16 s through an upgrade.
+
+| what failed | what was seen | cause | since |
+|---|---|---|---|
+| `jobs` | `holdfast run` got SIGTERM 0.6 s after its nodes were killed. It made no backup, and exited with 1. The next run had every commit. | Saving never started nodes again. | Fixed by `40855dfd`, on which the staged case and the same seed pass. |
+| `five` | A home waited for `give-up`. | Its replica had been rebuilt onto a node just after that node's image was taken. Two members then came back from images. | A wait by design. Three checks in a row have met it. |
+| The audit's `tangle` | `add` did not end in 120 s, and the new node got no replica. | By reading: it was killed twice within 4 s. Each absence counts as 60 s of downtime, up to 240 s, and a node with over 120 s gets no replicas. | Open. |
+| All six `new-*` runs | With four programs that each load up to 300 KB, on four busy cores, 56 of 1,629 loads took 2 to 4.6 s, also with no fault. With cells they took up to 5.8 s, and on eight cores two took over 2 s. Steps of loads outlasted the timeout. | A load's allocation, commit and retry each run sections of their own. In the slow ones that were read, each took 0.05 to 1.2 s, over two to four tries. Why so long was not traced. | Open. |
+| `new-cells`, `new-large` | A home committed nothing for 2.5 s during a rotation. A commit took 12.9 s under overlapping faults. A call took 2.2 s beside loads of 18 MiB. | Not traced. The first may be the recorder's error, since slots moved and may have taken its canary along. | Open. |
+| `metric-space` | `holdfast_healthy` stays 1 while `status` says that the space is all allocated. | Only `status` reads the heap. | Documented. |
+
+**The rule of downtime has wider effects than its name suggests.** A cut of 8 s, a death of 6 s and a planned restart moved all of a node's homes away, and 46 s later back. It also made the move that `five` then met.
+**`holdfast restart` took 12 to 82 s** for three to five nodes under the recorder. In the one that was read, a resting node kept two homes for 25 s, just after their other members had restarted. No home stood still for it.
+
+Of the 150 cases, 146 held as they are. `local-pointer` and `layout-change` held in copies, since a refusal now ends with a backtrace and this build has no LTO. No second model has read those two edits.
+`repair-reserve` could not stage its fault: it hooks libc's `unlink`, the node calls `unlinkat` through rustix, and a hook on libc's `unlinkat` did not fire either. `force-root` twice did not get the placement that it needs.
+`new-large` and a trial of `jobs` ended early through the checker's own errors, and ran again with those mended. No other failed run was repeated without a fix.
