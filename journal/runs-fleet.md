@@ -13,7 +13,8 @@ One machine cannot show what a packet costs between machines, nor how unequal th
 | 3 | 64 of one core | Do the period or the programs' pace explain a median of 2.5 times the yardstick's? |
 | 4 | 64 of one core | Do hops miss their step of the timetable? |
 | 5 | 4 of four cores | Does a node find the calm cores by itself? That needs a small machine with its own devices. |
-| 6 to 8 | FLEET; 64 and 250 of one core | Does the final code meet the targets? |
+| 6 | FLEET | Have the later changes to shortcuts, dormancy and lanes cost anything here, while there is time to mend that? |
+| 7 to 9 | FLEET; 64 and 250 of one core | Does the final code meet the targets? |
 
 ## The collapse came from the marks
 **Our wrong guess** was a storm of inquiries. In the simulator, with one machine of nine two to six times slower, neither of two cures for those made a difference that stood out: the slowest sections took 7 to 11 s with either and without.
