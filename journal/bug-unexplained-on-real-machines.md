@@ -2,6 +2,7 @@
 
 **How it showed.** Earlier versions had sections of 2.09 to 2.30 s on FLEET, THOUSAND, RACK and BOX, each once, and none at a failover.
 In checks of the promises, one call [took 2.07 s](../bench/results/checks/2027-01-08-promises-2.json) on real processes. On nine machines with cells and no fault, one among 28 callers of contended registers [took 2.11 s](../bench/results/checks/2027-01-05-nine-machines.json).
+Release 0.2 had sections of 3.2 s [on FLEET and on 250 machines of one core](runs-fleet.md#the-final-code).
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T19.
 

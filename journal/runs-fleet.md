@@ -77,3 +77,30 @@ We took the second row. One fixed core gains little more, and a solver's thread 
 | entries leave at once | | 218 |
 
 So missed steps are not the cause. We changed nothing: the best row is within the noise, and sending at once [lost with four nodes to a machine](timetable.md#on-64-machines-of-one-core).
+
+## The final code
+That is `7dfe6be2`. [Performance](../docs/reference/performance.md#many-machines) has the figures. Sitting 6 had shown no loss from the later changes, with a median of 67 ms against the yardstick's 56.
+Machine `I` of `N` ran these, with its data on a disk of 8 GiB:
+
+    holdfast node --cluster FILE --dir DIR --id I
+    holdfast bench rewrite --cluster FILE --data 64GiB --threads 625 --think-ms 600 --warmup 3 --seconds 300 --part I/N --run NAME --json
+
+**The faulty runs** lost one machine each minute, for 10 s: a power loss, a cut of the root's leader, a pause of another of the root's replicas, a power loss of the root's leader, and a cut. Programs were started again with their machines.
+We chose FLEET's pauses from one probe of 8 s, and ran it once. Its p99 passed by 0.7 ms, so another draw may well fail. Sitting 1's faulty run had failed that gate, with 117 ms at 52,200 a second.
+A node wrote about seven checkpoints meanwhile, peaked at 3.6 GiB, and took 16 s to start again. Only the faults caused elections, and no sound program gave up its epoch.
+
+**Flat out,** every second of the minute made 241,000 to 283,000, and no leader changed. The yardstick's own minute had a section of 15 s, which flatters our 80%: in sitting 1, over 20 s, it made 376,000.
+
+**One of the three runs at half load dipped** five times, to as little as 39,000 a second, with no election. The nodes' counters show no long round or flush. One program's section took 3.2 s, and the others' 1.6 s at most. That is not traced.
+
+**Loading** 64 GiB caused 54 elections on that draw, and none on sitting 2's. On one core there were none while loading or measuring, but 53 while the yardstick shared the cores of the idle nodes.
+A first draw of those machines gave no result of ours, by a mistake in our script.
+
+### 250 machines of one core
+THOUSAND was to wait for the targets above. We tried it since nothing had collapsed, although three were missed: FLEET's rate, its median at half load, and the median on one core.
+
+**Its 1,000 nodes never elected a root:** not within 78 s of a common start, nor within two minutes of one that was spread over 42 s. The first machine was saturated, with 4,300 sockets and some 20,000 packets a second each way.
+A new root needs an answer from every node, and asks each again after 100 ms. We believe that it never has them all at once, but did not trace it. The election after a power loss of all asks in the same way. Earlier versions [did start](runs-scale.md#thousand) on such machines.
+
+So we asked whether one node on each does better. Those 250 were healthy in 6 s. With 40,000 threads on 16 GiB, their faulty run lost nothing and held no needless election, but failed both time gates.
+Sections passed 2 s around four moments. One was the power loss of the root's leader, with 3.2 s, one was the last cut, and two had no fault of ours near. We went no further than 250 machines.
