@@ -32,7 +32,11 @@ std::string Strays::Stray::trace() const {
     Dl_info found;
     link_map *module;
     if (!dladdr1(reinterpret_cast<void *>(call), &found, reinterpret_cast<void **>(&module), RTLD_DL_LINKMAP)) break;
-    if (std::exchange(last, module) != module) command.append("\n    addr2line -ipse ").append(found.dli_fname);
+    if (std::exchange(last, module) != module) {
+      command += command.empty() ? " addr2line -ipse '" : "; addr2line -ipse '";
+      for (const char *letter = found.dli_fname; *letter; ++letter) command += *letter == '\'' ? "'\\''" : std::string(1, *letter);
+      command += '\'';
+    }
     char offset[24];
     std::snprintf(offset, sizeof offset, " %#lx", call - module->l_addr);
     command += offset;

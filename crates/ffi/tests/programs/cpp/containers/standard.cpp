@@ -291,6 +291,7 @@ static void local_pointers_in_elements_are_refused() {
   check_that_none_gets_in(name_of(4));
   const Shared<holdfast::deque<std::unique_ptr<long>>> owners;
   CHECK(is_refused("own memory", [&] { owners->push_back(std::make_unique<long>()); }));
+  CHECK(is_refused("stored it: addr2line -ipse '", [&] { owners->push_back(std::make_unique<long>()); }));
   atomically([&] { owners->emplace_back(new (plain::shared) long); });
 }
 
