@@ -783,3 +783,43 @@ Three of the recorder's four runs passed, and 17 of the audit's 18 scenarios. It
 Of the 150 cases, 146 held as they are. `local-pointer` and `layout-change` held in copies, since a refusal now ends with a backtrace and this build has no LTO. No second model has read those two edits.
 `repair-reserve` could not stage its fault: it hooks libc's `unlink`, the node calls `unlinkat` through rustix, and a hook on libc's `unlinkat` did not fire either. `force-root` twice did not get the placement that it needs.
 `new-large` and a trial of `jobs` ended early through the checker's own errors, and ran again with those mended. No other failed run was repeated without a fix.
+
+## Fresh seeds on release 0.2.0
+2027-01-08, by someone who wrote none of the code. 71,203 seeds from 887000000 ran on `7dfe6be2`, in 30 modes that use each of the simulator's switches for a kind of run.
+27,180 had `--calls` and 22,643 `--cells`; 221 had 36 nodes, and 12 had 130. The mix was uneven: 22,740 were the short runs of `--copies`, and some storms had only 330.
+**None lost data or gave a wrong answer. 23 failed on time or progress, and one by the simulator's own fault.** None was fixed, or given a new test. The last search had 15 failures in 104,464, with another mix.
+
+| mode | failed | a seed | failure |
+|---|---|---|---|
+| `--calls --limps` | 8 of 600 | 887003914 | 2.1 to 3.7 s, like [limping-seeds](bug-limping-seeds.md). Not traced |
+| `--cells --calls` | 4 of 4,140 | 887012958 | 2.1 to 3.4 s. Not traced |
+| `--calls --regime calm` | 1 of 1,300 | 887032068 | 2.4 s with cells and no fault. Not traced |
+| `--cells --nodes 36`, some with `--calls` | 8 of 221 | 887005298 | [Not whole 30 s after a storm](bug-small-homes-move-slowly.md). Every group had a leader, and two to five were in mid-move. This seed's links and disks are quick |
+| `--rot`; `--cells --calls` | one each | 887001215; 887023391 | A pair waits for a replica that counts as empty, as in [half-refilled-pair-waits](bug-half-refilled-pair-waits.md) |
+| `--forces` | 1 of 1,760 | 887007824 | "Two decisions", on `bd537ca0` too |
+
+In the last, an order to force was sent to a paused node before the salvage. The simulator turns running nodes into a salvage's, so that node woke and obeyed, and the forced home said truly that it had lost a vote.
+The wiretap excuses that only after an order given during the salvage. A real salvage has its own processes and secret. The rest of that run was not judged.
+
+**The same seeds before and after.** None of these shows a change of rate.
+
+| runs | failed on `bd537ca0` | on `7dfe6be2` |
+|---|---|---|
+| 600 of `--calls --limps --regime one-at-a-time`, from 887600000 | 16 | 20 |
+| 80 of `--cells --nodes 36 --regime storm`, from 887700000 | 5 | 4 |
+| 20 variants of `--calls --regime calm` 887032068 | 10 | 10 |
+| 300 variants of `--cells --calls` 887505026 | 55 | 59 |
+
+**Paths that seeds seldom reach.** [A patch](trials/forced-paths.patch) forces them on by the letters of `HF_FORCE`: the long beat, the rules for a light load, the beat of 200 ms, a read-only key's wait for a stamp,
+a crowded index of tries, and long walks. Of 5,370 seeds from 887500000, one failed: 887505026 was still committing, at about a call a second, 30 s after its storm. Its variants above fail without the patch.
+
+**On real processes,** with three nodes on four cores. These programs were not kept.
+
+| what held | how it was tried |
+|---|---|
+| Packed writes, the handle's last lines, reads that are only validated, long reads | 300 C threads ran 114,743 random sections against a model, with pairs that would show a write skew, beside 229 reads of 6 MiB. Nodes were killed or paused 16 times. |
+| A read-only key | 599,803 snapshots were whole and had every confirmed commit, through 12 kills and pauses. The slowest took 0.58 s. Six backups with that key succeeded. |
+| A restore's orders | Twelve times two restores raced, and node 0 was killed or paused as the cluster was closed or opened. One succeeded each time, and all twelve spaces had one checksum. |
+
+Reading all that changed since `bd537ca0` in `core`, `io`, `node` and `holdfast`, with the C handle and `restore`, found no fault.
+Salts from the processor were only read: no snapshot of a machine was taken, and no processor lacked the instruction. Reordered stamps and gathered marks got no staging beyond the seeds.
