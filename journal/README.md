@@ -80,6 +80,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale
 - [congestion](congestion.md): how overload fed itself, and the window that ends it
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
+- [final-figures](final-figures.md): every run of 0.2.0 on one machine, and a headline that did not repeat
 - [earlier-figures](earlier-figures.md): the tables and plots of earlier versions, and other systems beside them
 - [runs-box](runs-box.md), [runs-contention](runs-contention.md), [runs-scale](runs-scale.md), [runs-fleet](runs-fleet.md): the story of the runs in [bench/results](../bench/results)
 

@@ -263,3 +263,42 @@ Sections that took over 2 s are among the guarantees' [known misses](../KNOWN_IS
     scripts/need plot && bench/plot docs journal/plots    # these plots, from bench/results
 
 [bench/README.md](../bench/README.md) covers many machines, and [BASELINE.md](../bench/BASELINE.md) how to compare with the baseline.
+
+## Shortly before 0.2.0
+The first table and the backups are of `e7fc133`, and the rest of builds on the way to it. On a later machine [that build made 41,900](final-figures.md#what-we-learned).
+
+Three runs each, in turn. The *yardstick* is a skeleton that does only the same physical work.
+
+| `bench/box` | sections a second: median (range) | p99 | slowest |
+|---|---|---|---|
+| `--seconds 20` | **67,700** (67,500 to 68,200) | 18 ms | 45 ms |
+| the same, release 0.1 | 38,300 (34,500 to 39,600) | 43 to 46 ms | 230 ms |
+| the yardstick, for 12 s | 110,200 (108,700 to 110,400) | 10 to 12 ms | |
+| `--seconds 6`, under `taskset -c 0-3` | 18,000 (17,500 to 18,300) | 64 to 68 ms | 174 ms |
+| the same, release 0.1 | 14,100 (13,200 to 14,800) | 83 to 90 ms | 198 ms |
+
+In the first row a node with 512 MiB of data peaked at 693 MiB, and the program at 219 MiB.
+In single runs on another such machine, `--hot-homes` made 60,200 a second, and `--whole-pages` 8,850 with a p99 of 110 ms, which is over the gate.
+
+On BOX, in runs of a few seconds that were not made in turn with an older version.
+
+| [workload](../bench/workloads.md) | runs | sections a second |
+|---|---|---|
+| [`trees`](cached-walks.md), 256 threads | three | 18,800 to 20,800 |
+| `dispatch` | one | 55,000 |
+| [`queues --calls`](batches-side-by-side.md#where-a-calls-time-goes-on-box); with `--one` | one each | 25,000; 26,700 |
+| [200 programs on two dozen busy lines](crowd.md#the-cure), on 16 cores, with unchecked records | three | 573 to 632 that write; the slowest took 0.8 s |
+
+| under the main job | runs | takes | slowest section |
+|---|---|---|---|
+| [`bench/catch-up`](refill.md): an empty disk refills with 1 GiB, at 5,000 sections a second | three | 4.5 to 4.8 s | 47 ms |
+| with 12 GiB, at 15,000 a second: a restart; a refill | one | 9.3 s; 29.5 s | 135 ms |
+| [`bench/upgrade`](upgrades.md#under-the-main-job): 15 restarts of five nodes, with 256 MiB on three busy cores | three | 35 to 37 s | 226 ms |
+
+The first two rows had their directories in memory, and so had the last row below.
+
+| [`bench/backup/run`](large-backups.md), 256-byte objects | backup; its memory | restore; its memory |
+|---|---|---|
+| 1 GiB, three runs | 1.3 to 1.5 s; 206 MiB | 3.8 to 4.2 s; 328 MiB |
+| release 0.1, in turn | 1.1 to 1.6 s; 460 MiB | 7.1 to 7.3 s; 614 MiB |
+| 8 GiB, one run | 30 s; 203 MiB | 25 s; 346 MiB |

@@ -35,7 +35,7 @@ With an earlier trial that lacked the quiet beat, 100 and 173 leaders stepped do
 **On one disk they still miss by far:** from 45 sections a second to 149, and 166 when offered 500, with a slowest of 9.9 s from its arrival. In memory they make 2,360. We had worked only in memory, and so saw this too late.
 The disk made about 500 flushes a second under 250 nodes and under 1,000. A commit took 0.28 s and a section 4 s. We suppose that the program's window takes the wait for a queue and closes. That is not traced, nor is why 21 cores were busy meanwhile.
 
-250 nodes on that disk make 3.2 times the 1,700 of `94057aa9`, where five times was the target. The two were not timed in turn. A commit takes 70 ms there and 38 in memory, and a quarter or more of the cores stand idle either way.
+250 nodes on that disk made 5,290 and 5,470 a second, 3.2 times the 1,700 of `94057aa9`, where five times was the target. The two were not timed in turn; [in turn it was 1.34 times](final-figures.md). A commit takes 70 ms there and 38 in memory, and a quarter or more of the cores stand idle either way.
 
 A surge of 20 s on 48 nodes kept 93% of the peak, and the slowest sections were as usual after 3 s. One of 60 s took 4 s, on a busier machine. The benchmark's own queue accounts for one of those seconds.
 
