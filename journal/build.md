@@ -26,3 +26,9 @@ Thin LTO takes half as much CPU again, so on four cores a release builds no soon
 
 ## The inner loop
 With nothing to compile, `make quick` took 18 s on three cores of a crowded machine, at `67b018e8`. There, `make demo` in a fresh clone took 283 s in all, and 700 CPU seconds, of which the demo itself runs for 45 s.
+
+## At release 0.2.0
+On four quiet cores, `make demo` in a fresh clone built in 139 s, and had verified its run after 188 s. That is one run.
+
+We compared the two profiles again, with `bench/box --seconds 8` and the directories in memory. In turn, fat LTO made 37,800, 47,200 and 52,300 a second, and thin 41,000, 41,200 and 62,800. The warm-ups made 46,500 and 54,700. All verified.
+The builds took 311 and 79 s. This cannot show a difference of 3%: in each run of 17 s the virtual cores waited 42 to 103 s for the host's, and the rate followed that wait. So a host that is short of cores can hold BOX near 40,000 with no disk at all.
