@@ -20,6 +20,17 @@ pub use skip::skip;
 /// The name is added to the file `$HOLDFAST_KNOWN_ISSUES`, which `make test` prints at its end.
 pub fn known_issue(name: &str, reason: &str, test: impl FnOnce()) {
     expect_failure(name, reason, test);
+    list(name, reason);
+}
+
+/// As [`known_issue`], for a bug that takes a race. The test may also pass, if it missed the race.
+pub fn known_race(name: &str, reason: &str, test: impl FnOnce()) {
+    if let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) {
+        known_issue(name, reason, || panic::resume_unwind(failure));
+    }
+}
+
+fn list(name: &str, reason: &str) {
     if let Some(path) = env::var_os("HOLDFAST_KNOWN_ISSUES") {
         let mut list = OpenOptions::new().create(true).append(true).open(path).unwrap();
         // One write, since tests run side by side.

@@ -12,7 +12,7 @@ pub const LEVELS: Levels = match cfg!(feature = "next-level") {
     false => RELEASED,
     true => Levels { oldest: RELEASED.newest, newest: Level(RELEASED.newest.0 + 1) },
 };
-const RELEASED: Levels = Levels { oldest: Level::FIRST, newest: Level::FIRST };
+const RELEASED: Levels = Levels { oldest: Level::FIRST, newest: Level::SECOND };
 
 /// The release that this build is of, for the operator.
 pub const RELEASE: &str = match cfg!(feature = "next-level") {
@@ -27,6 +27,8 @@ pub struct Level(u8);
 impl Level {
     /// That of release 0.2.
     pub const FIRST: Level = Level::new(1);
+    /// That of release 0.3.
+    pub const SECOND: Level = Level::new(2);
 
     /// Levels are numbered from 1.
     pub const fn new(number: u8) -> Level {
