@@ -4,18 +4,20 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping, MutableMapping
 from functools import cached_property
-from itertools import chain, islice
+from itertools import chain
 from typing import Any, Generic, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
+from ._encode import Encoder, plain_array
 from ._errors import Invalid
 from ._layout import Type
 from ._objects import Elements
+from ._patch import Patch
 from ._place import Copied, Object, Place, Stored
-from ._values import Encoder, decode
+from ._values import decode
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -25,6 +27,16 @@ _ENTRIES_PER_STEP = 4096
 
 def _key_size(of: Type) -> int | None:
     return None if of.key is None or of.key.kind == "text" else of.key.size
+
+
+def _pair(entry: Any) -> tuple[Any, Any]:
+    """A key and a value: by name if the entry calls either of them so, and else in this order."""
+    names = getattr(getattr(entry, "dtype", None), "names", None) or getattr(entry, "_fields", ())
+    if hasattr(entry, "keys"):
+        names = tuple(entry.keys())
+        entry = [entry[name] for name in names]
+    first, second = entry
+    return (second, first) if names and (names[0] == "value" or names[1] == "key") else (first, second)
 
 
 def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
@@ -42,7 +54,25 @@ def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
 
 
 class Collection(Object):
-    """A handle. Storing it in a field gives the collection a second name, and copies no entries."""
+    """A handle. Storing it in a field gives the collection a second name, and copies no entries.
+
+    It means the same collection for its whole life, even if the place that it was read from gets another.
+    """
+
+    #: Whether it was read from a field or an element, and not reached by a root or a pointer.
+    _hf_is_part = False
+
+    def _hf_bind(self, place: Place, of: Type) -> None:
+        super()._hf_bind(place, of)
+        self._handle = place.read(of.size)
+
+    def _hf_bytes(self) -> bytes:
+        if isinstance(self._hf_place, Stored):
+            self._attempt.check()
+        return self._handle
+
+    def _hf_identity(self) -> object:
+        return super()._hf_identity(), self._handle
 
     @property
     def _attempt(self) -> _native.Try:
@@ -53,7 +83,7 @@ class Collection(Object):
     @cached_property
     def _raw(self) -> _native.Collection:
         of = self._hf_type
-        return _native.Collection(self._attempt, self._hf_place.read(of.size), _key_size(of), of.element.size)
+        return _native.Collection(self._attempt, self._handle, _key_size(of), of.element.size)
 
     def _encode(self, value: object) -> bytes:
         return Encoder(self._attempt).encode(value, self._hf_type.element)
@@ -96,23 +126,52 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
         return cast(T, self._decode(data))
 
     def __setitem__(self, key: K, value: T) -> None:
-        self._raw.map_insert(self._encode_key(key), self._encode(value))
+        self._raw.map_insert(*self._complete([self._patches(key, value)])[0])
 
     def update(self, entries: Any = (), /, **named: T) -> None:
-        """As `dict.update`, and the inserts share their round trips. It also takes records as `numpy` gives them."""
-        if isinstance(entries, np.ndarray) and self._takes_as_bytes(entries.dtype):
-            for start in range(0, len(entries), _ENTRIES_PER_STEP):
-                self._raw.map_insert_records(entries[start : start + _ENTRIES_PER_STEP].tobytes())
-            entries = ()
-        if hasattr(entries, "keys"):
+        """As `dict.update`, and the inserts share their round trips. It also takes records as `numpy` gives them.
+
+        If any entry does not fit, none is stored.
+        """
+        records = np.empty(0)
+        if isinstance(entries, np.ndarray):
+            entries = plain_array(entries)
+            if entries.dtype.names:
+                entries = entries.reshape(-1)
+            if self._takes_as_bytes(entries.dtype):
+                records, entries = entries, ()
+        elif hasattr(entries, "keys"):
             entries = dict(entries).items()
-        pairs: Iterator[tuple[Any, T]] = chain(entries, named.items())
-        encoded = ((self._encode_key(key), self._encode(value)) for key, value in pairs)
-        while part := list(islice(encoded, _ENTRIES_PER_STEP)):
-            self._raw.map_insert_many(part)
+        encoded = self._complete([self._patches(*_pair(entry)) for entry in chain(entries, named.items())])
+        for start in range(0, len(records), _ENTRIES_PER_STEP):
+            self._raw.map_insert_records(records[start : start + _ENTRIES_PER_STEP].tobytes())
+        for start in range(0, len(encoded), _ENTRIES_PER_STEP):
+            self._raw.map_insert_many(encoded[start : start + _ENTRIES_PER_STEP])
+
+    def _patches(self, key: K, value: T) -> tuple[Patch, Patch]:
+        key_patch = Encoder(self._attempt).patch(key, self._key_type)
+        return key_patch, Encoder(self._attempt, is_keyed=True).patch(value, self._hf_type.element)
+
+    def _complete(self, entries: list[tuple[Patch, Patch]]) -> list[tuple[bytes, bytes]]:
+        """Lays each value over the one that its key has by then."""
+        keys = [key.data if key.quoted else key.over(None) for key, _ in entries]
+        needed = [data for data, (key, value) in zip(keys, entries, strict=True) if key.quoted or value.needs_old]
+        present = dict(zip(needed, self._raw.map_get_many(needed), strict=True)) if needed else {}
+        complete = []
+        for data, (key, value) in zip(keys, entries, strict=True):
+            old = present.get(data)
+            new = value.over(old)
+            complete.append((key.over(None if old is None else data), new))
+            if data in present:
+                present[data] = new
+        return complete
 
     def _takes_as_bytes(self, dtype: np.dtype[Any]) -> bool:
-        return self._key_type.kind != "text" and dtype == self._record_dtype
+        """Whether such records cover every byte of an entry, so that encoding them would change nothing."""
+        if self._key_type.kind == "text" or dtype != self._record_dtype:
+            return False
+        parts = self._key_type, self._hf_type.element
+        return not any(each.has_addresses or each.has_padding or each.hides_fields for each in parts)
 
     @property
     def _record_dtype(self) -> np.dtype[np.void]:
@@ -131,8 +190,9 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
 
     def __iter__(self) -> Iterator[K]:
         for key, _ in self._scan_all():
-            self._attempt.check()
-            yield self._decode_key(key)
+            # The scan reads ahead, and the loop's body may have removed the key since.
+            if self._raw.map_get(key) is not None:
+                yield self._decode_key(key)
 
     def __len__(self) -> int:
         return sum(1 for _ in self._scan_all())

@@ -55,14 +55,6 @@ def _shows(annotation: Any) -> str:
     return getattr(get_origin(annotation) or annotation, "_hf_shows", "")
 
 
-def _alignment(of: Type) -> int:
-    if of.kind == "struct":
-        return max(_alignment(each.type) for each in of.fields.values())
-    if of.kind == "array":
-        return _alignment(of.element)
-    return 8 if of.kind in ("collection", "opaque") else of.size
-
-
 class _Declarer:
     def __init__(self) -> None:
         self.structs: dict[type, Type] = {}
@@ -134,11 +126,11 @@ class _Declarer:
             if hasattr(cls, name):
                 raise TypeError(f"the field {cls.__name__}.{name} can have no default: fields start as zero")
             part = self.value(annotation)
-            made.size += -made.size % _alignment(part)
+            made.size += -made.size % part.alignment
             made.fields[name] = Field(made.size, part)
             made.size += part.size
         if not made.fields:
             raise TypeError(f"{cls.__name__} has no annotated fields")
-        made.size += -made.size % _alignment(made)
+        made.size += -made.size % made.alignment
         self.structs[cls] = made
         return made

@@ -7,6 +7,8 @@ from __future__ import annotations
 
 import json
 import operator
+import platform
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache, reduce
 from typing import Any
@@ -14,10 +16,13 @@ from typing import Any
 import numpy as np
 
 from . import _native
+from ._patch import repeat_mask
 
 _NUMPY_LETTERS = {"signed": "i", "unsigned": "u", "float": "f", "bool": "b", "char": "S", "pointer": "u"}
 # For each kind that has a `Type.item`, what the JSON calls it.
 _ITEM_KEYS = {"pointer": "to", "array": "of", "collection": "value"}
+_IS_CHAR_SIGNED = platform.machine() == "x86_64"
+_LONG_DOUBLE_BYTES = 10 if platform.machine() == "x86_64" else 16
 
 
 @dataclass(frozen=True)
@@ -84,22 +89,63 @@ class Type:
 
     @cached_property
     def kinds(self) -> frozenset[str]:
-        """The kinds of all that lies within its own bytes, with "bits" for bit-fields."""
+        """The kinds of all that lies within its own bytes."""
         kinds = {self.kind}
         if self.kind == "array":
             kinds |= self.element.kinds
         for each in self.fields.values():
-            kinds |= each.type.kinds if each.bits is None else {"bits"}
+            kinds |= each.type.kinds
         return frozenset(kinds)
 
     @cached_property
     def used_bits(self) -> int:
         """A mask of its bytes, read as one little-endian number, that leaves out the padding."""
+        return self._mask(lambda part: part.used_bits)
+
+    @cached_property
+    def recorded_bits(self) -> int:
+        """Those that its `dtype` has."""
+        return self._mask(lambda part: 0 if part.bits else part.type.recorded_bits)
+
+    @cached_property
+    def address_bits(self) -> int:
+        """Those of its handles and typed pointers."""
+        return self._mask(lambda part: part.type.address_bits) if self.item or self.fields else 0
+
+    def _mask(self, of_part: Callable[[Field], int]) -> int:
         if self.kind == "struct":
-            return reduce(operator.or_, (each.used_bits << 8 * each.offset for each in self.fields.values()), 0)
+            return reduce(operator.or_, (of_part(each) << 8 * each.offset for each in self.fields.values()), 0)
         if self.kind == "array":
-            return int.from_bytes(self.element.used_bits.to_bytes(self.element.size, "little") * self.count, "little")
-        return (1 << 8 * self.size) - 1
+            return repeat_mask(of_part(Field(0, self.element)), self.element.size, self.count)
+        size = _LONG_DOUBLE_BYTES if (self.kind, self.size) == ("float", 16) else self.size
+        return (1 << 8 * size) - 1
+
+    @cached_property
+    def alignment(self) -> int:
+        """What C gives it, unless it is packed."""
+        if self.kind == "struct":
+            return max([self.align, *(each.type.alignment for each in self.fields.values())])
+        if self.kind == "array":
+            return self.element.alignment
+        return 8 if self.kind in ("collection", "opaque") else self.size
+
+    @cached_property
+    def hides_fields(self) -> bool:
+        """Whether its `dtype` lacks something: a bit-field, or what lies in a gap that alignment does not explain."""
+        if self.kind != "struct":
+            return self.kind == "array" and self.element.hides_fields
+        end = 0
+        for each in sorted(self.fields.values(), key=lambda each: each.offset):
+            # `alignas` on a field shows only in its struct's `align`.
+            alignment = min(max(each.type.alignment, self.align), each.offset & -each.offset or 1)
+            if each.bits or each.type.hides_fields or each.offset - end >= alignment:
+                return True
+            end = max(end, each.offset + each.size)
+        return self.size - max(end, 1) >= self.alignment
+
+    @property
+    def is_signed(self) -> bool:
+        return self.kind == "signed" or (self.kind == "char" and _IS_CHAR_SIGNED)
 
     @property
     def has_padding(self) -> bool:

@@ -11,9 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._declare import array_of, declare
+from ._encode import Encoder, store
 from ._layout import Field, Type
 from ._place import Copied, Object, Place, Stored, view
-from ._values import Encoder, decode, read_field, target, to_numpy
+from ._values import decode, read_field, target, to_numpy
 
 T = TypeVar("T")
 ObjectT = TypeVar("ObjectT", bound=Object)
@@ -38,10 +39,7 @@ class Struct(Object, shows="struct"):
         return read_field(self._hf_place, field_of(self, name))
 
     def _hf_set(self, name: str, value: object) -> None:
-        field = field_of(self, name)
-        place = self._hf_place.at(field.offset)
-        old = b"" if field.bits is None else place.read(field.size)
-        place.write(Encoder(place.attempt).field(value, field, old))
+        store(self._hf_place, field_of(self, name), value)
 
     # Hidden from type checkers, so that they report a misspelt field.
     if not TYPE_CHECKING:
@@ -74,14 +72,14 @@ class Cell(Object, Generic[T], shows="cell"):
 
     @value.setter
     def value(self, value: T) -> None:
-        _store(self._hf_place, self._hf_type, value)
+        store(self._hf_place, Field(0, self._hf_type), value)
 
 
 class Opaque(Object, shows="opaque"):
     """An object of a C++ library's class. `bytes` gives its own bytes."""
 
     def __bytes__(self) -> bytes:
-        return self._hf_place.read(self._hf_type.size)
+        return self._hf_bytes()
 
 
 class Elements(Object, Sequence[T]):
@@ -119,7 +117,8 @@ class Elements(Object, Sequence[T]):
     @overload
     def __setitem__(self, index: slice, value: Sequence[T] | NDArray[Any]) -> None: ...
     def __setitem__(self, index: SupportsIndex | slice, value: object) -> None:
-        _store(*self._part(index), value)
+        place, of = self._part(index)
+        store(place, Field(0, of), value)
 
     def __iter__(self) -> Iterator[T]:
         first, count = self._locate()
@@ -160,10 +159,6 @@ class Span(Elements[T], shows="array"):
         return self._hf_place, self._hf_type.count
 
 
-def _store(place: Place, of: Type, value: object) -> None:
-    place.write(Encoder(place.attempt).encode(value, of))
-
-
 def address(of: Object) -> int:
     """Where an object lies. `Section.at` finds it there in a later section, if this try commits."""
     return Encoder(None).address(of)
@@ -176,8 +171,7 @@ def type_of(of: Object) -> Type:
 
 def copy(of: ObjectT) -> ObjectT:
     """An object's own bytes as they are now. They can be read after the try, but not what their pointers lead to."""
-    place = of._hf_place
-    return cast(ObjectT, target(Copied(place.attempt, place.read(of._hf_type.size)), of._hf_type))
+    return cast(ObjectT, target(Copied(of._hf_place.attempt, of._hf_bytes()), of._hf_type))
 
 
 def record(of: Struct) -> np.void:

@@ -98,6 +98,13 @@ class Object:
     def __reduce__(self) -> str:
         raise TypeError("objects of the space cannot be pickled or copied so; use holdfast.copy, record or numpy")
 
+    def _hf_bind(self, place: Place, of: Type) -> None:
+        vars(self).update(_hf_place=place, _hf_type=of)
+
+    def _hf_bytes(self) -> bytes:
+        """What storing or copying it takes."""
+        return self._hf_place.read(self._hf_type.size)
+
     def _hf_identity(self) -> object:
         place, size = self._hf_place, self._hf_type.size
         if isinstance(place, Stored):
@@ -106,7 +113,7 @@ class Object:
 
 
 def view(place: Place, of: Type, shown_as: str = "") -> Any:
-    """The object of a type at a place. This reads nothing."""
+    """The object of a type at a place. This reads nothing but a collection's handle."""
     made = object.__new__(of.declared_by or CLASSES[shown_as or (of.name if of.kind == "collection" else of.kind)])
-    vars(made).update(_hf_place=place, _hf_type=of)
+    made._hf_bind(place, of)
     return made

@@ -6,12 +6,13 @@ from typing import Any, TypeVar, overload
 
 from ._collections import Collection, create_handle
 from ._declare import array_of, declare
+from ._encode import Encoder, refuse_opaque, require
 from ._errors import Invalid
 from ._layout import Field, Type, parse
 from ._native import Try
 from ._objects import Cell, ObjectT, Span, Struct, field_of
 from ._place import Copied, Object, Stored, view
-from ._values import Encoder, refuse_opaque, require, target
+from ._values import target
 
 CollectionT = TypeVar("CollectionT", bound=Collection)
 
@@ -86,7 +87,9 @@ class Section:
         if to is None:
             self._attempt.root_set(_name_bytes(name), 0, None)
             return
-        if isinstance(to, Object) and isinstance(to._hf_place, Copied):
+        # A field may get another collection later, and the root must keep this one.
+        is_in_field = isinstance(to, Collection) and to._hf_is_part
+        if is_in_field or (isinstance(to, Object) and isinstance(to._hf_place, Copied)):
             to = self.new(to)
         self._attempt.root_set(_name_bytes(name), self._encoder.address(to), to._hf_type.json)
 

@@ -17,15 +17,23 @@ R = TypeVar("R")
 
 
 class _ThreadState(threading.local):
-    is_writing = False
+    #: The process in which this thread is inside a body. A child that forks there is not inside it.
+    body_pid: int | None = None
 
 
 _thread = _ThreadState()
 
 
 class _Blocks(threading.local):
+    """A thread's `with` blocks on one snapshot.
+
+    Generators and tasks leave theirs in any order, and `__exit__` is not told which. So all tries last until the last
+    block is left.
+    """
+
     def __init__(self) -> None:
-        self.open: list[AbstractContextManager[Section]] = []
+        self.tries: list[_native.Try] = []
+        self.open = 0
 
 
 class Snapshot:
@@ -44,15 +52,23 @@ class Snapshot:
         return _run(self._native.begin(), lambda section: body(section, *args, **kwargs))
 
     def __enter__(self) -> Section:
-        block = _one_try(self._native.begin)
-        section = block.__enter__()
-        self._blocks.open.append(block)
-        return section
+        attempt = self._native.begin()
+        self._blocks.tries.append(attempt)
+        self._blocks.open += 1
+        return Section(attempt)
 
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        self._blocks.open.pop().__exit__(kind, error, traceback)
+        blocks = self._blocks
+        blocks.open -= 1
+        try:
+            if kind is None:
+                # Any try can tell whether the time is up.
+                (blocks.tries[0] if len(blocks.tries) == 1 else self._native.begin()).commit()
+        finally:
+            while blocks.tries and not blocks.open:
+                blocks.tries.pop().abandon()
 
     def close(self) -> None:
         """Lets the homes drop its state, without waiting for the garbage collector."""
@@ -155,19 +171,17 @@ def _one_try(begin: Callable[[], _native.Try]) -> Iterator[Section]:
 
 
 def _run_writing(attempt: _native.Try, body: Callable[[Section], R]) -> R:
-    if _thread.is_writing:
+    if _thread.body_pid == os.getpid():
         attempt.abandon()
         raise Invalid("a section within another would commit at each of its tries; pass the section on instead")
-    try:
-        _thread.is_writing = True
-        return _run(attempt, body)
-    finally:
-        _thread.is_writing = False
+    return _run(attempt, body)
 
 
 def _run(attempt: _native.Try, body: Callable[[Section], R]) -> R:
     """The library decides in `finish` whether to run the body again. KeyboardInterrupt and SystemExit do not ask it."""
+    outer_pid = _thread.body_pid
     try:
+        _thread.body_pid = os.getpid()
         while True:
             try:
                 result = body(Section(attempt))
@@ -183,4 +197,5 @@ def _run(attempt: _native.Try, body: Callable[[Section], R]) -> R:
                     return result
             attempt = following
     finally:
+        _thread.body_pid = outer_pid
         attempt.abandon()

@@ -79,6 +79,11 @@ impl Collection {
         Ok(found.then_some(value))
     }
 
+    fn map_get_many(&self, py: Python<'_>, keys: Vec<PyBackedBytes>) -> PyResult<Vec<Option<Vec<u8>>>> {
+        let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
+        operate!(py, self.attempt, |section| map::get_many(section, self.map()?, &keys).await)
+    }
+
     fn map_insert(&self, py: Python<'_>, key: &[u8], mut value: Vec<u8>) -> PyResult<()> {
         operate!(py, self.attempt, |section| map::swap(section, self.map()?, key, &mut value).await).map(drop)
     }

@@ -1,5 +1,6 @@
 """Retries, errors, and what becomes of a try's objects."""
 
+import heapq
 import multiprocessing
 import pickle
 import re
@@ -183,6 +184,30 @@ def test_bodies_that_would_not_be_atomic_are_refused(space, name):
     assert space.run(increase, name) == 1
 
 
+def test_a_body_that_only_reads_may_run_again_so_no_writing_section_begins_in_it(space, name):
+    def report(_):
+        space.run_read_only(holdfast.Section.roots)
+        for write in space.run, space.load:
+            with pytest.raises(holdfast.Invalid, match="within another"):
+                write(increase, name)
+
+    space.run_read_only(report)
+    space.run_recent(60, report)
+    space.snapshot(120).run(report)
+    assert space.run(increase, name) == 1
+
+
+def test_the_blocks_of_a_snapshot_may_end_in_any_order(space, name):
+    def values(snapshot, count):
+        with snapshot as section:
+            for _ in range(count):
+                yield section.root(name).value
+
+    space.run(increase, name)
+    snapshot = space.snapshot(120)
+    assert list(heapq.merge(values(snapshot, 1), values(snapshot, 3))) == [1] * 4
+
+
 def test_the_outcome_of_a_try_can_be_asked_for(space, name):
     ids = []
 
@@ -231,6 +256,16 @@ def test_a_forked_child_attaches_anew(cluster, space, name):
     process.join()
     assert process.exitcode == 0
     assert space.run(increase, name) == 2
+
+
+def test_a_child_that_was_forked_in_a_body_is_not_inside_it(cluster, space, name):
+    def fork(_):
+        process = multiprocessing.get_context("fork").Process(target=lambda: attach(cluster).run(increase, name))
+        process.start()
+        process.join()
+        return process.exitcode
+
+    assert space.run(fork) == 0
 
 
 def test_a_slow_section_is_listed_by_its_name(cluster, space, name):

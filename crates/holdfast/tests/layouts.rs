@@ -80,6 +80,18 @@ fn a_root_of_the_last_release_gets_a_layout_only_when_asked_and_can_lose_it() ->
 }
 
 #[test]
+fn a_program_that_has_no_tag_leaves_a_roots_tag_as_it_is() -> Result<()> {
+    let (_cluster, space, shop) = start();
+    space.run(|section| section.forget_layout("shop"))?;
+    let json = Layout::of::<old::Shop>().to_json();
+    let untagged = RootType { tag: 0, layout: json.as_bytes() };
+    space.run(|section| block_on(section.as_async().root_set_typed(b"shop", shop.addr(), untagged)))?;
+    assert_refused(open::<old::Job>(&space), "another type than Job");
+    assert_eq!(open(&space), Ok(Some(shop)));
+    Ok(())
+}
+
+#[test]
 fn a_layout_costs_no_round_trip_and_another_languages_only_once() {
     let (cluster, space, shop) = start();
     space.run(|section| section.root_set("bare", shop.addr())).unwrap();

@@ -76,12 +76,9 @@ pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &
 pub async fn insert_many(section: &mut AsyncSection, map: &Handle, entries: &[(&[u8], &[u8])]) -> Result<()> {
     map.expect(Kind::Map)?;
     section.time_each_step();
-    let is_private = section.is_private(map.addr.wrapping_sub(SPACE_BASE));
     let mut copy = Vec::new();
     for entries in entries.chunks(MAX_PREFETCH_BYTES / bucket_bytes(map)) {
-        if !is_private {
-            prefetch_buckets(section, map, entries).await?;
-        }
+        prefetch_buckets(section, map, &Vec::from_iter(entries.iter().map(|&(key, _)| key))).await?;
         for &(key, value) in entries {
             value.clone_into(&mut copy);
             swap(section, map, key, &mut copy).await?;
@@ -90,14 +87,32 @@ pub async fn insert_many(section: &mut AsyncSection, map: &Handle, entries: &[(&
     Ok(())
 }
 
-async fn prefetch_buckets(
+/// Each key's value, if it has one. The buckets are fetched as for [`insert_many`].
+pub async fn get_many(
     section: &mut AsyncSection,
     map: &Handle,
-    entries: &[(&[u8], &[u8])],
-) -> Result<()> {
+    keys: &[&[u8]],
+) -> Result<Vec<Option<Vec<u8>>>> {
+    map.expect(Kind::Map)?;
+    section.time_each_step();
+    let mut values = Vec::new();
+    for keys in keys.chunks(MAX_PREFETCH_BYTES / bucket_bytes(map)) {
+        prefetch_buckets(section, map, keys).await?;
+        for key in keys {
+            let mut value = vec![0; map.value_bytes as usize];
+            values.push(get(section, map, key, &mut value).await?.then_some(value));
+        }
+    }
+    Ok(values)
+}
+
+async fn prefetch_buckets(section: &mut AsyncSection, map: &Handle, keys: &[&[u8]]) -> Result<()> {
+    if section.is_private(map.addr.wrapping_sub(SPACE_BASE)) {
+        return Ok(());
+    }
     let mut searches = Vec::new();
-    for (key, value) in entries {
-        searches.push((Table::first(map), key::identity(map, key, value.len())?));
+    for key in keys {
+        searches.push((Table::first(map), key::identity(map, key, map.value_bytes as usize)?));
     }
     for _ in 0..MAX_DEPTH {
         let mut buckets =

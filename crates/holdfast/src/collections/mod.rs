@@ -42,7 +42,7 @@ pub mod raw {
     pub mod map {
         pub use crate::collections::cursor::scan;
         pub use crate::collections::key::each_entry;
-        pub use crate::collections::map::{create, destroy, get, insert_many, remove, swap, walk};
+        pub use crate::collections::map::{create, destroy, get, get_many, insert_many, remove, swap, walk};
     }
     /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {

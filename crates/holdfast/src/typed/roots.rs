@@ -194,14 +194,15 @@ impl AsyncSection {
         let old = section.root_value(name).await?;
         // Nothing has checked this program against a root that has no layout, and the new address may lead to the old
         // data. So such a root stays as it is, like one whose layout agrees.
-        let layout = if addr.is_null() {
-            None
+        let (tag, layout) = if addr.is_null() {
+            (to.tag, None)
         } else if old.addr != 0 && section.layout_difference(name, old, to.layout).await?.is_none() {
-            old.layout
+            // A program that has no tag, as Python never does, says nothing against the stored one.
+            (if to.tag == 0 { old.tag } else { to.tag }, old.layout)
         } else {
-            Some(section.store_layout(name, to.layout).await?)
+            (to.tag, Some(section.store_layout(name, to.layout).await?))
         };
-        section.replace_root(name, old, RootValue { addr: addr.0, tag: to.tag, layout }).await
+        section.replace_root(name, old, RootValue { addr: addr.0, tag, layout }).await
     }
 
     /// A root's layout as it is stored.

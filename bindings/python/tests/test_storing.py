@@ -1,0 +1,150 @@
+"""A store writes what the value says, all of it and nothing else, or is refused."""
+
+from collections import namedtuple
+
+import numpy as np
+import pytest
+
+import holdfast
+from holdfast import Array, Cell, Map, Ptr, Queue, Struct, f64, i64, u8
+
+
+class Books(Struct):
+    prices: Map[i64, i64]
+    miles: Array[i64]
+    jobs: Queue[i64]
+
+
+def books_of(section, number):
+    books = Books(
+        prices=section.create(Map[i64, i64]), miles=section.create(Array[i64], 1), jobs=section.create(Queue[i64])
+    )
+    books.prices[0] = books.miles[0] = number
+    books.jobs.push(0, number)
+    return books
+
+
+@pytest.mark.parametrize("field", ["prices", "miles", "jobs"])
+@pytest.mark.parametrize("is_used_first", [False, True])
+def test_a_variable_keeps_its_collection_when_the_field_gets_another(space, name, field, is_used_first):
+    def number_in(collection):
+        return collection.peek()[1] if field == "jobs" else collection[0]
+
+    def body(section):
+        today, yesterday = section.new(books_of(section, 1)), section.new(Books)
+        old = getattr(today, field)
+        assert not is_used_first or old
+        section.set_root(name, old)
+        setattr(today, field, getattr(books_of(section, 2), field))
+        setattr(yesterday, field, old)
+        for each in old, getattr(yesterday, field), holdfast.copy(old), section.new(old), section.root(name):
+            assert number_in(each) == 1
+        assert old != getattr(today, field)
+        with pytest.raises(TypeError, match="replaced"):
+            holdfast.address(old)
+        old.destroy()
+        assert number_in(getattr(today, field)) == 2
+
+    space.run(body)
+
+
+def test_an_update_that_raises_stores_nothing(space):
+    def body(section):
+        grades = section.create(Map[i64, u8])
+        with pytest.raises(OverflowError):
+            grades.update((key, 1 if key < 5000 else 300) for key in range(5001))
+        with pytest.raises(TypeError):
+            grades.update(np.zeros(1, grades.numpy().dtype), text=1)
+        assert not grades
+
+    space.run(body)
+
+
+def test_an_update_may_read_its_own_map_and_name_a_key_twice(space):
+    class Pair(Struct):
+        x: i64
+        y: i64
+
+    def body(section):
+        pairs = section.create(Map[i64, Pair])
+        pairs.update([(1, {"x": 1}), (1, {"y": 2})])
+        pairs.update((key + step, value) for step in (1, 2) for key, value in pairs.scan(10)[0])
+        assert pairs == dict.fromkeys([1, 2, 3], Pair(x=1, y=2))
+
+    space.run(body)
+
+
+@pytest.mark.parametrize(
+    "entries",
+    [
+        np.array([(100, 1)], [("value", "i8"), ("key", "i8")]),
+        np.rec.array([(100, 1)], [("value", "i4"), ("id", "i4")]),
+        list(np.array([(100, 1)], [("value", "i8"), ("key", "i8")])),
+        [namedtuple("Row", "value key")(100, 1)],
+        [{"value": 100, "key": 1}],
+        np.array([(1, 100)], [("first", "i8"), ("second", "i8")]),
+        np.array([[1, 100]]),
+    ],
+)
+def test_an_update_takes_key_and_value_by_their_names(space, entries):
+    def body(section):
+        prices = section.create(Map[i64, i64])
+        prices.update(entries)
+        assert prices == {1: 100}
+
+    space.run(body)
+
+
+def test_an_address_in_a_record_is_stored_only_where_it_is_already(space):
+    def body(section):
+        job = section.new(Cell[i64], 900)
+        for kind, key, value in (Map[i64, Ptr[Cell[i64]]], 1, job), (Map[Ptr[Cell[i64]], i64], job, 1):
+            table, other = section.create(kind), section.create(kind)
+            table[key] = value
+            table.update(table.numpy())
+            with pytest.raises(TypeError, match="address"):
+                other.update(table.numpy())
+            assert table[key] == value and not other
+
+    space.run(body)
+
+
+class Frame:
+    """Like a square DataFrame, whose loop gives its columns' labels."""
+
+    def __len__(self):
+        return 3
+
+    def __iter__(self):
+        return iter(range(3))
+
+    def __array__(self, dtype=None, copy=None):
+        return np.full((3, 3), 7.5)
+
+
+def test_labels_and_masked_values_are_not_stored(space):
+    def body(section):
+        miles, prices = section.create(Array[f64], 3), section.create(Map[i64, f64])
+        for values in Frame(), {0: 7.5, 1: 8.5, 2: 9.5}, {3, 1, 2}, np.ma.array([1.0, 2, 3], mask=[0, 1, 0]):
+            with pytest.raises((TypeError, ValueError)):
+                miles[:] = values
+        with pytest.raises(ValueError, match="masked"):
+            prices.update(np.ma.array([(1, 0.0)], prices.numpy().dtype, mask=[(False, True)]))
+        assert miles == [0, 0, 0] and not prices
+        miles[:] = {0: 7.5, 1: 8.5, 2: 9.5}.values()
+        assert miles == [7.5, 8.5, 9.5]
+
+    space.run(body)
+
+
+def test_a_loop_gives_no_key_that_its_body_has_deleted(space):
+    def body(section):
+        riders = section.create(Map[i64, i64])
+        riders.update(dict.fromkeys(range(100), 0))
+        same, seen = holdfast.copy(riders), []
+        for rider in riders:
+            seen.append(rider)
+            del same[rider ^ 1]
+        return len(seen)
+
+    assert space.run(body) == 50
