@@ -195,7 +195,9 @@ hf_status hf_outcome(hf_space *space, hf_section_id id);
  * HF_CANCELLED and HF_INVALID come back only if what the body read was current. The timeout
  * bounds each step, not the whole; if a lost answer cannot be settled within it, the result is
  * HF_UNKNOWN, and the id that the body took with hf_id is the one to ask about.
- * body must return: no longjmp, no exception, and no hf_commit, hf_retry or hf_end. */
+ * body must return: no longjmp, no exception, and no hf_commit, hf_retry or hf_end.
+ * Inside any body, hf_call and an hf_run that may write are HF_INVALID, since they would commit
+ * again at each try. Whoever means that uses hf_begin. */
 hf_status hf_run(hf_space *space, unsigned flags,
                  hf_status (*body)(hf_section *section, void *arg), void *arg);
 /* One turn of hf_run, for a body that is not a function. Give it what the body would return. If
@@ -223,13 +225,18 @@ const void *hf_borrow_page(hf_section *section, hf_addr addr);
 /* For the same: a byte that is nonzero once a call has failed or ended the try, until the next try
  * begins. It lasts as long as the section. */
 const unsigned char *hf_over_flag(const hf_section *section);
-/* Nonzero while this thread is in a body of hf_run or in a procedure. A section that begins there is
- * no part of that one, so interfaces whose sections nest refuse to begin. */
+/* Nonzero inside a body or a procedure; another thread or fiber is outside it. A section that begins
+ * there is no part of that one, so interfaces whose sections nest refuse to begin. */
 int hf_is_in_body(void);
+/* For a binding that retries with hf_finish. It calls the first before a writing section, and gets
+ * HF_INVALID where hf_run would. It runs each of its bodies through the second. */
+hf_status hf_refuse_in_body(void);
+void hf_as_body(void (*body)(void *arg), void *arg);
 
 /* A procedure is the body of a call. It must have no effect but through `section` and `output`: it may
  * run many times, also on a thread of the library's, until hf_detach returns. So it must read no
- * thread-local variable. A call from a thread in another floating-point mode than the definition's runs
+ * thread-local variable. It runs only where the locale and the time zone are its caller's, and the
+ * stack is as large. A call from a thread in another floating-point mode than the definition's runs
  * in that thread. Whoever holds the cluster file can send it any input. It returns as hf_run's body
  * does. Input and output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
  * If it returns an HF_CONFLICT of its own on the library's thread, the call runs in its caller's. */

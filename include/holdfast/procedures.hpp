@@ -1,4 +1,4 @@
-// How a lambda becomes a procedure. This is the machinery behind Space::call and plain::call; programs use only depends_on.
+// How a lambda becomes a procedure. This is the machinery behind Space::call and plain::call.
 //
 // Each type of lambda gets a procedure of its own, whose input is the closure's bytes. Only a plain result can come back
 // from another process. Whenever a run there ends in another way, such as by an exception, the procedure declines the
@@ -272,45 +272,6 @@ struct Declaration {
   std::optional<std::string> state;
 };
 
-template <class T, class = void>
-inline constexpr bool is_iterable = false;
-template <class T>
-inline constexpr bool is_iterable<T, std::void_t<decltype(std::begin(std::declval<const T &>()))>> = true;
-
-// Appends bytes that differ for different values of one type, and do not depend on where the value lies.
-template <class T>
-void append_value(const std::optional<T> &value, std::string &state);
-template <class First, class Second>
-void append_value(const std::pair<First, Second> &value, std::string &state);
-
-template <class T>
-void append_value(const T &value, std::string &state) {
-  if constexpr (is_iterable<T>) {
-    detail::append_value(std::distance(std::begin(value), std::end(value)), state);
-    for (const auto &element : value) {
-      static_assert(!std::is_same_v<decltype(element), const T &>, "depends_on cannot take a path apart: name its string()");
-      detail::append_value(element, state);
-    }
-  } else {
-    static_assert(shows_no_pointer<T> || std::is_arithmetic_v<T>,
-                  "depends_on takes numbers, strings, containers, and plain structs with no pointer or union: name what a "
-                  "pointer leads to, or a class's fields");
-    state.append(reinterpret_cast<const char *>(without_padding(value).bytes), sizeof(T));
-  }
-}
-
-template <class T>
-void append_value(const std::optional<T> &value, std::string &state) {
-  detail::append_value(value.has_value(), state);
-  if (value) detail::append_value(*value, state);
-}
-
-template <class First, class Second>
-void append_value(const std::pair<First, Second> &value, std::string &state) {
-  detail::append_value(value.first, state);
-  detail::append_value(value.second, state);
-}
-
 // ---- Names and definitions ----
 
 // One type of lambda. It is a static variable, made as the program starts, so that a process can execute calls that it
@@ -413,18 +374,5 @@ struct ProcedureOf {
 };
 
 }  // namespace holdfast::detail
-
-namespace holdfast {
-
-// For Space's constructor: the variables that the lambdas of Space::call read and do not capture, which may be none. They
-// must not change afterwards. Only processes in which they are equal run each other's calls.
-template <class... Values>
-detail::Declaration depends_on(const Values &...values) {
-  std::string state;
-  (detail::append_value(values, state), ...);
-  return {std::move(state)};
-}
-
-}  // namespace holdfast
 
 #endif

@@ -31,6 +31,8 @@ void holdfast_plain_before_dependent_initialiser() noexcept;
 // These come before reads that a twin makes by itself. A static variable's initialiser and an executor mind them.
 void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept;
 void holdfast_plain_before_unseen_read(const char *what) noexcept;
+// Comes before a call that may initialise thread-local variables, which an executor must not do for another's call.
+void holdfast_plain_before_thread_local() noexcept;
 
 // An entry of that section. A HOLDFAST_PURE function is its own twin, unless it is a constructor or a destructor.
 struct holdfast_plain_pair {

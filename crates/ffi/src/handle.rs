@@ -118,22 +118,11 @@ impl OpenSection {
     }
 }
 
-thread_local! {
-    static IS_LENDING: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether this thread is inside [`lend`].
-pub fn is_lending() -> bool {
-    IS_LENDING.get()
-}
-
 /// Gives `work` a handle to the section, which is good until it returns.
 pub fn lend<T>(section: &mut Section, work: impl FnOnce(*mut SectionHandle) -> T) -> T {
     let value = OpenSection::new(Held::Lent(section));
     let mut handle = Handle { process: Process::current(), value };
-    let was_lending = IS_LENDING.replace(true);
     let result = work(&raw mut handle);
-    IS_LENDING.set(was_lending);
     handle.value.written.before_commit();
     result
 }

@@ -4,14 +4,16 @@ use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::ptr::null_mut;
 use std::time::Duration;
 
-use holdfast::{Addr, Error, Result, Section, SectionId, block_on};
+use holdfast::{
+    Addr, Error, Result, Section, SectionId, as_body, block_on, is_in_body, refuse_in_body, run_as_body,
+};
 use smallvec::SmallVec;
 
 use crate::cancellation::uncancellable;
 use crate::debugger::Change;
 use crate::handle::{
     Event, Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, beside_section, buffer, cleared,
-    is_lending, lend, null, string, with_open_section, with_recent_lines, with_section, with_section_briefly,
+    lend, null, string, with_open_section, with_recent_lines, with_section, with_section_briefly,
 };
 use crate::observer::{tell, tell_after};
 use crate::races;
@@ -296,11 +298,14 @@ pub unsafe extern "C" fn hf_run(
 ) -> Status {
     report(|| {
         let body = body.ok_or_else(|| null("body"))?;
+        if flags != READ_ONLY {
+            refuse_in_body()?;
+        }
         // SAFETY: see the crate's rule.
         let mut section = unsafe { begin(space, flags) }?;
         loop {
             // SAFETY: the handle outlives the call, and the body cannot free it.
-            let status = lend(&mut section, |handle| unsafe { body(handle, arg) });
+            let status = lend(&mut section, |handle| run_as_body(|| unsafe { body(handle, arg) }));
             if finish(&mut section, status)? {
                 return Ok(());
             }
@@ -310,5 +315,21 @@ pub unsafe extern "C" fn hf_run(
 
 #[unsafe(no_mangle)]
 pub extern "C" fn hf_is_in_body() -> c_int {
-    is_lending().into()
+    is_in_body().into()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn hf_refuse_in_body() -> Status {
+    report(refuse_in_body)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn hf_as_body(
+    body: Option<unsafe extern "C-unwind" fn(*mut c_void)>,
+    arg: *mut c_void,
+) {
+    if let Some(body) = body {
+        // SAFETY: see the crate's rule.
+        as_body(&mut || unsafe { body(arg) });
+    }
 }

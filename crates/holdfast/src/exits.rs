@@ -40,6 +40,7 @@ fn count_in(runs: u64) -> u64 {
 pub extern "C" fn note_exit() {
     static DEADLINE: OnceLock<Instant> = OnceLock::new();
     HAS_BEGUN.store(true, SeqCst);
+    crate::bodies::leave_all();
     // A procedure may itself exit.
     let others_run = || count_in(RUNS.load(SeqCst)) > u64::from(IS_IN_RUN.get());
     while has_been_executor()

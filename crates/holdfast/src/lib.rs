@@ -9,6 +9,7 @@
 mod addr;
 pub mod backup;
 mod bell;
+mod bodies;
 mod build_id;
 mod chance;
 pub mod collections;
@@ -22,12 +23,15 @@ mod lock;
 mod lookouts;
 mod options;
 mod space;
+mod stack;
 mod typed;
 mod wait;
 
 pub use bytemuck;
 
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
+#[doc(hidden)]
+pub use bodies::{as_body, is_in_body, run_as_body};
 pub use error::{Error, Result};
 #[doc(hidden)]
 pub use exits::{has_been_executor, note_exit, watch_main_thread};
@@ -47,6 +51,8 @@ pub use id::SectionId;
 #[doc(hidden)]
 pub use lane::has_started_lane;
 pub use options::{ClaimBound, Direct, Options};
+#[doc(hidden)]
+pub use space::refuse_in_body;
 pub use space::{Snapshot, Space};
 pub use typed::{Plain, Ptr, RootType, fingerprint, is_gapless, layout};
 pub use wait::block_on;

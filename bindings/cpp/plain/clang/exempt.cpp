@@ -29,11 +29,11 @@ bool has_name_of_allocator(const User *user) {
   return any_of(user->users(), [](const User *other) { return isa<GlobalAlias, ConstantExpr>(other) && has_name_of_allocator(other); });
 }
 
+}  // namespace
+
 // One function initialises all the thread-local variables of a file, at the first use of any. Undoing it would also wipe those
 // that the section knows nothing of.
 bool initialises_thread_locals(const GlobalValue &symbol) { return policy::matches(link_name(symbol), {"__tls_init", "_ZT[HW]*"}); }
-
-}  // namespace
 
 bool is_allocator(const Function &function) { return has_name_of_allocator(&function); }
 

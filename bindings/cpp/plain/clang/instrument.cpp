@@ -215,6 +215,7 @@ class Instrumenter : public InstVisitor<Instrumenter> {
     const auto *const callee = symbol ? dyn_cast<Function>(symbol->stripPointerCastsAndAliases()) : nullptr;
     if (!callee) return look_up_callee(call, symbol);
     if (const auto bytes = pure_object_bytes(*callee)) return log_object(call, call.getArgOperand(0), *bytes);
+    if (initialises_thread_locals(*symbol)) Builder(call).call("before_thread_local", {});
     if (runs_for_good(*callee)) return log_result(call);
     if (callee->isDeclaration() && policy::is_arithmetic(link_name(*callee))) return;
     if (policy::is_atomic_operation(link_name(*callee))) return take(Precaution::require_private_pointers, call, policy::atomic_write);

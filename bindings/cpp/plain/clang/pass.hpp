@@ -68,6 +68,7 @@ Variables state_of_allocators(Module &module);
 bool uses_state(const Instruction &instruction, const Variables &state);
 // Whether sections call it as it is.
 bool runs_for_good(const Function &function);
+bool initialises_thread_locals(const GlobalValue &symbol);
 void keep_from_folding(Function &pure);
 
 // ---- statics.cpp ----

@@ -171,6 +171,8 @@ void holdfast_plain_before_unseen_read(const char *what) noexcept {
   if (Block::current().is_for_good()) Block::current().before_unseen_reads(what);
 }
 
+void holdfast_plain_before_thread_local() noexcept { Block::decline_if_executing(); }
+
 void holdfast_plain_before_dependent_initialiser() noexcept {
   // Within another initialiser, every variable is that one's own.
   if (Block::current().is_for_good()) return;

@@ -181,12 +181,21 @@ fn so_does_one_that_declares_them() {
 }
 
 #[test]
+fn a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile(&cluster, "gcc -O1 -Wextra", &program("c/surroundings.c"), "holdfast");
+    for case in ["locales", "zones", "stacks", "a_threads_own_locale"] {
+        run(&cluster, &binary, &[case]);
+    }
+}
+
+#[test]
 fn a_lambda_leaves_its_process_only_for_one_that_has_declared_the_same_state() {
     let cluster = Cluster::start(1, 2);
     for compiler in ["g++ -std=c++17 -O2", "clang++ -std=c++20 -O1"] {
         let compiler = format!("{compiler} -Wextra -pedantic");
         let binary = compile(&cluster, &compiler, &program("cpp/calls/declared.cpp"), "holdfast");
-        for case in ["undeclared", "declared", "values"] {
+        for case in ["undeclared", "declared", "values", "whole_values"] {
             run(&cluster, &binary, &[case]);
         }
     }
@@ -308,6 +317,17 @@ fn nor_does_one_by_a_constant_a_copy_a_name_or_a_function_pointer() {
         ] {
             run(&cluster, &binary, &[case]);
         }
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn no_executor_initialises_a_thread_local_for_a_block() {
+    let cluster = Cluster::start(1, 2);
+    for compiler in ["g++ -O2", "clang++ -Wno-unknown-attributes -O2"] {
+        let compiler = format!("{compiler} -std=c++17 '{}'", program("cpp/calls/settings.cpp").display());
+        let binary = compile(&cluster, &compiler, &program("cpp/calls/unseen.cpp"), "holdfast-plain");
+        run(&cluster, &binary, &["a_thread_locals_initialiser"]);
     }
 }
 

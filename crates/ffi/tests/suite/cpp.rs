@@ -81,3 +81,9 @@ fn the_c_functions_see_a_write_through_a_kept_reference() {
     let binary = compile(&cluster, "g++ -std=c++17 -O0", &program("cpp/typed_beside_c.cpp"), "holdfast");
     run(&cluster, &binary, &[]);
 }
+
+#[test]
+fn no_body_may_run_a_writing_section_a_load_or_a_call() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile(&cluster, "g++ -std=c++17 -O1", &program("cpp/nesting.cpp"), "holdfast"), &[]);
+}

@@ -11,6 +11,7 @@ use super::calls::{in_place_of_unknown, refuse_in_procedure};
 use super::load::Load;
 use super::long_reads::LONGEST_SHORT_READ;
 use super::snapshot::AsOf;
+use crate::bodies::poll_as_body;
 use crate::heap::allocator::Heap;
 use crate::heap::checks::Checks;
 use crate::lane::{FORKED, LanePort};
@@ -379,7 +380,7 @@ impl AsyncSection {
     ) -> Result<T, E> {
         loop {
             self.is_lent = true;
-            let result = body(&mut self).await;
+            let result = poll_as_body(async { body(&mut self).await }).await;
             self.is_lent = false;
             if self.finish(result.is_ok()).await? {
                 return result;

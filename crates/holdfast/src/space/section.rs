@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::siblings::Siblings;
+use crate::bodies::run_as_body;
 use crate::{Addr, AsyncSection, Error, Footprint, Result, SectionId, Space, block_on};
 
 /// A failure-atomic section. Dropping it drops whatever was not committed. A thread may hold several.
@@ -136,7 +137,7 @@ impl Section {
     ) -> Result<T, E> {
         loop {
             self.0.is_lent = true;
-            let result = body(&mut self);
+            let result = run_as_body(|| body(&mut self));
             self.0.is_lent = false;
             if self.finish(result.is_ok())? {
                 return result;

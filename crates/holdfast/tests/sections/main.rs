@@ -11,6 +11,7 @@ mod files;
 mod forks;
 mod loads;
 mod memory;
+mod nesting;
 mod rules;
 mod snapshots;
 mod waking;
@@ -59,8 +60,19 @@ fn current(space: &Space, addr: Addr) -> i64 {
     space.run_read_only(|section| get(section, addr)).unwrap()
 }
 
+/// As [`Space::run`], but it commits by itself inside a body too, where tests use it to stage a conflict.
+fn run_apart<T>(space: &Space, mut body: impl FnMut(&mut Section) -> Result<T>) -> Result<T> {
+    let mut section = space.begin()?;
+    loop {
+        let result = body(&mut section);
+        if section.finish(result.is_ok())? {
+            return result;
+        }
+    }
+}
+
 fn set(space: &Space, addr: Addr, value: i64) {
-    space.run(|section| put(section, addr, value)).unwrap();
+    run_apart(space, |section| put(section, addr, value)).unwrap();
 }
 
 fn is_conflict<T>(result: Result<T>) -> bool {

@@ -11,12 +11,7 @@ int library_build(void);
 typedef struct { hf_addr counter, seat; } order;
 
 static hf_status next(hf_section *section, const order *asked, ticket *got, int build) {
-  got->where = here();
-  got->where.build = build;
-  TRY(hf_read(section, asked->counter, &got->number, 8));
-  TRY(hf_read(section, asked->seat, &got->earlier_calls, 8));
-  TRY(hf_write(section, asked->counter, &(int64_t){got->number + 1}, 8));
-  return hf_add(section, asked->seat, 1);
+  return next_ticket(section, asked->counter, asked->seat, got, build);
 }
 
 #define PROCEDURE(name, build)                                                                               \

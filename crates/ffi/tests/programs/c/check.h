@@ -57,6 +57,15 @@ static inline int64_t get(hf_section *section, hf_addr addr) {
 
 static inline void put(hf_section *section, hf_addr addr, int64_t value) { OK(hf_write(section, addr, &value, sizeof value)); }
 
+/* As hf_run, but it commits by itself inside a body too, where tests use it to stage a conflict. */
+static inline hf_status run_apart(hf_status (*body)(hf_section *, void *), void *arg) {
+  hf_section *section;
+  hf_status status = hf_begin(space, 0, &section);
+  for (int again = status == HF_OK; again;) status = hf_finish(section, body(section, arg), &again);
+  hf_end(section);
+  return status;
+}
+
 /* These three are sections of their own. */
 static inline int64_t peek(hf_addr addr) {
   hf_section *section = begin(HF_READ_ONLY);
@@ -71,7 +80,7 @@ static inline hf_status poke_body(hf_section *section, void *arg) {
 }
 static inline void poke(hf_addr addr, int64_t value) {
   word change = {addr, value};
-  OK(hf_run(space, 0, poke_body, &change));
+  OK(run_apart(poke_body, &change));
 }
 
 static inline hf_status fresh_body(hf_section *section, void *arg) {
@@ -79,7 +88,7 @@ static inline hf_status fresh_body(hf_section *section, void *arg) {
 }
 static inline hf_addr fresh(size_t len) {
   hf_range block = {0, len};
-  OK(hf_run(space, 0, fresh_body, &block));
+  OK(run_apart(fresh_body, &block));
   return block.addr;
 }
 

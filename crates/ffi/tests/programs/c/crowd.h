@@ -77,6 +77,17 @@ static inline place here(void) {
 
 static inline hf_addr seat_at(int seat) { return board->seats + 64 * seat; }
 
+/* For a procedure in C. The ticket says that this build made it. */
+static inline hf_status next_ticket(hf_section *section, hf_addr counter, hf_addr seat, ticket *got, int build) {
+  got->where = here();
+  got->where.build = build;
+  TRY(hf_read(section, counter, &got->number, 8));
+  TRY(hf_read(section, seat, &got->earlier_calls, 8));
+  const int64_t next = got->number + 1;
+  TRY(hf_write(section, counter, &next, 8));
+  return hf_add(section, seat, 1);
+}
+
 /* Checks a ticket that was asked for when the board had this floor. */
 static inline void note_ticket(int seat, int64_t floor, ticket got) {
   CHECK(got.where.build == BUILD);

@@ -22,7 +22,8 @@ use holdfast_transport::spawn_with_stack;
 use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ExecutorKey, ProcedureId};
 use holdfast_wire::space::LINE_BYTES;
 
-use super::procedures::{Defined, encode_failure};
+use super::procedures::{Offer, encode_failure};
+use super::surroundings::Conventions;
 use crate::heap::allocator::Heap;
 use crate::heap::books::Books;
 use crate::lane::{AbortOnPanic, Lane, LanePort};
@@ -42,8 +43,8 @@ const REST_AFTER_SLOW_RUN: u32 = 4;
 const DECLINE_SLOW_FOR: Duration = Duration::from_secs(1);
 /// The whole cluster waits for this thread, and its machine's other threads would take a third of its time.
 const NICENESS: libc::c_int = -10;
-/// As much as the thread of a C program would have.
-const STACK_BYTES: usize = 8 << 20;
+/// For the executor's own frames, beside as much as its callers have.
+const OWN_STACK_BYTES: usize = 1 << 20;
 
 /// A process's executors: at most one for each key.
 #[derive(Default)]
@@ -55,7 +56,7 @@ pub(super) struct Executing {
     runners: AtomicUsize,
     /// How many of the process's own calls may be waiting for an executor.
     own_calls: AtomicUsize,
-    /// By procedure, in the order of definition.
+    /// In the order of the offers.
     paces: Mutex<Vec<Pace>>,
 }
 
@@ -192,9 +193,11 @@ fn watch_one_runner(
     let watch = Arc::<Watch>::default();
     let (its_space, its_lane, its_watch) = (space.clone(), lane.clone(), watch.clone());
     executing.runners.fetch_add(1, Relaxed);
-    let thread = spawn_with_stack("holdfast-calls", STACK_BYTES, move || {
+    let needs = |offer: &Offer| offer.surroundings.stack_bytes;
+    let stack_bytes = space.0.calls.registry.definitions().offers.iter().map(needs).max().unwrap_or(0);
+    let thread = spawn_with_stack("holdfast-calls", stack_bytes + OWN_STACK_BYTES, move || {
         let _abort = AbortOnPanic;
-        run(&its_space, &its_lane, key, its_watch, overran);
+        run(&its_space, &its_lane, key, its_watch, overran, stack_bytes);
         its_space.0.calls.executing.runners.fetch_sub(1, Release);
     });
     let thread = thread.inspect_err(|_| _ = executing.runners.fetch_sub(1, Relaxed))?;
@@ -212,7 +215,14 @@ fn watch_one_runner(
     Ok(None)
 }
 
-fn run(space: &Space, lane: &Arc<Lane>, key: ExecutorKey, watch: Arc<Watch>, overran: Vec<CallId>) {
+fn run(
+    space: &Space,
+    lane: &Arc<Lane>,
+    key: ExecutorKey,
+    watch: Arc<Watch>,
+    overran: Vec<CallId>,
+    stack_bytes: usize,
+) {
     // SAFETY: `gettid` has no conditions.
     watch.thread.store(unsafe { libc::gettid() }.cast_unsigned(), Relaxed);
     // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
@@ -222,7 +232,8 @@ fn run(space: &Space, lane: &Arc<Lane>, key: ExecutorKey, watch: Arc<Watch>, ove
         section: Section::new(AsyncSection::for_executor(space.clone(), LanePort::new(lane), heap.clone())),
         errands: Vec::new(),
         heap,
-        procedures: Vec::new(),
+        offers: Vec::new(),
+        stack_bytes,
         ids: Vec::new(),
         key,
         runs: 0,
@@ -266,7 +277,9 @@ struct Runner {
     heap: Arc<Heap>,
     /// The heap's searches for room.
     errands: Vec<Pin<Box<dyn Future<Output = ()>>>>,
-    procedures: Vec<Arc<Defined>>,
+    offers: Vec<Offer>,
+    /// What its thread has for a run.
+    stack_bytes: usize,
     ids: Vec<ProcedureId>,
     key: ExecutorKey,
     runs: u64,
@@ -286,9 +299,14 @@ impl Runner {
 impl Procedures for Runner {
     fn defined(&mut self) -> &[ProcedureId] {
         let definitions = self.section.space().0.calls.registry.definitions();
-        for defined in &definitions.all[self.procedures.len()..] {
-            self.procedures.push(defined.clone());
-            self.ids.push(defined.id.with_key(self.key));
+        for offer in &definitions.offers[self.offers.len()..] {
+            // Its successor will have a stack that is large enough.
+            if offer.surroundings.stack_bytes > self.stack_bytes {
+                self.watch.is_dismissed.store(true, Relaxed);
+                break;
+            }
+            self.offers.push(offer.clone());
+            self.ids.push(offer.procedure.id_in(offer.surroundings).with_key(self.key));
         }
         &self.ids
     }
@@ -302,13 +320,18 @@ impl Procedures for Runner {
         let began = Instant::now();
         let pace = self.with_pace(place, |pace| *pace);
         let is_unfit = pace.declined_until > Some(began) || self.overran.contains(&call.id);
-        if is_unfit || self.is_dismissed() || !self.procedures[place].has_this_threads_float_mode() {
+        let Offer { procedure, surroundings } = &self.offers[place];
+        let has_callers_conventions = || Conventions::of_this_thread() == surroundings.conventions;
+        if is_unfit
+            || self.is_dismissed()
+            || !procedure.has_this_threads_float_mode()
+            || !has_callers_conventions()
+        {
             return Ran::Declined;
         }
         let Some(_exit_waits) = exits::Run::begin() else { return Ran::Declined };
         self.runs += 1;
         *lock(&self.watch.running) = Some((self.runs, call.id, place));
-        let procedure = &self.procedures[place];
         let mut output = vec![0; procedure.raw.output_len];
         self.section.0.begin_run(workspace);
         let result = procedure.run(&mut self.section, &call.input, &mut output);
@@ -326,7 +349,7 @@ impl Procedures for Runner {
             self.with_pace(place, |pace| pace.note_quick_run(ended));
         }
         match result {
-            _ if exits::has_begun() => Ran::Declined,
+            _ if exits::has_begun() || !has_callers_conventions() => Ran::Declined,
             Ok(()) => Ran::Succeeded(output.into()),
             Err(error) if error.is_retryable() => Ran::Declined,
             Err(error) => Ran::Failed(encode_failure(&error).into()),

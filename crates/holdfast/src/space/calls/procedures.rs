@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::float_mode::FloatMode;
+use super::surroundings::{self, Surroundings};
+use crate::bodies::{is_in_body, run_as_body};
 use crate::build_id::identify;
 use crate::{Error, Result, Section};
 
@@ -75,12 +77,30 @@ pub(crate) fn refuse_in_procedure(what: &str) -> Result<()> {
     Ok(())
 }
 
+/// Fails inside a body. Call it before a writing section, a load or a call that the library retries.
+pub fn refuse_in_body() -> Result<()> {
+    refuse_in_procedure("begin a section")?;
+    if is_in_body() {
+        return Err(Error::Invalid(
+            "a writing section, load or call within a body would commit at each of that body's tries; pass the section on \
+             instead, or begin and commit a separate section by hand"
+                .into(),
+        ));
+    }
+    Ok(())
+}
+
 /// [`Error::Unknown`] would tell the caller that the call may have happened.
 pub(crate) fn in_place_of_unknown() -> Error {
     Error::Invalid("a procedure cannot fail with `unknown`".into())
 }
 
 impl Defined {
+    /// The id that the cluster knows. To it, one body in other surroundings is another procedure.
+    pub fn id_in(&self, surroundings: Surroundings) -> ProcedureId {
+        ProcedureId(self.id.0 ^ surroundings.digest())
+    }
+
     /// A call moves only between threads of which this holds, so it computes as its caller would.
     pub fn has_this_threads_float_mode(&self) -> bool {
         self.float_mode == FloatMode::of_this_thread()
@@ -90,7 +110,8 @@ impl Defined {
     pub fn run(&self, section: &mut Section, input: &[u8], output: &mut [u8]) -> Result<()> {
         IS_IN_PROCEDURE.set(true);
         section.0.is_lent = true;
-        let result = catch_unwind(AssertUnwindSafe(|| (self.raw.body)(section, input, output)));
+        let result =
+            catch_unwind(AssertUnwindSafe(|| run_as_body(|| (self.raw.body)(section, input, output))));
         section.0.is_lent = false;
         IS_IN_PROCEDURE.set(false);
         let result = result.unwrap_or_else(|panic| {
@@ -112,13 +133,34 @@ pub(super) struct Registry(RwLock<Definitions>);
 #[derive(Default)]
 pub(super) struct Definitions {
     by_name: FxHashMap<Box<[u8]>, Arc<Defined>>,
-    /// In the order of their definition.
-    pub all: Vec<Arc<Defined>>,
+    /// Those in which this process has defined a procedure, or sent a call.
+    surroundings: Vec<Surroundings>,
+    /// Every procedure in each of those. It only grows.
+    pub offers: Vec<Offer>,
+}
+
+/// Calls that this process would execute.
+#[derive(Clone)]
+pub(super) struct Offer {
+    pub procedure: Arc<Defined>,
+    pub surroundings: Surroundings,
 }
 
 impl Registry {
     pub fn definitions(&self) -> RwLockReadGuard<'_, Definitions> {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn offer_in(&self, surroundings: Surroundings) {
+        if self.definitions().surroundings.contains(&surroundings) {
+            return;
+        }
+        let definitions = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
+        if !definitions.surroundings.contains(&surroundings) {
+            definitions.surroundings.push(surroundings);
+            let procedures = definitions.by_name.values().cloned();
+            definitions.offers.extend(procedures.map(|procedure| Offer { procedure, surroundings }));
+        }
     }
 
     pub fn define(&self, name: &[u8], raw: RawProcedure, sharing: Sharing) -> Result<Arc<Defined>> {
@@ -129,10 +171,12 @@ impl Registry {
         let float_mode = FloatMode::of_this_thread();
         let id = ProcedureId(shared_id(name, &raw, sharing, float_mode).map_or_else(unique_id, Ok)?);
         let defined = Arc::new(Defined { id, raw, sharing, float_mode });
-        let mut definitions = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        self.offer_in(Surroundings::usual());
+        let definitions = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
         let Some(former) = definitions.by_name.get(name) else {
             definitions.by_name.insert(name.into(), defined.clone());
-            definitions.all.push(defined.clone());
+            let offer = |&surroundings| Offer { procedure: defined.clone(), surroundings };
+            definitions.offers.extend(definitions.surroundings.iter().map(offer));
             return Ok(defined);
         };
         let essence =
@@ -156,7 +200,8 @@ impl Registry {
 fn shared_id(name: &[u8], raw: &RawProcedure, sharing: Sharing, float_mode: FloatMode) -> Option<u128> {
     let Sharing::SameState(state) = sharing else { return None };
     let mut hash = Xxh3::new();
-    (identify(raw.code)?, raw.output_len, float_mode.0, state, name).hash(&mut hash);
+    (identify(raw.code)?, raw.output_len, float_mode.0, surroundings::of_machine(), state, name)
+        .hash(&mut hash);
     Some(hash.digest128())
 }
 

@@ -25,6 +25,7 @@ use holdfast_client::Mode;
 use self::arena::Arena;
 use self::private_heap::PrivateHeap;
 use self::record::Record;
+use super::refuse_in_body;
 use crate::chance::unshared;
 use crate::heap::allocator::rounded;
 use crate::heap::memory::Bytes;
@@ -101,6 +102,7 @@ impl Space {
     /// Publish them by setting a root, or by storing a pointer in an older block. Others see all of the load or none. If it fails,
     /// or its process dies, its memory is freed.
     pub fn load<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
+        refuse_in_body()?;
         self.begin_load()?.run(body)
     }
 
@@ -109,6 +111,7 @@ impl Space {
         &self,
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
+        refuse_in_body()?;
         self.begin_load_async().run(body).await
     }
 

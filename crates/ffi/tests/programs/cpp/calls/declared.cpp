@@ -1,7 +1,9 @@
 // Processes of one build whose lambda reads a variable in which they differ. Every ticket has the value that its run read, and
 // note_ticket checks that.
 #include <map>
+#include <set>
 #include <string>
+#include <unordered_set>
 #include <vector>
 
 static std::map<std::string, std::vector<int>> settings;
@@ -68,4 +70,51 @@ static void values() {
   CHECK(depends_on(std::vector<bool>{true}, "text").state != depends_on(std::vector<bool>{false}, "text").state);
 }
 
-CROWD_MAIN(CASE(undeclared), CASE(declared), CASE(values))
+struct Tariff {
+  long surcharge, bands[2];
+  const long *begin() const { return bands; }
+  const long *end() const { return bands + 2; }
+};
+struct Matrix {
+  long columns;
+  std::vector<long> cells;
+  auto begin() const { return cells.begin(); }
+  auto end() const { return cells.end(); }
+};
+struct Derived : std::vector<long> {
+  long surcharge;
+};
+struct ByZone {
+  long width;
+  bool operator()(long one, long other) const { return one / width < other / width; }
+};
+struct Padded {
+  char letter;
+  long double number;
+  short last;
+};
+
+// `make` gives a value for a number.
+template <class Make>
+static void check_tells_apart(Make make) {
+  CHECK(depends_on(make(1)).state && depends_on(make(1)).state == depends_on(make(1)).state);
+  CHECK(depends_on(make(1)).state != depends_on(make(2)).state);
+}
+
+static void whole_values() {
+  check_tells_apart([](long number) { return Tariff{number, {1, 2}}; });
+  check_tells_apart([](long number) { return std::vector<Matrix>{{number, {1, 2}}}; });
+  check_tells_apart([](long number) { return std::set<long, ByZone>({0}, ByZone{number}); });
+  check_tells_apart([](long number) { return std::unordered_set<long, std::hash<long>, ByZone>(1, {}, ByZone{number}); });
+  check_tells_apart([filling = 0](long number) mutable {
+    std::vector<Padded> one(1);
+    std::memset(static_cast<void *>(one.data()), ++filling, sizeof(Padded));
+    one[0].letter = 'a', one[0].number = 1.5, one[0].last = number;
+    return one;
+  });
+  // What cannot be seen whole is shared with nobody.
+  CHECK(!depends_on(Derived{{100}, 1}).state);
+  CHECK(!depends_on(std::set<long, bool (*)(long, long)>()).state);
+}
+
+CROWD_MAIN(CASE(whole_values), CASE(undeclared), CASE(declared), CASE(values))

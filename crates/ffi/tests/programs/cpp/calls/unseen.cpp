@@ -109,4 +109,15 @@ static void a_clock() {
   repeat([] { CHECK(!call([] { return std::chrono::steady_clock::now().time_since_epoch().count() > 0 && pure_here().is_executor; })); });
 }
 
-CROWD_MAIN(CASE(a_clock), CASE(constants_of_another_file), CASE(copies_into_the_space), CASE(names_of_roots), CASE(a_library_function_through_a_pointer))
+HOLDFAST_PURE static long number_thread() {
+  CHECK(!here().is_executor);
+  return 7;
+}
+static thread_local const long thread_number = number_thread();
+
+static void a_thread_locals_initialiser() {
+  start_crowd(3);
+  repeat([] { CHECK(call([] { return thread_number; }) == 7); });
+}
+
+CROWD_MAIN(CASE(a_thread_locals_initialiser), CASE(a_clock), CASE(constants_of_another_file), CASE(copies_into_the_space), CASE(names_of_roots), CASE(a_library_function_through_a_pointer))

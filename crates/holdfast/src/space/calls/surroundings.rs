@@ -1,0 +1,92 @@
+//! What a procedure takes from its thread and process without naming a variable: the locale, the time zone and the stack.
+//!
+//! A program may change them at any time, so a call looks when it is sent, and an executor at each run.
+
+use std::ffi::{CStr, c_char, c_int};
+
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use crate::stack::{ThreadStack, limit_bytes};
+
+/// As much as the thread of a C program usually has. Smaller stacks count as this, so that they share an executor.
+const LEAST_STACK_BYTES: usize = 8 << 20;
+/// What an executor has for a stack with no limit, or for a fiber's, whose size cannot be told.
+const MOST_STACK_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Surroundings {
+    pub conventions: Conventions,
+    pub stack_bytes: usize,
+}
+
+impl Surroundings {
+    /// Those of most of this process's threads.
+    pub fn usual() -> Surroundings {
+        Surroundings::with_stack(limit_bytes())
+    }
+
+    /// None if no executor could match them.
+    pub fn of_this_thread() -> Option<Surroundings> {
+        let stack = ThreadStack::get();
+        let limit = stack.map_or_else(limit_bytes, |it| it.limit_then);
+        let stack_bytes = stack.filter(|it| it.is_in_use()).map_or(MOST_STACK_BYTES, |it| it.bytes);
+        let can_match = !has_own_locale() && (stack_bytes <= MOST_STACK_BYTES || limit == usize::MAX);
+        can_match.then(|| Surroundings::with_stack(stack_bytes.max(limit)))
+    }
+
+    pub fn digest(self) -> u128 {
+        xxh3_128_with_seed(&self.stack_bytes.to_le_bytes(), self.conventions.0)
+    }
+
+    fn with_stack(bytes: usize) -> Surroundings {
+        let stack_bytes = bytes.clamp(LEAST_STACK_BYTES, MOST_STACK_BYTES).next_power_of_two();
+        Surroundings { conventions: Conventions::of_this_thread(), stack_bytes }
+    }
+}
+
+/// A digest of the locale and the time zone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Conventions(u64);
+
+impl Conventions {
+    pub fn of_this_thread() -> Conventions {
+        /// `LC_IDENTIFICATION`, in the GNU C library.
+        const LAST_CATEGORY: c_int = 12;
+        // `_NL_LOCALE_NAME` of each category. Two machines may define one name differently.
+        let names =
+            (0..=LAST_CATEGORY).filter(|&it| it != libc::LC_ALL).map(|category| category << 16 | 0xffff);
+        let items = names.chain([libc::CODESET, libc::RADIXCHAR, libc::THOUSEP]);
+        // SAFETY: both functions take any such argument, and return null or a C string.
+        unsafe {
+            let locale = items.fold(0, |digest, item| add_text(digest, libc::nl_langinfo(item)));
+            Conventions(add_text(locale, libc::getenv(c"TZ".as_ptr())))
+        }
+    }
+}
+
+/// `text` must be null or a C string.
+unsafe fn add_text(digest: u64, text: *const c_char) -> u64 {
+    // SAFETY: the caller's promise.
+    if text.is_null() {
+        digest
+    } else {
+        xxh3_64_with_seed(unsafe { CStr::from_ptr(text) }.to_bytes(), digest)
+    }
+}
+
+/// Whether this thread has called `uselocale`. An executor's has the process's locale.
+fn has_own_locale() -> bool {
+    const LC_GLOBAL_LOCALE: usize = usize::MAX;
+    // SAFETY: with a null argument it only asks.
+    unsafe { libc::uselocale(std::ptr::null_mut()) }.addr() != LC_GLOBAL_LOCALE
+}
+
+/// What differs between machines: the zone of a process that names none, and whether the C library's `sin`, `exp` and `pow` use
+/// fused multiplication, which can change their last bit.
+pub(super) fn of_machine() -> (Vec<u8>, bool) {
+    #[cfg(target_arch = "x86_64")]
+    let fuses = is_x86_feature_detected!("fma") && is_x86_feature_detected!("avx2");
+    #[cfg(not(target_arch = "x86_64"))]
+    let fuses = true;
+    (std::fs::read("/etc/localtime").unwrap_or_default(), fuses)
+}

@@ -1,0 +1,51 @@
+//! What a body runs by itself must not commit once for each of its tries.
+
+use std::pin::pin;
+use std::task::{Context, Waker};
+
+use holdfast::{AsyncSection, block_on};
+
+use super::*;
+
+#[test]
+fn no_body_may_run_a_writing_section_a_load_or_a_call() {
+    let (_cluster, space) = start();
+    let deposit = |section: &mut Section| section.add(at(0), 10);
+    let deposit_async = async |section: &mut AsyncSection| section.add(at(0), 10);
+    let procedure = space.define("deposit", move |section, (): &()| deposit(section)).unwrap();
+    let try_each = || {
+        [
+            space.run(deposit),
+            space.load(deposit),
+            procedure.call(at(0), &()),
+            block_on(space.run_async(deposit_async)),
+            block_on(space.load_async(deposit_async)),
+        ]
+    };
+    let body = || {
+        assert!(try_each().iter().all(|result| matches!(result, Err(Error::Invalid(_)))));
+        assert_eq!(current(&space, at(0)), 0);
+        Ok::<_, Error>(())
+    };
+    let long = std::time::Duration::from_secs(600);
+    space.run(|_| body()).unwrap();
+    space.load(|_| body()).unwrap();
+    space.run_read_only(|_| body()).unwrap();
+    space.run_recent(long, |_| body()).unwrap();
+    space.snapshot(long).unwrap().run(|_| body()).unwrap();
+    block_on(space.run_async(async |_| body())).unwrap();
+    assert!(try_each().iter().all(Result::is_ok));
+    assert_eq!(current(&space, at(0)), 50);
+}
+
+#[test]
+fn a_body_that_waits_or_has_panicked_encloses_nothing() {
+    let (_cluster, space) = start();
+    let waiting = pin!(space.run_async(async |_| std::future::pending::<Result<()>>().await));
+    assert!(waiting.poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    space.run(|section| section.add(at(0), 1)).unwrap();
+    let panics = || space.run(|_| -> Result<()> { panic!("as the test means it to") });
+    assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(panics)).is_err());
+    space.run(|section| section.add(at(0), 1)).unwrap();
+    assert_eq!(current(&space, at(0)), 2);
+}
