@@ -1,4 +1,4 @@
-# alloc-beside-a-late-home: an allocation waits for a lost home that it could have gone round (open)
+# alloc-beside-a-late-home: an allocation waits for a lost home that it could have gone round
 
 **How it showed.** `faults::blocks_of_a_few_runs_go_round_a_lost_home` and `faults::a_block_that_fits_goes_round_an_allocation_in_doubt` failed together, in one run of ten at a load average of near 400.
 Allocations that fit between the lost home's runs ended in `HF_UNAVAILABLE`.
@@ -11,6 +11,8 @@ The allocation then asks all homes, since only they together can say that the sp
 That was staged on real processes, with four homes: one killed, and another paused and resumed a second into the allocation. It ended after 10 s and named the killed home, and the next one took 10 ms.
 The two failed tests left no trace of which homes their programs took for silent. So this cause fits them, but is not shown for them.
 
-**Why it is open.** No fix was tried. The allocation would have to wait for whichever silent home answers first, and search again. Nothing is lost, and a repeat of the section gets through.
+**Fix.** While two or more homes are silent, the exact search waits for them briefly, again and again, and searches anew whenever one has answered.
 
-**Test.** The heap's `doubt::a_block_goes_round_a_lost_home_although_another_is_late`, on plain memory. It is expected to fail.
+**Test.** The heap's `doubt::a_block_goes_round_a_lost_home_although_another_is_late`, on plain memory.
+
+**Cost.** None known.

@@ -190,6 +190,24 @@ fn the_work_of_idle_workers_grows_no_faster_than_their_number() {
 }
 
 #[test]
+fn an_idle_worker_does_not_wait_for_its_own_claims() {
+    let cluster = Cluster::start(1, 4);
+    let bound = Duration::from_secs(60);
+    let mut options = holdfast::Options::default();
+    options.claim_bound.first = bound;
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    space.set_timeout(2 * bound);
+    let queue = run(&space, |section| ShardedQueue::<u32>::create(section, 100));
+    let began = Instant::now();
+    let pop_after_losses = |section: &mut Section| match section.tries() {
+        ..5 => Err(section.fail(Error::Conflict(None))),
+        _ => queue.pop_wait(section, Duration::from_millis(1)),
+    };
+    assert_eq!(run(&space, pop_after_losses), None);
+    assert!(began.elapsed() < bound);
+}
+
+#[test]
 fn a_sleeper_on_a_quiet_queue_misses_no_push() {
     let (_cluster, space) = start();
     let queue = run(&space, |section| ShardedQueue::<u64>::create(section, 600));

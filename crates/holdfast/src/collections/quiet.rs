@@ -48,6 +48,8 @@ pub(super) async fn disturb(section: &mut AsyncSection, front: &mut Block) -> Re
 
 /// Makes the queue quiet if it is empty. The worker's try must have changed nothing.
 pub(super) async fn look(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding> {
+    // The look may be another worker's, which would wait for this one's claims.
+    worker.attempt.stand_aside();
     let space = worker.space().clone();
     let look = async {
         match make_quiet(worker, queue).await {
@@ -61,7 +63,7 @@ pub(super) async fn look(worker: &mut AsyncSection, queue: &Handle) -> Result<Fi
 }
 
 async fn make_quiet(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding> {
-    let section = &mut worker.space().begin_async();
+    let section = &mut worker.others().begin();
     if is_quiet(section, queue).await? {
         return Ok(Finding::Quiet);
     }

@@ -130,8 +130,17 @@ impl Books {
 
     /// The entries of some whole runs, in as few ranges as they make.
     pub(crate) fn entry_pages(&self, runs: &Bytes) -> Vec<Bytes> {
-        let starts = runs.clone().step_by(RUN_BYTES as usize);
+        // The entries of so much data fill one run in every slot, and so leave no gap.
+        let gapless = self.slots * RUN_BYTES * (GRANULE / ENTRY_BYTES);
+        let head_end = runs.start.next_multiple_of(gapless).min(runs.end);
+        let tail_start = head_end.max(runs.end / gapless * gapless);
+        let starts = [runs.start..head_end, tail_start..runs.end]
+            .into_iter()
+            .flat_map(|end| end.step_by(RUN_BYTES as usize));
         let mut ranges = Vec::from_iter(starts.map(|start| self.entries(&(start..start + RUN_BYTES))));
+        if head_end < tail_start {
+            ranges.push(self.entry_at(head_end)..self.entry_at(tail_start));
+        }
         ranges.sort_unstable_by_key(|range| range.start);
         ranges.chunk_by(|a, b| a.end == b.start).map(|it| it[0].start..it[it.len() - 1].end).collect()
     }

@@ -44,6 +44,9 @@ pub(crate) trait Memory {
     /// A hint that the next read may as well bring those lines of the range that nobody is using. It waits for none of them.
     fn bring_along(&mut self, _range: Bytes) {}
 
+    /// What is left of the program's call grows with the data, so the timeout should be for each of its steps.
+    fn expect_many_steps(&mut self) {}
+
     /// Ends a run in an executor, so that it is made again in a moment.
     fn postpone(&mut self) -> Error {
         Error::Conflict(None)

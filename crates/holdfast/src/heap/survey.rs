@@ -3,6 +3,8 @@
 //! The space is seen as a row of [`Piece`]s. One that is partly in use is opened, which shows its children, only
 //! when its count leaves the question open. So the cost follows how broken up the heap is, not its size.
 
+use std::cmp::max_by_key;
+
 use holdfast_wire::space::RUN_BYTES;
 
 use super::books::{
@@ -13,6 +15,12 @@ use crate::Result;
 
 /// While walking small blocks, the entries of this many runs are fetched at a time.
 const WALK_AHEAD_RUNS: u64 = 64;
+/// A survey opens so many runs, and so many bands, one round trip after another. Then a peek takes all others that are partly in use
+/// for full, and an exact survey fetches them [`OPENED_AT_ONCE`] at a time.
+const OPENED_ONE_BY_ONE: u32 = 48;
+const OPENED_AT_ONCE: usize = 128;
+/// Together they take about as long as the usual timeout.
+const WAITS_FOR_LATE_HOMES: u32 = 16;
 
 struct Piece {
     data: Bytes,
@@ -64,23 +72,73 @@ struct Survey<'a> {
     sight: Sight,
     detour: &'a Detour,
     ahead: Vec<Piece>,
+    /// By level.
+    openings: Vec<Openings>,
+}
+
+#[derive(Clone, Default)]
+struct Openings {
+    count: u32,
+    /// The end of the last piece that was fetched ahead.
+    fetched_up_to: u64,
 }
 
 impl<'a> Survey<'a> {
     fn new(books: Books, sight: Sight, detour: &'a Detour) -> Survey<'a> {
         let whole = Piece { mixed: Some(books.top(0)), ..Piece::free(0..books.bytes) };
-        Survey { books, sight, detour, ahead: vec![whole] }
+        Survey {
+            books,
+            sight,
+            detour,
+            ahead: vec![whole],
+            openings: vec![Openings::default(); books.levels as usize + 1],
+        }
+    }
+
+    /// Where a node's children are described.
+    fn ranges_of(&self, node: Node) -> Vec<Bytes> {
+        let books = self.books;
+        let stripes = (0..books.stripes).filter(|&stripe| !self.detour.avoids_run(stripe));
+        match node.level {
+            0 => vec![books.entries(&books.extent(node))],
+            _ => stripes.map(|stripe| books.family(Node { stripe, ..node })).collect(),
+        }
+    }
+
+    /// Fetches the node together with the next of its level that are partly in use, unless that has been done.
+    async fn fetch_ahead(&mut self, memory: &mut impl Memory, node: Node) -> Result<()> {
+        if self.books.extent(node).end <= self.openings[node.level as usize].fetched_up_to {
+            return Ok(());
+        }
+        let next =
+            self.ahead.iter().rev().filter_map(|piece| piece.mixed).filter(|it| it.level == node.level);
+        let (mut ranges, mut last) = (self.ranges_of(node), node);
+        for other in next.take(OPENED_AT_ONCE / ranges.len().max(1)) {
+            ranges.extend(self.ranges_of(other));
+            last = other;
+        }
+        self.openings[node.level as usize].fetched_up_to = self.books.extent(last).end;
+        memory.expect_many_steps();
+        memory.prefetch(&ranges).await
     }
 
     /// Puts a node's children ahead. A peek that gets no answer ends the survey.
     async fn open(&mut self, memory: &mut impl Memory, node: Node) -> Result<()> {
         let (books, detour) = (self.books, self.detour);
         let data = books.extent(node);
-        let stripes = || (0..books.stripes).filter(|&stripe| !detour.avoids_run(stripe));
-        let ranges = match node.level {
-            0 => vec![books.entries(&data)],
-            _ => stripes().map(|stripe| books.family(Node { stripe, ..node })).collect(),
-        };
+        self.openings[node.level as usize].count += 1;
+        if self.openings[node.level as usize].count > OPENED_ONE_BY_ONE {
+            match self.sight {
+                Sight::Exact => self.fetch_ahead(memory, node).await?,
+                // Beside a lost home no band is wholly free.
+                Sight::Peek if node.level > 0 && !detour.is_empty() => {}
+                Sight::Peek => {
+                    self.push(data, 0, node);
+                    return Ok(());
+                }
+            }
+        }
+        let ranges = self.ranges_of(node);
         let Some(bytes) = self.sight.look(memory, &ranges).await? else {
             self.ahead.clear();
             return Ok(());
@@ -145,8 +203,22 @@ pub(super) async fn find_gap(
     align: u64,
     from: u64,
 ) -> Result<Option<u64>> {
-    let detour = Detour::needed(books, memory);
-    let gap = search(Survey::new(books, sight, &detour), memory, len, align, from).await?;
+    let mut detour = Detour::needed(books, memory);
+    let mut gap = search(Survey::new(books, sight, &detour), memory, len, align, from).await?;
+    // Of several silent homes some may only be late, and the block may fit once those have answered.
+    for _ in 0..WAITS_FOR_LATE_HOMES {
+        let silent = (0..books.stripes).filter(|&stripe| detour.avoids_run(stripe));
+        let tops = Vec::from_iter(silent.map(|stripe| books.family(books.top(stripe))));
+        if gap.is_some() || sight == Sight::Peek || tops.len() < 2 {
+            break;
+        }
+        memory.prefetch_briefly(&tops).await?;
+        let next = Detour::needed(books, memory);
+        if next != detour {
+            detour = next;
+            gap = search(Survey::new(books, sight, &detour), memory, len, align, from).await?;
+        }
+    }
     let next = match sight {
         _ if gap.is_some() => return Ok(gap),
         // That search may have been the first to find a home silent.
@@ -221,6 +293,7 @@ pub(super) struct Walk {
     books: Books,
     /// The stretches of runs in use that are still ahead, the lowest last.
     ahead: Option<Vec<Bytes>>,
+    /// The block that reaches farthest.
     last: Bytes,
 }
 
@@ -246,7 +319,8 @@ impl Walk {
             let start = batch.start + nth as u64 * GRANULE;
             Some(start..start + books::block_len(&entries[nth * ENTRY_BYTES as usize..])?)
         }));
-        self.last = found.last().unwrap_or(&self.last).clone();
+        // A load's arena has the entries of smaller blocks inside it.
+        self.last = found.iter().fold(&self.last, |last, block| max_by_key(last, block, |it| it.end)).clone();
         runs.start = batch.end.max(self.last.end / RUN_BYTES * RUN_BYTES);
         ahead.pop_if(|runs| runs.is_empty());
         Ok(Some(found))

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use holdfast_client::executor::Workspace;
 use holdfast_client::{Failure, Footprint, Mode, Try};
+use holdfast_wire::view::restores::Purpose;
 use smallvec::SmallVec;
 
 use super::calls::{in_place_of_unknown, refuse_in_procedure};
-use super::load::Load;
+use super::load::{Load, Shortages};
 use super::long_reads::LONGEST_SHORT_READ;
 use super::snapshot::AsOf;
 use crate::bodies::poll_as_body;
@@ -39,8 +40,11 @@ pub struct AsyncSection {
     pub(super) is_call: bool,
     /// A body or a procedure has it, and may not end it.
     pub(super) is_lent: bool,
+    /// The library runs it [beside](super::beside) the program's sections.
+    pub(super) is_librarys: bool,
+    pub(super) shortages: Shortages,
     /// What the try failed with, if that came from above the protocol.
-    error: Option<Error>,
+    pub(super) error: Option<Error>,
     tries: u32,
     space_bytes: u64,
     space: Space,
@@ -128,6 +132,8 @@ impl AsyncSection {
             in_executor: None,
             is_call: false,
             is_lent: false,
+            is_librarys: false,
+            shortages: Shortages::default(),
             error: None,
             tries: 1,
             space_bytes: space.len_bytes(),
@@ -233,14 +239,18 @@ impl AsyncSection {
     pub async fn commit(&mut self) -> Result<()> {
         self.refuse_if_lent("commit")?;
         self.check_age()?;
+        self.share_later_moment().await?;
         if self.checks.is_some() {
             Box::pin(self.check_older_blocks()).await?;
         }
         if self.load.is_some() {
             self.prepare_load().await?;
         }
-        if self.is_call { self.attempt.commit_and_settle().await } else { self.attempt.commit().await }
-            .map_err(|failure| self.explain(failure))?;
+        match if self.is_call { self.attempt.commit_and_settle().await } else { self.attempt.commit().await }
+        {
+            Err(full @ Failure::NoSpace) => return Err(self.explain_full_home(self.explain(full)).await),
+            committed => committed.map_err(|failure| self.explain(failure))?,
+        }
         if self.load.is_some() {
             self.end_load().await;
         }
@@ -253,6 +263,7 @@ impl AsyncSection {
         refuse_in_procedure("begin a section")?;
         if self.attempt.has_committed() {
             self.heap = Default::default();
+            self.shortages = Shortages::default();
             self.tries = 0;
         }
         self.heap.restart();
@@ -260,6 +271,10 @@ impl AsyncSection {
         self.error = None;
         self.long_reads.clear();
         self.tries = self.tries.saturating_add(1);
+        if self.space.0.options.purpose == Purpose::Program && !matches!(self.as_of, Some(AsOf::Snapshot(_)))
+        {
+            self.attempt.allow_reader_to_claim();
+        }
         self.attempt.retry().await.map_err(|failure| self.explain(failure))?;
         if self.load.is_some() { self.restart_load().await } else { self.choose_moment().await }
     }
@@ -366,6 +381,7 @@ impl AsyncSection {
     /// A body's own error, a bad address or a full heap may all come of having read an old state.
     async fn confirm_verdict(&mut self) -> Result<()> {
         self.check_age()?;
+        self.share_later_moment().await?;
         if let Err(failure) = self.attempt.confirm_current().await {
             self.error = None;
             return Err(self.explain(failure));
@@ -418,7 +434,7 @@ impl AsyncSection {
         if let Some(read) = self.read_private(offset, into) {
             return read;
         }
-        if into.len() > LONGEST_SHORT_READ && self.is_read_only() {
+        if into.len() > LONGEST_SHORT_READ && self.is_read_only() && !self.attempt.has_lost_snapshot() {
             return Box::pin(self.read_long(offset, into)).await;
         }
         match &mut self.in_executor {

@@ -88,6 +88,10 @@ impl AsyncSection {
             return Ok(Addr::at_offset(start));
         }
         let space_bytes = section.space().len_bytes();
+        // If that frees anything, the books that the try has read change, and so it is retried.
+        if section.load.is_none() && len as u64 <= space_bytes {
+            section.reclaim_room().await;
+        }
         let error = Error::NoSpace(format!(
             "no free stretch of {len} bytes is left in this space of {space_bytes}; free some memory, or \
              make a cluster with a larger --space"
@@ -108,7 +112,8 @@ impl AsyncSection {
 
     /// A block of whole runs, if there is room.
     pub(crate) async fn alloc_runs(&mut self, len: u64) -> Result<Option<u64>> {
-        self.take_allocator()?.alloc_in_gap(self, len, RUN_BYTES).await
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        section.take_allocator()?.alloc_in_gap(*section, len, RUN_BYTES).await
     }
 
     /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
@@ -436,6 +441,10 @@ impl Memory for AsyncSection {
 
     fn zero(&mut self, pages: Bytes) -> Result<()> {
         self.zero_pages(pages.start / PAGE, len_of(&pages) / PAGE)
+    }
+
+    fn expect_many_steps(&mut self) {
+        self.time_each_step();
     }
 
     fn postpone(&mut self) -> Error {

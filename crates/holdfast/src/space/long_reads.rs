@@ -52,7 +52,8 @@ impl LongRead<'_> {
         loop {
             let Some((offset, into)) = lock(&self.parts).next() else { return Ok(()) };
             let mut helper = self.begin_helper();
-            helper.read_part(offset, into, self.is_cacheable).await?;
+            let read = helper.read_part(offset, into, self.is_cacheable).await;
+            read.inspect_err(|_| lock(&self.section).attempt.share_loss_of(&helper))?;
             lock(&self.section).attempt.count_help(&helper);
         }
     }

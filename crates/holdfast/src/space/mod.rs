@@ -5,6 +5,7 @@
 
 mod all_lanes;
 mod async_section;
+mod beside;
 mod calls;
 mod checks;
 mod heap;
@@ -239,8 +240,7 @@ impl Space {
         })?;
         self.refuse_if_inherited()?;
         self.0.require_writing_key("ask for an outcome")?;
-        let owner = self.0.lanes().find(|lane| lane.shared.has_had_epoch(name.id.epoch));
-        let mut port = owner.map_or_else(|| self.0.port(), LanePort::new);
+        let mut port = self.0.lane_with(name.id.epoch).map_or_else(|| self.0.port(), LanePort::new);
         match client::outcome_of(&mut port, name).await.map_err(|failure| self.describe(failure))? {
             Outcome::Committed => Ok(true),
             Outcome::Aborted => Ok(false),
@@ -503,6 +503,11 @@ impl Attachment {
 
     fn lanes(&self) -> impl Iterator<Item = &Arc<Lane>> {
         std::iter::once(&self.first_lane).chain(self.more_lanes.iter().filter_map(OnceLock::get))
+    }
+
+    /// The lane that has this epoch, or has had it.
+    fn lane_with(&self, epoch: Epoch) -> Option<&Arc<Lane>> {
+        self.lanes().find(|lane| lane.shared.has_had_epoch(epoch))
     }
 
     pub(crate) fn lane_of(&self, shared: &Arc<client::Shared>) -> Arc<Lane> {

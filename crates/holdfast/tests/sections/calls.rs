@@ -632,3 +632,28 @@ mod floats {
         assert_callers_answers([USUAL; 3], [&[USUAL]; 3], true);
     }
 }
+
+#[test]
+fn a_call_that_reads_a_whole_table_on_a_busy_line_runs_in_its_caller() {
+    let (_cluster, space) = start();
+    let read_records = |section: &mut Section, count: i64| {
+        (0..count as u64).try_for_each(|nth| get(section, at(STRIPE + nth * 64)).map(drop))
+    };
+    let (next, numbers) = (define_next(&space, read_records), Numbers::default());
+    space.set_timeout(Duration::from_secs(120));
+    meanwhile(
+        4,
+        |_, _| numbers.note(next.call(at(COUNTER), &0).unwrap()),
+        || {
+            crowd(
+                &[&next],
+                || numbers.executed() > 100,
+                |next| numbers.note(next.call(at(COUNTER), &0).unwrap()),
+            );
+            let began = Instant::now();
+            numbers.note(next.call(at(COUNTER), &100_000).unwrap());
+            assert!(began.elapsed() < space.timeout());
+        },
+    );
+    numbers.assert_each_came_once(&space);
+}

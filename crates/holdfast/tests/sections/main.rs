@@ -12,6 +12,8 @@ mod forks;
 mod loads;
 mod memory;
 mod nesting;
+mod readers;
+mod room;
 mod rules;
 mod snapshots;
 mod waking;

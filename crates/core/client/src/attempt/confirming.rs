@@ -12,11 +12,11 @@ use std::time::Duration;
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::HomeReply;
 use holdfast_wire::space::{Extent, Lines};
-use holdfast_wire::time::{Span, Time};
+use holdfast_wire::time::{Now, Span, Time};
 
 use super::reading::GARBLED;
 use super::{Mode, Try};
-use crate::port::{Failure, MAX_QUESTIONS, Port, Query, Question};
+use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, News, Note, Port, Query, Question, Role, Task};
 
 const MAX_LINES_PER_QUESTION: usize = 1 << 15;
 
@@ -113,7 +113,7 @@ impl<P: Port> Try<P> {
         let read_at =
             if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
         let at = self.shared.latest_seen();
-        let mut watches = self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch {
+        let watches = self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch {
             read_at,
             at,
             lines,
@@ -124,17 +124,48 @@ impl<P: Port> Try<P> {
                 "to wait for a change, a section must have read something, and under 256 MiB at 4,096 homes or fewer",
             )));
         }
-        self.this.chosen_deadline = Some(self.port.now().saturating_add(timeout));
+        let end = self.port.now().saturating_add(timeout);
+        // It might end before any home has answered.
+        let is_short = timeout < self.shared.timers.failover;
+        let looked = if is_short { Box::pin(self.look_once(&watches)).await } else { Ok(()) };
+        let watched = match looked {
+            Ok(()) => self.watch(watches, end).await,
+            Err(failure) => failure,
+        };
+        match watched {
+            Failure::Unavailable(_) | Failure::Overloaded => Ok(false),
+            changed @ Failure::Conflict(_) => {
+                self.this.woken = true;
+                self.fail(changed);
+                Ok(true)
+            }
+            failure => Err(self.fail(failure)),
+        }
+    }
+
+    /// Fails with a conflict if a commit that has returned by now has changed what these watch.
+    async fn look_once(&mut self, watches: &[Question]) -> Result<(), Failure> {
+        self.this.chosen_deadline =
+            Some(self.port.now() + self.shared.timers.outage.min(self.port.timeout()));
+        // A reader's own stamp must stay as it is.
+        let caller = Caller::new(self.shared.new_try(), self.this.caller.epoch, self.age(), Role::Retry);
+        let stamped = self.call(Task::Stamp { caller, fresh: false }).await;
+        self.port.tell(Note(News::Ended { number: caller.number, urgent: false }));
+        let Done::Stamp(at) = stamped? else { unreachable!("a stamp was asked for") };
+        let confirmations = watches.iter().map(|watch| {
+            let Query::Watch { read_at, lines, .. } = &watch.query else { unreachable!("these are watches") };
+            Question::new(watch.home, Query::Confirm { read_at: *read_at, at, lines: lines.clone() })
+        });
+        self.ask(confirmations.collect()).await.map(drop)
+    }
+
+    /// Returns what has ended the wait.
+    async fn watch(&mut self, mut watches: Vec<Question>, end: Now) -> Failure {
+        self.this.chosen_deadline = Some(end);
         loop {
             watches = match self.ask(watches).await {
                 Ok(watches) => watches,
-                Err(Failure::Unavailable(_) | Failure::Overloaded) => return Ok(false),
-                Err(changed @ Failure::Conflict(_)) => {
-                    self.this.woken = true;
-                    self.fail(changed);
-                    return Ok(true);
-                }
-                Err(failure) => return Err(self.fail(failure)),
+                Err(failure) => return failure,
             };
             // A home keeps a watch only for a while, and then has to be asked again.
             for watch in &mut watches {

@@ -17,6 +17,7 @@ use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
 use super::scheduling::Schedule;
+use super::slow_reading::LostSnapshots;
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 
@@ -59,6 +60,7 @@ pub struct History {
     /// A try ran out of time at this home, which has been out of reach at each retry since.
     pub lost_home: Option<HomeId>,
     pub schedule: Schedule,
+    pub lost_snapshots: LostSnapshots,
     /// Each try from now on claims what the last whole one read.
     planned_reads: Vec<Lines>,
     first_lost_at: Option<Now>,
@@ -136,6 +138,11 @@ impl History {
     /// The cache has saved the try that failed so many round trips, or usually does.
     pub fn note_saved_trips(&mut self, count: usize) {
         self.walks_far |= count >= TRIPS_OF_LONG_WALK;
+    }
+
+    /// The next try asks for these with its first read.
+    pub fn fetch_first(&mut self, lines: Vec<Lines>) {
+        self.last_reads = lines;
     }
 
     pub fn has_last_reads(&self) -> bool {

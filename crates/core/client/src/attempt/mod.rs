@@ -14,6 +14,7 @@ mod reading;
 mod scanning;
 mod scheduling;
 mod scouting;
+mod slow_reading;
 
 use std::collections::BTreeSet;
 use std::future::poll_fn;
@@ -92,6 +93,9 @@ pub struct Try<P: Port> {
     born: Time,
     /// Reads and prefetches are steps of one of the program's calls, and share its deadline.
     joins_calls: bool,
+    /// The section may not write, whichever way it reads.
+    is_read_only: bool,
+    reader_may_claim: bool,
     /// In the process's totals.
     is_counted: bool,
     /// A home that the section's last try touched: a witness that this one will probably need anyway.
@@ -135,6 +139,8 @@ struct Progress {
     ran_through: bool,
     /// The last refusal said that the try's map is out of date.
     misrouted: bool,
+    /// Or that the versions which it needs are gone.
+    lacks_versions: bool,
     /// It failed because a change that it waited for came, which is no loss.
     woken: bool,
     /// It has waited behind older sections for a busy line, holding nothing else.
@@ -197,6 +203,7 @@ impl Progress {
             stats,
             ran_through: false,
             misrouted: false,
+            lacks_versions: false,
             woken: false,
             was_queued: false,
             expects_outage: false,
@@ -227,6 +234,8 @@ impl<P: Port> Try<P> {
             began,
             born: this.caller.age.born,
             joins_calls: false,
+            is_read_only: mode == Mode::ReadOnly,
+            reader_may_claim: false,
             is_counted: true,
             this,
             timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),
@@ -243,7 +252,12 @@ impl<P: Port> Try<P> {
         &self.port
     }
 
-    /// The same for all of a section's tries.
+    /// Whether the section began as [`Mode::ReadOnly`].
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
+    /// How this try reads. A read-only section that keeps losing may come to read as a writing one.
     pub fn mode(&self) -> Mode {
         if self.this.caller.role == Role::Reader { Mode::ReadOnly } else { Mode::Writing }
     }
@@ -268,6 +282,24 @@ impl<P: Port> Try<P> {
         let Some(oldest) = others.iter().map(|other| other.born).min() else { return };
         let ahead = others.iter().fold(oldest, |born, _| born.previous());
         self.this.caller.age.born = self.age().born.min(ahead);
+    }
+
+    /// Likewise for a section that ends before that one does, so that its place is lent no further.
+    pub fn go_just_ahead_of(&mut self, other: Age) {
+        self.this.caller.age.born = self.age().born.min(other.born.previous());
+    }
+
+    /// Gives up the try's turn and claims, before a wait that is not for a home. It stays open.
+    pub fn stand_aside(&mut self) {
+        self.port.tell(Note(News::StandsAside(self.this.caller.number)));
+        self.this.claims_lapse_at = None;
+    }
+
+    /// Stands aside, and sleeps.
+    pub async fn pause(&mut self, time: Duration) -> Result<(), Failure> {
+        self.stand_aside();
+        let until = self.port.now() + time;
+        self.wait_for(until, Task::Sleep).await.map(drop)
     }
 
     /// While this is set, reads and prefetches are steps of one call of the program's, and the timeout is for all of them
@@ -464,7 +496,7 @@ impl<P: Port> Try<P> {
 
     fn check_write(&mut self, offset: u64, len: u64) -> Result<(), Failure> {
         self.check_range(offset, len)?;
-        if self.mode() == Mode::ReadOnly {
+        if self.is_read_only {
             Err(self.fail(Failure::READ_ONLY))
         } else if self.this.writes.held_bytes() > MAX_BUFFER_BYTES
             && self.this.writes.written_bytes() > PROMISED_WRITE_BYTES
@@ -525,7 +557,7 @@ impl<P: Port> Try<P> {
     /// Drops this try and begins the next, in the same place in line. After a commit it begins a new section.
     /// Waits for an epoch if the compute node has none.
     pub async fn retry(&mut self) -> Result<(), Failure> {
-        let (age, mode) = (self.this.caller.age, self.mode());
+        let age = self.this.caller.age;
         let mut was_beaten = false;
         if self.has_committed() || self.this.woken {
             self.report_if_slow();
@@ -549,6 +581,7 @@ impl<P: Port> Try<P> {
                 self.history.consider_claims(true, self.port.now());
             }
             self.plan_next_try();
+            self.plan_next_reading();
         }
         self.last_home = self.touched_home();
         let back_off = self.history.back_off(self.this.writes.written_bytes()).min(self.port.timeout());
@@ -574,7 +607,8 @@ impl<P: Port> Try<P> {
         let expects_outage = just_lost.is_some();
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
-        self.this = Progress::new(&self.shared, mode, age, self.port.now(), self.this.take_scratch());
+        self.this =
+            Progress::new(&self.shared, self.next_mode(), age, self.port.now(), self.this.take_scratch());
         self.this.caller.was_beaten = was_beaten;
         self.this.expects_outage = expects_outage;
         if age.is_none() {
@@ -739,6 +773,7 @@ impl<P: Port> Try<P> {
         for question in asked.questions.iter().filter(|question| !question.optional) {
             if let Some(HomeReply::Failed(_, refusal)) = question.answer {
                 self.this.misrouted = refusal == Refusal::WrongHome;
+                self.this.lacks_versions = refusal == Refusal::Stale;
                 return Err(refusal.into());
             }
         }

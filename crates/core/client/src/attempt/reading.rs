@@ -343,6 +343,9 @@ impl<P: Port> Try<P> {
             }
             let questions = self.reads_of(&extents, |_| When::Snapshot(stamp), questions);
             let result = self.fetch_and_keep(questions, &extents).await;
+            if result.is_err() && self.this.lacks_versions {
+                self.history.lost_snapshots.want(wanted.iter().map(|&extent| extent.into()));
+            }
             if result.is_ok() || !std::mem::take(&mut self.this.misrouted) || !self.await_new_map().await? {
                 return result;
             }

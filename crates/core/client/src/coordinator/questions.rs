@@ -281,8 +281,11 @@ impl<T> Round<T> {
     /// Hands the answers back. From now on, the try's claims are in the program's hands.
     #[inline]
     pub fn complete(mut self, tries: &mut OpenTries, clock: &Clock, completions: &mut Completions<T>) {
-        if let Some(caller) = self.caller.filter(|caller| caller.role == Role::Retry) {
-            self.asked.claims_lapse_at = tries.begin_holding(caller.number, clock);
+        match self.caller.map(|caller| (caller.role, caller.number)) {
+            Some((Role::Retry, number)) => self.asked.claims_lapse_at = tries.begin_holding(number, clock),
+            // It had a turn only for the sake of this answer, if at all.
+            Some((Role::Reader, number)) => tries.end_turn(number),
+            Some((Role::FirstTry, _)) | None => {}
         }
         completions.push(self.ticket, Ok(Done::Answers(self.asked)));
     }

@@ -131,7 +131,7 @@ impl World {
                 return None;
             }
             Message::ToHome(home, HomeRequest::Read(request, read), _) => {
-                let bytes = vec![0; read.extents[0].len.into()].into();
+                let bytes = vec![0; read.extents.iter().map(|it| usize::from(it.len)).sum()].into();
                 let span = Span { from: Time::ZERO, until: forged_promise(Time::of_stamp(self.stamps)) };
                 Message::from_home(home, HomeReply::Data { request, bytes, span, cursor: None, extras: None })
             }
@@ -625,4 +625,15 @@ fn a_try_in_doubt_is_known_by_its_tag_however_late_and_stays_committed_without_i
     assert!(!bench.0.borrow().coordinator.outcomes.has_doubts());
     bench.wait(125);
     assert_eq!(bench.told_if_committed(FIRST_ID, None), Outcome::Committed);
+}
+
+#[test]
+fn readers_that_stay_open_after_a_large_read_keep_nobody_waiting() {
+    let bench = Bench::new();
+    let mut readers = Vec::from_iter((0..100).map(|_| bench.begin(Mode::ReadOnly)));
+    for reader in &mut readers {
+        let began = bench.now();
+        bench.run(reader.read(0, &mut [0; 128 << 10])).unwrap();
+        assert!(bench.now() - began <= 4 * STEP, "{:?}", bench.now() - began);
+    }
 }

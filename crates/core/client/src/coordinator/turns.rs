@@ -1,7 +1,7 @@
 //! Counting the tries in flight against the [`Limit`], which contention sets, and the [`Window`], which congestion does.
 //!
 //! A try that is let in has a *turn*. It stops counting when it ends, stands aside or its turn lapses, so slow, stuck,
-//! queued and idle tries hold nobody up for long.
+//! queued and idle tries hold nobody up for long. A reader's turn ends with its answer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,7 +21,7 @@ pub struct Turns {
     limit: Limit,
     pub window: Window,
     /// Since the window last adapted.
-    pub ended_tries: usize,
+    ended: usize,
     /// The turns that have not lapsed, oldest first. Some may have ended.
     begun: VecDeque<(TryNo, Now)>,
 }
@@ -33,7 +33,7 @@ impl Turns {
             first_in_flight: 0,
             limit: Limit::new(fixed_limit),
             window: Window::new(),
-            ended_tries: 0,
+            ended: 0,
             begun: VecDeque::new(),
         }
     }
@@ -59,11 +59,12 @@ impl Turns {
 
     pub fn end(&mut self, role: Role) {
         self.in_flight = self.in_flight.checked_sub(1).expect("a turn ends only once");
+        self.ended += 1;
         self.first_in_flight -= usize::from(role != Role::Retry);
     }
 
     pub fn adapt_window(&mut self, clock: &Clock) {
-        let ended = std::mem::take(&mut self.ended_tries);
+        let ended = std::mem::take(&mut self.ended);
         self.window.adapt(ended, self.in_flight, clock.timeouts.queueing, clock.timers());
     }
 

@@ -460,7 +460,10 @@ impl Executor {
         queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
-        let is_too_slow = has_waited_for_room || queued.keeps_lines_for() > self.shared.timers.outage;
+        let outage = self.shared.timers.outage;
+        let is_too_slow = has_waited_for_room
+            || queued.keeps_lines_for() > outage
+            || queued.has_gathered_for(outage, self.now);
         match stop.filter(|_| queued.stops <= MAX_STOPS && !is_too_slow) {
             Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
             Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),

@@ -27,6 +27,8 @@ const CROWDS_PART: u32 = 384;
 const MAX_CALLS_TO_DISPERSE: u32 = 32;
 /// A call that has waited for lines more often than this is late because the executor is cold, and not because it is short of time.
 const MAX_WAITS_TO_DISPERSE: u32 = 4;
+/// One that has itself missed more often than this is late because it is wide.
+const MISSES_OF_WIDE_CALL: u32 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Awaited {
@@ -49,6 +51,8 @@ pub struct Queued {
     pub first_postponed_at: Option<Now>,
     /// How often it has missed a single line, as it does at each step along a list.
     pub steps: u32,
+    /// How often it has missed any.
+    misses: u32,
     /// For its own, and for those that other calls about its address have missed.
     waits_for_lines: u32,
     /// The most accesses that a run of it has made before it was stopped.
@@ -74,6 +78,7 @@ struct Trace {
 impl Queued {
     /// A call that is stopped by the same thing again is not getting on, however often it runs.
     pub fn note_stop(&mut self, stop: Option<Stop>, now: Now) {
+        self.misses += u32::from(matches!(stop, Some(Stop::Miss(_))));
         if std::mem::replace(&mut self.last_stop, stop) != stop {
             let was_stuck = self.farthest > 0 && now >= self.got_on_at + self.patience;
             self.patience *= 1 + u32::from(was_stuck);
@@ -89,6 +94,11 @@ impl Queued {
             self.losses += 1;
         }
         self.losses
+    }
+
+    /// Each miss costs a round trip and a run from the start, whereas its caller would fetch whole pages and run once.
+    pub fn has_gathered_for(&self, time: Duration, now: Now) -> bool {
+        self.misses > MISSES_OF_WIDE_CALL && now > self.arrived_at + time
     }
 
     /// How long it may keep its lines from younger sections without getting on.
@@ -211,6 +221,7 @@ impl Queue {
                 age,
                 stops: 0,
                 steps: 0,
+                misses: 0,
                 waits_for_lines: 0,
                 farthest: 0,
                 last_stop: None,

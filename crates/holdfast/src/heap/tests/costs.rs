@@ -1,15 +1,17 @@
 //! Is it cheap? Round trips, homes, conflicts and wasted room. These are counts, so no machine's speed matters.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use holdfast_wire::space::{MAX_SPACE_BYTES, RUN_BYTES};
 use rand::Rng;
 
 use super::{Cluster, MIB, Try};
 use crate::block_on;
-use crate::heap::books::{Books, PAGE};
-use crate::heap::memory::Memory;
+use crate::heap::block::Block;
+use crate::heap::books::{self, Books, PAGE};
+use crate::heap::memory::{Bytes, Memory};
 use crate::heap::roots::{self, RootValue};
+use crate::heap::survey;
 
 #[test]
 fn a_small_block_takes_one_read_at_the_home_that_it_is_near() {
@@ -234,4 +236,53 @@ fn threads_that_free_each_others_blocks_seldom_conflict() {
         println!("{processes} processes, {tries} tries at once, {len} bytes: {:.2}% conflict", rate * 100.0);
         assert!(rate < 0.15);
     }
+}
+
+/// Uses the second half of so many runs, from the first on.
+fn with_holes(space_bytes: u64, runs: u64) -> Cluster {
+    let cluster = Cluster::new(space_bytes, 3);
+    let blocks = (0..runs).map(|run| run * RUN_BYTES + RUN_BYTES / 2..(run + 1) * RUN_BYTES);
+    cluster.run(&cluster.process(), |attempt| {
+        blocks.for_each(|block| Block::new(cluster.books, block).record(&mut attempt.memory, true).unwrap())
+    });
+    cluster
+}
+
+#[test]
+fn holes_that_are_too_small_cost_no_round_trip_each() {
+    for (space_bytes, has_room) in [(1024 * MIB, true), (4096 * RUN_BYTES, false)] {
+        let cluster = with_holes(space_bytes, 4096);
+        let mut attempt = cluster.begin(&cluster.process());
+        assert_eq!(attempt.alloc(40 << 10, None).is_some(), has_room);
+        assert!(attempt.memory.round_trips < 200, "{}", attempt.memory.round_trips);
+    }
+}
+
+#[test]
+fn a_walk_skips_an_arena_that_has_entries_inside() {
+    let cluster = Cluster::new(1024 * MIB, 3);
+    cluster.run(&cluster.process(), |attempt| {
+        let arena = attempt.alloc(512 * MIB, None).unwrap();
+        attempt.memory.write(cluster.books.entry_at(arena + PAGE), &books::header(16)).unwrap();
+    });
+    let mut attempt = cluster.begin(&cluster.process());
+    block_on(survey::blocks(cluster.books, &mut attempt.memory)).unwrap();
+    assert!(attempt.memory.bytes_moved < MIB, "{}", attempt.memory.bytes_moved);
+}
+
+#[test]
+fn the_entries_of_an_arena_are_found_without_a_look_at_each_run() {
+    let books = Books::new(MAX_SPACE_BYTES, 3, 96);
+    for runs in [0..768, 5..9, 700..800, 13..4000, 768..1537] {
+        let pages = |ranges: Vec<Bytes>| {
+            BTreeSet::from_iter(ranges.into_iter().flat_map(|it| it.step_by(PAGE as usize)))
+        };
+        let each = runs.clone().map(|run| books.entries(&(run * RUN_BYTES..(run + 1) * RUN_BYTES)));
+        assert_eq!(
+            pages(books.entry_pages(&(runs.start * RUN_BYTES..runs.end * RUN_BYTES))),
+            pages(each.collect())
+        );
+    }
+    // A range for each of these runs would take more memory than any machine has.
+    assert!(books.entry_pages(&(RUN_BYTES..1 << 58)).len() < 100);
 }

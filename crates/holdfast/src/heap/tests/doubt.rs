@@ -64,9 +64,7 @@ fn a_block_goes_round_a_lost_home_although_another_is_late() {
         block_on(attempt.allocator.alloc(&mut attempt.memory, LARGE, None))
     };
     assert!(alloc_beside(None).unwrap().is_some());
-    holdfast_known::known_issue("alloc-beside-a-late-home", "a home is down", || {
-        assert!(alloc_beside(Some(3)).unwrap().is_some());
-    });
+    assert!(alloc_beside(Some(3)).unwrap().is_some());
 }
 
 #[test]

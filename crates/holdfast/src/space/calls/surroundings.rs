@@ -66,12 +66,11 @@ impl Conventions {
 
 /// `text` must be null or a C string.
 unsafe fn add_text(digest: u64, text: *const c_char) -> u64 {
-    // SAFETY: the caller's promise.
     if text.is_null() {
-        digest
-    } else {
-        xxh3_64_with_seed(unsafe { CStr::from_ptr(text) }.to_bytes(), digest)
+        return digest;
     }
+    // SAFETY: the caller's promise.
+    xxh3_64_with_seed(unsafe { CStr::from_ptr(text) }.to_bytes(), digest)
 }
 
 /// Whether this thread has called `uselocale`. An executor's has the process's locale.

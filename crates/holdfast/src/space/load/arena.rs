@@ -3,10 +3,12 @@
 //! In the heap's books it is one block, whose marks hide the entries below them. So those entries can be saved in chunks like
 //! the data. To publish the blocks, only the marks and the counts have to change, which takes a few bytes for each run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytemuck::{Pod, Zeroable};
 use holdfast_wire::space::RUN_BYTES;
 use memmap2::{Advice, MmapMut, MmapOptions};
+use smallvec::{SmallVec, smallvec};
 
 use crate::heap::block::{Block, parts_of};
 use crate::heap::books::{self, Books, ENTRY_BYTES, GRANULE, HEADER_BYTES, PAGE};
@@ -21,19 +23,30 @@ pub(super) struct Arena {
     bytes: MmapMut,
     /// As the books will have them, run after run.
     entries: MmapMut,
-    runs: Vec<Run>,
+    /// A [`Run`] for each.
+    runs: MmapMut,
+    /// The starts of those that have entries or written pages. Only these cost time or memory.
+    used_runs: BTreeSet<u64>,
     /// The end of each block of a run or more, by its start.
     long_blocks: BTreeMap<u64, u64>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
+#[repr(C)]
 struct Run {
     /// What shorter blocks take of it.
     used_bytes: u32,
     /// A bit for each page that may not be zero.
     written: u16,
-    has_entries: bool,
+    /// Flags, of which zero is false.
+    has_entries: u8,
+    is_used: u8,
 }
+
+// SAFETY: its fields are numbers.
+unsafe impl Zeroable for Run {}
+// SAFETY: and they leave no gap.
+unsafe impl Pod for Run {}
 
 impl Arena {
     /// It takes memory only where it is written.
@@ -52,7 +65,8 @@ impl Arena {
         Ok(Arena {
             bytes,
             entries: zeroed(len_of(&data) / GRANULE * ENTRY_BYTES)?,
-            runs: vec![Run::default(); (len_of(&data) / RUN_BYTES) as usize],
+            runs: zeroed(len_of(&data) / RUN_BYTES * size_of::<Run>() as u64)?,
+            used_runs: BTreeSet::new(),
             long_blocks: BTreeMap::new(),
             data,
         })
@@ -78,7 +92,20 @@ impl Arena {
 
     #[inline]
     fn run_at(&mut self, offset: u64) -> &mut Run {
-        &mut self.runs[((offset - self.data.start) / RUN_BYTES) as usize]
+        let runs: &mut [Run] = bytemuck::cast_slice_mut(&mut self.runs);
+        let run = &mut runs[((offset - self.data.start) / RUN_BYTES) as usize];
+        if run.is_used == 0 {
+            run.is_used = 1;
+            self.used_runs.insert(offset / RUN_BYTES * RUN_BYTES);
+        }
+        run
+    }
+
+    /// Those that `data` touches, each with its start.
+    fn used_runs_in(&self, data: &Bytes) -> impl Iterator<Item = (u64, Run)> {
+        let runs: &[Run] = bytemuck::cast_slice(&self.runs);
+        let starts = self.used_runs.range(data.start / RUN_BYTES * RUN_BYTES..data.end);
+        starts.map(|&start| (start, runs[((start - self.data.start) / RUN_BYTES) as usize]))
     }
 
     fn entry_index(&self, offset: u64) -> usize {
@@ -86,7 +113,7 @@ impl Arena {
     }
 
     fn entries_mut(&mut self, data: &Bytes) -> &mut [u8] {
-        self.run_at(data.start).has_entries = true;
+        self.run_at(data.start).has_entries = 1;
         let range = self.entry_index(data.start)..self.entry_index(data.end);
         &mut self.entries[range]
     }
@@ -115,10 +142,16 @@ impl Arena {
         }
         self.entries_mut(&block)[..books::header(len_of(&block)).len()].fill(0);
         let step = len_of(&block).min(PAGE);
-        for at in block.clone().step_by(step as usize) {
-            if step < PAGE || self.run_at(at).written & page_bit(at) != 0 {
-                self.bytes[(at - self.data.start) as usize..][..step as usize].fill(0);
-            }
+        let written: SmallVec<[u64; 4]> = match step {
+            PAGE => self
+                .used_runs_in(&block)
+                .flat_map(written_pages)
+                .filter(|page| block.contains(page))
+                .collect(),
+            _ => smallvec![block.start],
+        };
+        for at in written {
+            self.bytes[(at - self.data.start) as usize..][..step as usize].fill(0);
         }
         Some(block)
     }
@@ -141,12 +174,11 @@ impl Arena {
     /// What the homes lack, by offset, in pieces of two pages at most. The arena's own header is left alone.
     pub fn pieces(&self, books: Books) -> Vec<(u64, &[u8])> {
         let mut pieces = Vec::new();
-        for (start, run) in self.data.clone().step_by(RUN_BYTES as usize).zip(&self.runs) {
-            let pages = (start..start + RUN_BYTES).step_by(PAGE as usize);
-            for page in pages.filter(|&page| run.written & page_bit(page) != 0) {
+        for (start, run) in self.used_runs_in(&self.data) {
+            for page in written_pages((start, run)) {
                 pieces.push((page, &self.bytes[(page - self.data.start) as usize..][..PAGE as usize]));
             }
-            if run.has_entries {
+            if run.has_entries != 0 {
                 let skipped = if start == self.data.start { HEADER_BYTES } else { 0 };
                 let entries =
                     &self.entries[self.entry_index(start) + skipped..self.entry_index(start + RUN_BYTES)];
@@ -164,12 +196,15 @@ impl Arena {
         for (&start, &end) in &self.long_blocks {
             Block::new(books, start..end).record_in_trees(memory, true)?;
         }
-        let runs = self.data.clone().step_by(RUN_BYTES as usize).zip(&self.runs);
-        for (start, run) in runs.filter(|(_, run)| run.used_bytes > 0) {
+        for (start, run) in self.used_runs_in(&self.data).filter(|(_, run)| run.used_bytes > 0) {
             books.counts_above(start).try_for_each(|count| memory.add(count, run.used_bytes.into()))?;
         }
         Ok(())
     }
+}
+
+fn written_pages((start, run): (u64, Run)) -> impl Iterator<Item = u64> {
+    (start..start + RUN_BYTES).step_by(PAGE as usize).filter(move |&page| run.written & page_bit(page) != 0)
 }
 
 #[inline]

@@ -7,29 +7,31 @@
 //! - [`arena`], [`private_heap`]: the process's copy, and allocation within it
 //! - [`record`]: who owns the arenas, which every one of those sections validates
 //! - [`upload`]: the chunks
+//! - [`room`]: who gives way when there is none
 //! - [`sweeper`]: freeing the arenas of loads that will never be published
 
 mod arena;
 mod private_heap;
 pub(crate) mod record;
+mod room;
 pub(crate) mod sweeper;
 #[cfg(test)]
 mod tests;
 mod upload;
 
-use std::sync::Arc;
-
 use futures_util::future::BoxFuture;
-use holdfast_client::Mode;
+use holdfast_client::Port;
 
 use self::arena::Arena;
 use self::private_heap::PrivateHeap;
-use self::record::Record;
+use self::record::{Rank, Record, Rival};
+use self::room::Shortage;
+pub(super) use self::room::Shortages;
+use super::beside::Sections;
 use super::refuse_in_body;
 use crate::chance::unshared;
 use crate::heap::allocator::rounded;
 use crate::heap::memory::Bytes;
-use crate::lane::{Lane, LanePort};
 use crate::{AsyncSection, Error, Result, Section, Space};
 
 /// What a load's try has besides that of any writing section.
@@ -38,6 +40,15 @@ pub(crate) struct Load {
     heap: PrivateHeap,
     ticket: Option<Ticket>,
     record: Option<Record>,
+    /// Its heap no longer knows this once the upload has begun.
+    reserved_bytes: u64,
+    /// The rest lasts through its tries. The rank is drawn with its first record.
+    rank: Rank,
+    /// Those to which it last gave way, as they were then.
+    last_rivals: Vec<Rival>,
+    was_crowded_out: bool,
+    /// Its thread can do nothing else while it waits.
+    is_blocking: bool,
 }
 
 /// The id of a record that may exist. Dropping it has the record swept.
@@ -72,29 +83,6 @@ impl Drop for Unfinished<'_> {
     }
 }
 
-/// Begins the sections that run beside a load's own.
-#[derive(Clone)]
-struct Sections {
-    space: Space,
-    /// To choose one might start a thread, which the body of a section with plain pointers cannot bear.
-    lane: Arc<Lane>,
-    are_counted: bool,
-}
-
-impl Sections {
-    fn begin(&self) -> AsyncSection {
-        self.begin_in(Mode::Writing)
-    }
-
-    fn begin_in(&self, mode: Mode) -> AsyncSection {
-        let mut section = AsyncSection::new(self.space.clone(), LanePort::new(&self.lane), mode);
-        if !self.are_counted {
-            section.attempt.leave_uncounted();
-        }
-        section
-    }
-}
-
 impl Space {
     /// As [`Space::run`], for a body that builds a large structure. The blocks that it allocates lie in this process's memory
     /// until the commit. So using them takes no round trips, and they do not count toward the limit on a section's writes.
@@ -118,7 +106,7 @@ impl Space {
     /// As [`Space::begin`], for a [load](Space::load).
     pub fn begin_load(&self) -> Result<Section> {
         let mut section = self.begin()?;
-        section.0.load = Some(Box::default());
+        section.0.load = Some(Box::new(Load { is_blocking: true, ..Load::default() }));
         Ok(section)
     }
 
@@ -222,11 +210,6 @@ impl AsyncSection {
         self.load.as_mut().expect("only a load comes here")
     }
 
-    fn others(&self) -> Sections {
-        let lane = self.space().0.lane_of(self.attempt.port().shared());
-        Sections { space: self.space().clone(), lane, are_counted: true }
-    }
-
     /// Whatever became of a section beside it, the load itself has not committed.
     fn fail_load(&mut self, error: Error) -> Error {
         self.fail(match error {
@@ -249,9 +232,21 @@ impl AsyncSection {
         let others = self.others();
         // Another's remains may lie at a home that is down, and that this load does not need.
         let _ = sweeper::sweep(&others).await;
-        let id = unshared();
-        self.loading().ticket = Some(Ticket { id, space: others.space.clone() });
-        let record = Record::open(&others, id, self.attempt.epoch()).await?;
+        let (id, born, epoch) = (unshared(), self.attempt.age().born, self.attempt.epoch());
+        let thread = self.attempt.port().thread();
+        let load = self.loading();
+        if load.rank == Rank::default() {
+            load.rank = Rank([born.0, id]);
+        }
+        others.space.0.sweeper.hold(id, load.is_blocking.then_some(thread));
+        load.ticket = Some(Ticket { id, space: others.space.clone() });
+        let (rank, mut shortage) = (load.rank, Shortage::default());
+        let record = loop {
+            match Record::open(&others, id, epoch, rank).await {
+                Err(Error::NoSpace(_)) if self.make_room(&mut shortage).await? => {}
+                opened => break opened?,
+            }
+        };
         Ok(*self.loading().record.insert(record))
     }
 }
@@ -270,11 +265,20 @@ impl AsyncSection {
     async fn add_arena(&mut self, len: u64) -> Result<()> {
         let mut record = self.record().await?;
         let sizes = self.loading().heap.next_arena_bytes(len);
-        let Some(data) = record.reserve(&self.others(), sizes).await? else { return Ok(()) };
+        let mut shortage = Shortage::default();
+        let data = loop {
+            match record.reserve(&self.others(), sizes.clone()).await {
+                Ok(None) | Err(Error::NoSpace(_)) if self.make_room(&mut shortage).await? => {}
+                reserved => break reserved?,
+            }
+        };
+        let Some(data) = data else { return Ok(()) };
         self.loading().record = Some(record);
         // In an older state, the try could find pointers to blocks that lay where the arena now does.
         self.catch_up().await?;
-        self.loading().heap.add(Arena::new(data)?);
+        let load = self.loading();
+        load.heap.add(Arena::new(data)?);
+        load.reserved_bytes = load.heap.reserved_bytes();
         Ok(())
     }
 
@@ -292,9 +296,26 @@ impl AsyncSection {
         let Some(mut record) = self.loading().record else { return Ok(()) };
         self.catch_up().await?;
         let others = self.others();
-        record.take_turn(&others).await?;
+        let mut shortage = Shortage::default();
+        while let Err(error) = record.take_turn(&others).await {
+            if !matches!(error, Error::NoSpace(_)) || !self.make_room(&mut shortage).await? {
+                return Err(error);
+            }
+        }
         let heap = std::mem::take(&mut self.loading().heap);
-        upload::save(&others, &record, heap.arenas()).await?;
+        let pieces = Vec::from_iter(heap.arenas().iter().flat_map(|arena| arena.pieces(self.books())));
+        let mut unsaved = &pieces[..];
+        loop {
+            let unsaved_before = unsaved.len();
+            let saved = upload::save(&others, &record, &mut unsaved).await;
+            if unsaved.len() < unsaved_before {
+                shortage = Shortage::default();
+            }
+            match saved {
+                Err(Error::NoSpace(_)) if self.make_room(&mut shortage).await? => {}
+                saved => break saved?,
+            }
+        }
         self.catch_up().await?;
         record.publish(self).await?;
         heap.arenas().iter().try_for_each(|arena| arena.dissolve(self.books(), self))
@@ -312,8 +333,13 @@ impl AsyncSection {
     /// Call when the next try has begun. The last may have lost to the making of its own record, so this one's is made first.
     pub(crate) fn restart_load(&mut self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
-            let had_record = std::mem::take(self.loading()).record.is_some();
-            if had_record {
+            let is_new_section = self.tries() == 1;
+            let load = self.loading();
+            if is_new_section {
+                *load = Load { is_blocking: load.is_blocking, ..Load::default() };
+            }
+            (load.heap, load.ticket, load.reserved_bytes) = (PrivateHeap::default(), None, 0);
+            if load.record.take().is_some() {
                 self.record().await.map_err(|error| self.fail_load(error))?;
             }
             Ok(())

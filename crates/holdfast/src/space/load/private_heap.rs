@@ -47,10 +47,13 @@ impl PrivateHeap {
         Some(&mut self.arenas[index])
     }
 
+    pub fn reserved_bytes(&self) -> u64 {
+        self.arenas.iter().map(|arena| len_of(&arena.data)).sum()
+    }
+
     /// From the least that holds `len` bytes to the most that is wanted. Arenas grow, so that a load has few.
     pub fn next_arena_bytes(&self, len: u64) -> RangeInclusive<u64> {
-        let reserved: u64 = self.arenas.iter().map(|arena| len_of(&arena.data)).sum();
-        let most = (reserved / 2).max(FIRST_ARENA_BYTES).max(len);
+        let most = (self.reserved_bytes() / 2).max(FIRST_ARENA_BYTES).max(len);
         len.next_multiple_of(RUN_BYTES)..=most.next_multiple_of(RUN_BYTES)
     }
 

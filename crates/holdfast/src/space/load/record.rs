@@ -7,8 +7,8 @@
 //! The records form a list under a root that programs cannot name, so backups carry them like any other data.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
+use holdfast_client::{Mode, Port};
 use holdfast_wire::Epoch;
 use holdfast_wire::space::RUN_BYTES;
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,8 +28,26 @@ const OWNER_AT: u64 = 64;
 /// The start and the end of each.
 const ARENAS_AT: u64 = 128;
 const MAX_ARENAS: u64 = (RECORD_BYTES - ARENAS_AT) / 16;
-/// A loader that has just died keeps its arenas until it is fenced, and a sweeper has noticed.
-const SWEEP_WAIT: Duration = Duration::from_secs(5);
+/// The last line counts the chunks, so that rivals see the load get on. Only release 0.2.0 lists arenas there.
+const CHUNKS_AT: u64 = RECORD_BYTES - 64;
+
+/// A load's age, and a random number. The lesser keeps its memory. Release 0.2.0 never gives way, and leaves it zero.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank(pub [u64; 2]);
+
+impl Rank {
+    /// That of no load.
+    pub const NONE: Rank = Rank([u64::MAX; 2]);
+}
+
+/// Another live load that holds memory. It compares equal for as long as it stands still.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Rival {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    pub bytes: u64,
+    chunks: u64,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Owner {
@@ -40,16 +58,18 @@ pub(super) struct Owner {
     /// Whose epoch that is. A backup may bring the record to another.
     cluster: u64,
     arenas: u64,
+    rank: Rank,
 }
 
 impl Owner {
     async fn read(section: &mut AsyncSection, record: Addr) -> Result<Owner> {
-        let [id, turn, epoch, cluster, arenas] = read_words(section, record + OWNER_AT).await?;
-        Ok(Owner { id, turn, epoch, cluster, arenas })
+        let [id, turn, epoch, cluster, arenas, born, lot] = read_words(section, record + OWNER_AT).await?;
+        Ok(Owner { id, turn, epoch, cluster, arenas, rank: Rank([born, lot]) })
     }
 
     fn write(self, section: &mut AsyncSection, record: Addr) -> Result<()> {
-        write_words(section, record + OWNER_AT, &[self.id, self.turn, self.epoch, self.cluster, self.arenas])
+        let Owner { id, turn, epoch, cluster, arenas, rank: Rank([born, lot]) } = self;
+        write_words(section, record + OWNER_AT, &[id, turn, epoch, cluster, arenas, born, lot])
     }
 
     /// Whether the load has been published, or never can be.
@@ -57,6 +77,11 @@ impl Owner {
         self.turn == 0
             || self.cluster != cluster_of(&sections.space)
             || sections.lane.shared.is_fenced(self.epoch)
+            || sections.space.0.lane_with(self.epoch).is_some() && !sections.space.0.sweeper.is_held(self.id)
+    }
+
+    pub fn has_arenas(&self) -> bool {
+        self.arenas > 0
     }
 }
 
@@ -85,8 +110,9 @@ pub(super) struct Record {
 }
 
 impl Record {
-    pub async fn open(sections: &Sections, id: u64, epoch: Epoch) -> Result<Record> {
-        let owner = Owner { id, turn: new_turn(), epoch, cluster: cluster_of(&sections.space), arenas: 0 };
+    pub async fn open(sections: &Sections, id: u64, epoch: Epoch, rank: Rank) -> Result<Record> {
+        let owner =
+            Owner { id, turn: new_turn(), epoch, cluster: cluster_of(&sections.space), arenas: 0, rank };
         let link = async move |section: &mut AsyncSection| {
             let next = first(section).await?;
             let addr = section.alloc(RECORD_BYTES as usize, section.near_root(ROOT_NAME)).await?;
@@ -100,6 +126,12 @@ impl Record {
 
     fn stored_arena(&self, index: u64) -> Addr {
         self.addr + ARENAS_AT + 16 * index
+    }
+
+    async fn arenas(&self, section: &mut AsyncSection) -> Result<Vec<Bytes>> {
+        let mut arenas = vec![[0_u64; 2]; self.owner.arenas.min(MAX_ARENAS) as usize];
+        section.read(self.stored_arena(0), bytemuck::cast_slice_mut(&mut arenas)).await?;
+        Ok(arenas.into_iter().map(|[start, end]| start..end).collect())
     }
 
     fn block(&self) -> Bytes {
@@ -117,7 +149,7 @@ impl Record {
         sections: &Sections,
         sizes: RangeInclusive<u64>,
     ) -> Result<Option<Bytes>> {
-        if self.owner.arenas == MAX_ARENAS {
+        if self.stored_arena(self.owner.arenas) == self.addr + CHUNKS_AT {
             return Ok(None);
         }
         let record = *self;
@@ -125,9 +157,6 @@ impl Record {
         let reserve = async move |section: &mut AsyncSection| {
             record.validate(section).await?;
             let Some(arena) = take_largest(section, &sizes).await? else {
-                if list(section).await?.len() > 1 {
-                    section.wait_for_change(SWEEP_WAIT.min(section.space().timeout())).await?;
-                }
                 return Ok::<_, Error>(None);
             };
             write_words(section, record.stored_arena(record.owner.arenas), &[arena.start, arena.end])?;
@@ -148,6 +177,10 @@ impl Record {
         sections.begin().run(take).await?;
         self.owner = owner;
         Ok(())
+    }
+
+    pub fn count_chunk(&self, section: &mut AsyncSection) -> Result<()> {
+        section.add(self.addr + CHUNKS_AT, 1)
     }
 
     /// Gives up the arenas in the try that turns them into blocks.
@@ -227,11 +260,33 @@ pub(crate) async fn unpublished(section: &mut AsyncSection) -> Result<Vec<Bytes>
     let mut blocks = Vec::new();
     for record in list(section).await? {
         blocks.push(record.block());
-        for index in 0..record.owner.arenas.min(MAX_ARENAS) {
-            let [start, end] = read_words(section, record.stored_arena(index)).await?;
-            blocks.push(start..end);
-        }
+        blocks.extend(record.arenas(section).await?);
     }
     blocks.sort_unstable_by_key(|block| block.start);
     Ok(blocks)
+}
+
+/// Those of the load with this rank. The calling thread's other loads are none, since they cannot get on while it waits.
+pub(super) async fn rivals(sections: &Sections, own: Rank) -> Result<Vec<Rival>> {
+    let mut section = sections.begin_in(Mode::ReadOnly);
+    loop {
+        let rivals = read_rivals(&mut section, sections, own).await;
+        if section.finish(rivals.is_ok()).await? {
+            return rivals;
+        }
+    }
+}
+
+async fn read_rivals(section: &mut AsyncSection, sections: &Sections, own: Rank) -> Result<Vec<Rival>> {
+    let mut rivals = Vec::new();
+    for record in list(section).await? {
+        let Owner { id, rank, epoch, .. } = record.owner;
+        let is_own = rank == own || sections.space.0.sweeper.is_held_by(id, section.attempt.port().thread());
+        if !is_own && record.owner.has_arenas() && !record.owner.is_over(sections) {
+            let bytes = record.arenas(section).await?.iter().map(|it| it.end.saturating_sub(it.start)).sum();
+            let [chunks] = read_words(section, record.addr + CHUNKS_AT).await?;
+            rivals.push(Rival { rank, epoch, bytes, chunks });
+        }
+    }
+    Ok(rivals)
 }

@@ -3,12 +3,12 @@
 //! The heap has no process of its own, so every program has a thread for this. It looks for records when the program attaches, and
 //! whenever an epoch of the cluster has ended. In between it sends nothing.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{AbortHandle, abortable};
 use holdfast_client::Mode;
@@ -20,6 +20,8 @@ use crate::lock::lock;
 use crate::{AsyncSection, Error, Result, Space, block_on};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A home keeps freed pages until it has heard that no reader needs them.
+const TIME_TO_DROP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Sweeper {
@@ -30,8 +32,12 @@ pub(crate) struct Sweeper {
 
 #[derive(Default)]
 struct State {
-    /// The ids of this process's loads that are over, and may still have a record.
-    abandoned: BTreeSet<u64>,
+    /// The ids of this process's live loads, each with its thread if it blocks one. Any other record of the process is over.
+    held: BTreeMap<u64, Option<u32>>,
+    /// How many have been abandoned.
+    abandoned_count: u64,
+    /// When a sweep last found an arena to free.
+    freed_at: Option<Instant>,
     is_called: bool,
     is_stopped: bool,
     under_way: Option<AbortHandle>,
@@ -41,7 +47,7 @@ struct State {
 impl Sweeper {
     /// `space` must not keep the process attached. If there is no thread to be had, other processes and later loads sweep.
     pub fn start(&self, space: Space) {
-        let sections = Sections { lane: space.0.first_lane.clone(), space, are_counted: false };
+        let sections = Sections::in_background(space);
         let thread = spawn_without_signals("holdfast-sweep", move || sections.space.0.sweeper.run(&sections));
         lock(&self.state).thread = thread.ok();
     }
@@ -65,26 +71,44 @@ impl Sweeper {
         self.is_at_work.load(Relaxed).into()
     }
 
+    pub(super) fn hold(&self, id: u64, thread: Option<u32>) {
+        lock(&self.state).held.insert(id, thread);
+    }
+
+    pub(super) fn is_held(&self, id: u64) -> bool {
+        lock(&self.state).held.contains_key(&id)
+    }
+
+    pub(super) fn is_held_by(&self, id: u64, thread: u32) -> bool {
+        lock(&self.state).held.get(&id) == Some(&Some(thread))
+    }
+
+    pub(super) fn has_just_freed(&self) -> bool {
+        lock(&self.state).freed_at.is_some_and(|at| at.elapsed() < TIME_TO_DROP)
+    }
+
     pub(super) fn abandon(&self, id: u64) {
         let mut state = lock(&self.state);
-        state.abandoned.insert(id);
+        state.held.remove(&id);
+        state.abandoned_count += 1;
         state.is_called = true;
         self.called.notify_one();
     }
 
     fn run(&self, sections: &Sections) {
-        let mut swept_up_to = None;
+        let (mut fences_swept, mut abandoned_swept) = (None, 0);
         let mut state = lock(&self.state);
         while !state.is_stopped {
             state.is_called = false;
             let fenced_count = Some(sections.lane.shared.fenced_count());
-            if fenced_count != swept_up_to || !state.abandoned.is_empty() {
-                let (work, handle) = abortable(sweep_if_needed(sections, !state.abandoned.is_empty()));
+            let abandoned_count = state.abandoned_count;
+            if fenced_count != fences_swept || abandoned_count != abandoned_swept {
+                let (work, handle) = abortable(sweep_if_needed(sections, abandoned_count != abandoned_swept));
                 state.under_way = Some(handle);
                 drop(state);
                 self.is_at_work.store(true, Relaxed);
                 if block_on(work) == Ok(Ok(())) {
-                    swept_up_to = fenced_count;
+                    (fences_swept, abandoned_swept) = (fenced_count, abandoned_count);
                 }
                 self.is_at_work.store(false, Relaxed);
                 state = lock(&self.state);
@@ -96,43 +120,36 @@ impl Sweeper {
     }
 }
 
-/// Most clusters have no record. A peek says so without a stamp, a turn or a place in the cache.
 async fn sweep_if_needed(sections: &Sections, is_sure: bool) -> Result<()> {
-    if !is_sure {
-        let mut section = sections.begin_in(Mode::ReadOnly);
-        let seems_set = roots::seems_set(&section.books(), &mut section, record::ROOT_NAME).await;
-        if !seems_set.ok_or(Error::Conflict(None))? {
-            return Ok(());
-        }
-    }
-    sweep(sections).await
+    if is_sure || may_have_records(sections).await? { sweep(sections).await } else { Ok(()) }
+}
+
+/// Most clusters have none. A peek says so without a stamp, a turn or a place in the cache.
+pub(super) async fn may_have_records(sections: &Sections) -> Result<bool> {
+    let mut section = sections.begin_in(Mode::ReadOnly);
+    roots::seems_set(&section.books(), &mut section, record::ROOT_NAME).await.ok_or(Error::Conflict(None))
 }
 
 /// Frees the arenas and the record of every load that is over, one block to a section.
 pub(super) async fn sweep(sections: &Sections) -> Result<()> {
-    let state = &sections.space.0.sweeper.state;
-    let abandoned = lock(state).abandoned.clone();
     let mut section = sections.begin();
     loop {
-        let has_freed = free_one(&mut section, sections, &abandoned).await;
+        let has_freed = free_one(&mut section, sections).await;
         if !section.finish(has_freed.is_ok()).await? {
             continue;
         }
         if !has_freed? {
-            lock(state).abandoned.retain(|id| !abandoned.contains(id));
             return Ok(());
         }
-        section.retry().await?;
+        section = sections.begin();
     }
 }
 
-async fn free_one(
-    section: &mut AsyncSection,
-    sections: &Sections,
-    abandoned: &BTreeSet<u64>,
-) -> Result<bool> {
+async fn free_one(section: &mut AsyncSection, sections: &Sections) -> Result<bool> {
     let records = record::list(section).await?;
-    let over = records.iter().position(|it| it.owner.is_over(sections) || abandoned.contains(&it.owner.id));
-    let Some(index) = over else { return Ok(false) };
+    let Some(index) = records.iter().position(|it| it.owner.is_over(sections)) else { return Ok(false) };
+    if records[index].owner.has_arenas() {
+        lock(&sections.space.0.sweeper.state).freed_at = Some(Instant::now());
+    }
     records[index].shrink(section, records[..index].last()).await.map(|()| true)
 }

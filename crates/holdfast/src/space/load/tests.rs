@@ -1,5 +1,7 @@
 //! A loader that goes on after its record was taken from it, at each of its steps.
 
+use std::time::{Duration, Instant};
+
 use holdfast_testbed::Cluster;
 
 use super::*;
@@ -65,4 +67,41 @@ fn only_one_copy_of_a_process_saves_its_chunks() {
     let mut copy = load.0.loading().record.unwrap();
     block_on(copy.take_turn(&load.0.others())).unwrap();
     assert_eq!(load.commit(), Err(Error::Fenced));
+}
+
+#[test]
+fn a_load_does_not_wait_for_its_own_claims() {
+    let cluster = Cluster::start(1, 2);
+    let bound = Duration::from_secs(60);
+    let mut options = crate::Options::default();
+    options.claim_bound.first = bound;
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    space.set_timeout(2 * bound);
+    let began = Instant::now();
+    let build = |load: &mut Section| {
+        load.alloc(LEN, Addr::NULL)?;
+        if load.tries() < 5 {
+            return Err(load.fail(Error::Conflict(None)));
+        }
+        // As a retry does that fetches all which the last try read.
+        let record = load.0.loading().record.unwrap();
+        block_on(record.validate(&mut load.0))?;
+        let mut copy = record;
+        block_on(copy.take_turn(&load.0.others()))?;
+        Err::<(), _>(load.fail(Error::Unavailable("done".into())))
+    };
+    assert_eq!(space.load(build), Err(Error::Unavailable("done".into())));
+    assert!(began.elapsed() < bound);
+}
+
+#[test]
+fn a_record_that_opens_after_its_load_was_dropped_is_swept() {
+    let cluster = Cluster::start(1, 2);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    let others = space.begin_async().others();
+    space.0.sweeper.abandon(7);
+    block_on(sweeper::sweep(&others)).unwrap();
+    block_on(Record::open(&others, 7, others.begin().attempt.epoch(), Rank::NONE)).unwrap();
+    block_on(sweeper::sweep(&others)).unwrap();
+    assert_eq!(space.run_read_only(|section| block_on(record::unpublished(section.as_async()))), Ok(vec![]));
 }

@@ -1,15 +1,14 @@
 //! Saving a load's arenas in chunks, each a section, with as many under way as the link has been seen to carry.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use holdfast_client::Window;
 
 use super::Sections;
-use super::arena::Arena;
 use super::record::Record;
-use crate::heap::books::Books;
 use crate::{AsyncSection, Error, PAGE_BYTES, Result};
 
 const MAX_CHUNK_BYTES: usize = 1 << 20;
@@ -19,22 +18,29 @@ const RUNS_PER_CHUNK: usize = 2;
 
 type Pieces<'a> = &'a [(u64, &'a [u8])];
 
-pub(super) async fn save(sections: &Sections, record: &Record, arenas: &[Arena]) -> Result<()> {
-    let books = Books::of(&sections.space.0.layout);
-    let pieces = Vec::from_iter(arenas.iter().flat_map(|arena| arena.pieces(books)));
-    let mut unsent = &pieces[..];
+/// Leaves `unsaved` at the first piece that may not have been saved.
+pub(super) async fn save(sections: &Sections, record: &Record, unsaved: &mut Pieces<'_>) -> Result<()> {
+    let pieces = *unsaved;
+    let mut unsent = pieces;
     let mut window = Window::new(MAX_BYTES_UNDER_WAY);
     let mut under_way = FuturesUnordered::new();
+    let mut starts_under_way = BTreeSet::new();
     let mut bytes_under_way = 0;
     loop {
         while !unsent.is_empty() && bytes_under_way < window.bytes() {
+            let start = pieces.len() - unsent.len();
             let count = window.bytes().min(MAX_CHUNK_BYTES) / PAGE_BYTES;
             let (chunk, rest) = unsent.split_at(count.min(unsent.len()));
             unsent = rest;
             bytes_under_way += bytes_in(chunk);
-            under_way.push(save_and_time(sections, record, chunk, bytes_under_way));
+            starts_under_way.insert(start);
+            under_way.push(
+                save_and_time(sections, record, chunk, bytes_under_way).map_ok(move |saved| (start, saved)),
+            );
         }
-        let Some(saved) = under_way.next().await.transpose()? else { return Ok(()) };
+        *unsaved = &pieces[starts_under_way.first().copied().unwrap_or(pieces.len())..];
+        let Some((start, saved)) = under_way.next().await.transpose()? else { return Ok(()) };
+        starts_under_way.remove(&start);
         bytes_under_way -= saved.own_bytes;
         window.note_step(saved.all_bytes, saved.took, sections.space.timeout());
     }
@@ -80,5 +86,6 @@ pub(super) async fn save_chunk(sections: &Sections, record: &Record, chunk: Piec
 
 async fn write(section: &mut AsyncSection, record: &Record, chunk: Pieces<'_>) -> Result<()> {
     record.validate(section).await?;
+    record.count_chunk(section)?;
     chunk.iter().try_for_each(|&(offset, bytes)| section.write_at(offset, bytes))
 }

@@ -1,0 +1,144 @@
+//! What a section does that finds no room, while loads that are not published may hold it.
+//!
+//! Nobody is told `NoSpace` before the loads that are over have been swept. Among live loads that cannot all fit, the oldest waits and
+//! keeps what it has. Any other gives its memory back, waits for its elders, and loses its try. Each such wait has one deadline, within
+//! the timeout. A load gives up once its rivals have stood still for some of those waits.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures_util::future::BoxFuture;
+
+use super::record::{self, Rank, Rival};
+use super::sweeper;
+use crate::{AsyncSection, Error, Result};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
+/// A rival that computes cannot be told from one that is left open. It gets so many waits if it holds more than this load did, and else one.
+const WAITS_FOR_LARGER_RIVALS: u32 = 5;
+/// After a fence, until every process has heard of it.
+const TIME_TO_HEAR: Duration = Duration::from_secs(2);
+
+/// What a section remembers of its lack of room, through all its tries.
+#[derive(Default)]
+pub(crate) struct Shortages {
+    /// Those that it met first. Later ones could keep a load that never fits trying for ever.
+    rivals: BTreeSet<Rank>,
+    /// In a row.
+    vain_waits: u32,
+}
+
+/// One step's lack of room.
+#[derive(Default)]
+pub(super) struct Shortage {
+    deadline: Option<Instant>,
+}
+
+impl AsyncSection {
+    fn wait_for_room_ends(&self, longest: Duration) -> Instant {
+        Instant::now() + longest.min(self.space().timeout() / 4 * 3)
+    }
+
+    async fn pause(&mut self) -> Result<()> {
+        self.attempt.pause(LOOK_EVERY).await.map_err(|failure| self.space().describe(failure))
+    }
+
+    /// Call when a step of a load has found no room. Returns whether to make it again. A load that gives way fails with a conflict.
+    pub(super) async fn make_room(&mut self, shortage: &mut Shortage) -> Result<bool> {
+        let others = self.others();
+        sweeper::sweep(&others).await?;
+        let rivals = record::rivals(&others, self.loading().rank).await?;
+        if self.shortages.rivals.is_empty() {
+            self.shortages.rivals.extend(rivals.iter().map(|rival| rival.rank));
+        }
+        // Somebody else may have swept since the step was refused.
+        let Some(deadline) = shortage.deadline else {
+            shortage.deadline = Some(self.wait_for_room_ends(LONGEST_WAIT));
+            return Ok(true);
+        };
+        // A rival may have published what this load is building.
+        self.catch_up().await?;
+        let rank = self.loading().rank;
+        let elders = Vec::from_iter(rivals.iter().copied().filter(|rival| rival.rank < rank));
+        if !elders.is_empty() {
+            return self.give_way(&elders, deadline).await;
+        }
+        // The homes take a moment to drop what was freed.
+        let may_get_room = !self.shortages.rivals.is_empty() || others.space.0.sweeper.has_just_freed();
+        if may_get_room && Instant::now() < deadline {
+            return self.pause().await.map(|()| true);
+        }
+        let known =
+            Vec::from_iter(rivals.into_iter().filter(|rival| self.shortages.rivals.contains(&rival.rank)));
+        self.give_way(&known, deadline).await
+    }
+
+    async fn give_way(&mut self, rivals: &[Rival], deadline: Instant) -> Result<bool> {
+        let others = self.others();
+        let load = self.loading();
+        let are_larger = rivals.iter().map(|rival| rival.bytes).sum::<u64>() >= load.reserved_bytes;
+        let (rank, last_seen) = (load.rank, std::mem::replace(&mut load.last_rivals, rivals.to_vec()));
+        self.shortages.vain_waits = if last_seen == rivals { self.shortages.vain_waits + 1 } else { 0 };
+        if rivals.is_empty()
+            || self.shortages.vain_waits >= if are_larger { WAITS_FOR_LARGER_RIVALS } else { 1 }
+        {
+            return Ok(false);
+        }
+        self.loading().ticket = None;
+        sweeper::sweep(&others).await?;
+        let is_awaited = |found: &Rival| rivals.iter().any(|rival| rival.rank == found.rank);
+        while Instant::now() < deadline && record::rivals(&others, rank).await?.iter().any(is_awaited) {
+            self.pause().await?;
+        }
+        Err(Error::Conflict(None))
+    }
+
+    /// Call before any other try is told that there is no room. Returns whether a load may have held it, and has let it go.
+    pub(crate) fn reclaim_room(&mut self) -> BoxFuture<'_, bool> {
+        // If the records cannot be read, the lack of room stands.
+        Box::pin(async move {
+            !self.is_librarys && self.in_executor.is_none() && self.sweep_and_await_fences().await == Ok(true)
+        })
+    }
+
+    async fn sweep_and_await_fences(&mut self) -> Result<bool> {
+        let others = self.others();
+        let attachment = &others.space.0;
+        let fence_time = Duration::from_millis(attachment.layout.timing.fence_ms);
+        let deadline = self.wait_for_room_ends(fence_time + TIME_TO_HEAR);
+        let mut has_waited = false;
+        while sweeper::may_have_records(&others).await? {
+            sweeper::sweep(&others).await?;
+            let rivals = record::rivals(&others, Rank::NONE).await?;
+            // Another process's load may have died, and not be fenced yet.
+            let may_be_dead = rivals.iter().any(|rival| attachment.lane_with(rival.epoch).is_none());
+            if attachment.sweeper.has_just_freed() || !may_be_dead || self.shortages.vain_waits > 0 {
+                break;
+            }
+            if Instant::now() >= deadline {
+                self.shortages.vain_waits += 1;
+                return Ok(false);
+            }
+            self.pause().await?;
+            has_waited = true;
+        }
+        let may_have_room = has_waited || attachment.sweeper.has_just_freed();
+        if may_have_room {
+            self.pause().await?;
+        }
+        Ok(may_have_room)
+    }
+
+    /// A commit has found a home full. Returns what the try has failed with.
+    pub(crate) async fn explain_full_home(&mut self, error: Error) -> Error {
+        let may_have_room = match self.load.as_mut() {
+            // Rivals may have taken the last of the room after its chunks were saved.
+            Some(load) => {
+                !self.shortages.rivals.is_empty() && !std::mem::replace(&mut load.was_crowded_out, true)
+            }
+            None => self.reclaim_room().await,
+        };
+        if may_have_room { self.error.insert(Error::Conflict(None)).clone() } else { error }
+    }
+}

@@ -1,0 +1,81 @@
+//! Read-only sections that are slow, or that wait for a change only briefly.
+
+use std::time::Duration;
+
+use crate::*;
+
+const MIB: u64 = 1 << 20;
+const TABLE_MIBS: u64 = 48;
+
+fn start_with_little_room_for_versions() -> (Cluster, Space) {
+    let mut cluster = Cluster::create(1, 1, |_| ());
+    cluster.set_node_args(&["--memory-budget", "64MiB"]);
+    cluster.start_all();
+    cluster.wait_healthy();
+    let space = attach(&cluster);
+    space.set_timeout(Duration::from_secs(60));
+    rewrite(&space, 1);
+    (cluster, space)
+}
+
+/// Changes more than the home can keep the old versions of.
+fn rewrite(space: &Space, byte: u8) {
+    let bytes = vec![byte; MIB as usize];
+    (0..TABLE_MIBS).for_each(|nth| run_apart(space, |section| section.write(at(nth * MIB), &bytes)).unwrap());
+}
+
+#[test]
+fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
+    let (cluster, writer) = start_with_little_room_for_versions();
+    let mut grant = std::process::Command::new(holdfast_testbed::binary());
+    grant.current_dir(cluster.folder()).args([
+        "grant",
+        "read-only",
+        "--cluster",
+        "cluster.toml",
+        "--out",
+        "reader.toml",
+    ]);
+    assert!(grant.output().unwrap().status.success());
+    let body = |section: &mut Section| {
+        assert!(section.tries() < 8, "it keeps losing");
+        let first = get(section, at(0))?;
+        rewrite(&writer, 1 + section.tries() as u8);
+        thread::sleep(Duration::from_millis(300));
+        Ok::<_, Error>(first == get(section, at(MIB))?)
+    };
+    assert_eq!(Space::attach(cluster.folder().join("reader.toml")).unwrap().run_read_only(body), Ok(true));
+}
+
+#[test]
+fn so_does_one_that_reads_elsewhere_each_time_and_it_still_cannot_write() {
+    let (_cluster, space) = start_with_little_room_for_versions();
+    let body = |section: &mut Section| {
+        assert!(section.tries() < 12, "it keeps losing");
+        get(section, at(TABLE_MIBS * MIB))?;
+        rewrite(&space, 1 + section.tries() as u8);
+        thread::sleep(Duration::from_millis(300));
+        get(section, at(u64::from(section.tries()) * STRIPE))?;
+        put(section, at(0), 1)
+    };
+    assert_eq!(space.run_read_only(body), Err(Error::Invalid("a read-only section cannot write".into())));
+}
+
+#[test]
+fn the_shortest_wait_sees_a_change_that_was_made_before_it() {
+    let (cluster, space) = start();
+    let writer = attach(&cluster);
+    for (value, begin) in (1..).zip([Space::begin, Space::begin_read_only].repeat(10)) {
+        let mut section = begin(&space).unwrap();
+        while get(&mut section, at(0)).is_err() {
+            section.retry().unwrap();
+        }
+        set(&writer, at(0), value);
+        let began = std::time::Instant::now();
+        let is_unchanged = section.wait_for_change(Duration::ZERO) == Ok(false);
+        assert!(
+            !is_unchanged || began.elapsed() >= Duration::from_secs(1),
+            "no home was silent for that long"
+        );
+    }
+}
