@@ -71,6 +71,12 @@ fn its_cluster_opens_whole(commit: &str) {
 }
 
 #[test]
+fn the_directories_and_the_backup_of_release_0_2_open_whole() {
+    its_cluster_opens_whole("34c91f82");
+    its_backup_opens_whole("34c91f82");
+}
+
+#[test]
 fn disk_20_opens_whole() {
     its_cluster_opens_whole("5f2998a6");
 }

@@ -73,7 +73,9 @@ pub fn slot_of(page: PageNo, slot_count: usize) -> SlotId {
 /// walk that is taken in steps has only this to remember.
 pub type Place = u64;
 
-const PLACES_PER_SLOT: u64 = OFFSET_LIMIT.next_power_of_two() / PAGE_BYTES as u64;
+/// Checkpoints, copies and messages have places, so this can never change.
+pub const PLACES_PER_SLOT: u64 = 1 << 33;
+const _: () = assert!(OFFSET_LIMIT / PAGE_BYTES as u64 <= PLACES_PER_SLOT);
 
 /// Where this page comes.
 #[inline]
