@@ -43,6 +43,11 @@ impl KeySurvey {
 }
 
 impl Surveyor {
+    /// Call this often between surveys that are far apart, or its links keep their old key and hold up a rotation.
+    pub fn follow_keys(&mut self) {
+        self.endpoint.poll(Duration::ZERO, drop);
+    }
+
     /// Fails only if no node answers.
     pub fn survey_keys(&mut self) -> Result<KeySurvey, SurveyError> {
         self.tell_and_ask(None)

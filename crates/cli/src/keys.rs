@@ -1,5 +1,6 @@
 //! `holdfast keys`, `revoke` and `rotate`: seeing and withdrawing the keys of a running cluster.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -146,15 +147,20 @@ pub fn rotate(args: RotateArgs) -> anyhow::Result<()> {
 fn retire_old_keys(file: &ClusterFile, force: bool) -> anyhow::Result<()> {
     let old =
         file.keys().get(1).context("no rotation is under way. Begin one with `holdfast rotate`")?.authority;
-    let is_old = |key: &Key| key.authority == old;
+    // Another copy of the operator's file may have begun a rotation of its own. Its keys are no better than the old ones.
+    let newest = file.keys()[0].authority;
+    let is_old = |key: &Key| key.authority != newest;
     let is_unused = |survey: &KeySurvey| !survey.in_use().keys().any(is_old);
     let mut surveyor = surveyor(file)?;
-    let survey =
-        surveyor.reload_keys(ROTATE_PATIENCE, |it| is_unused(it) && (force || it.silent.is_empty()))?;
+    // A node's first answer may be from before it has read its file.
+    let has_asked = Cell::new(false);
+    let is_done =
+        |it: &KeySurvey| has_asked.replace(true) && is_unused(it) && (force || it.silent.is_empty());
+    let survey = surveyor.reload_keys(ROTATE_PATIENCE, is_done)?;
     let renewed = survey.reports.values().filter(|report| !is_old(&report.own)).count();
     ensure!(
         2 * renewed > survey.reports.len() + survey.silent.len(),
-        "nothing was retired, since that would stop the cluster: only {renewed} of its nodes run with a new file"
+        "nothing was retired, since that would stop the cluster: only {renewed} of its nodes run with a file that this one's new secret has granted"
     );
     ensure!(
         force || is_unused(&survey),
@@ -166,5 +172,6 @@ fn retire_old_keys(file: &ClusterFile, force: bool) -> anyhow::Result<()> {
         "nothing was retired, since nodes {:?} do not answer. With --force they stay out until they have new files",
         survey.silent
     );
-    withdraw(&mut surveyor, &BTreeSet::from([old]))
+    let others = survey.in_use().into_keys().filter(is_old).map(|key| key.authority);
+    withdraw(&mut surveyor, &others.chain([old]).collect())
 }

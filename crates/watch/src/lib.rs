@@ -25,6 +25,7 @@ use crate::history::History;
 use crate::http::Response;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why watching could not begin.
 #[derive(Debug, thiserror::Error)]
@@ -74,7 +75,14 @@ pub fn serve_node_metrics(
 ) -> Result<SocketAddr, Error> {
     let (listener, address) = listen(address)?;
     // The replicas belong to the protocol's thread, so we ask about them as any other client would.
-    let surveyor = Mutex::new(Surveyor::new(cluster)?);
+    let surveyor = Arc::new(Mutex::new(Surveyor::new(cluster)?));
+    let idle = surveyor.clone();
+    thread::spawn(move || {
+        loop {
+            thread::sleep(IDLE_INTERVAL);
+            idle.lock().follow_keys();
+        }
+    });
     http::serve(listener, move |path| {
         (path == "/metrics").then(|| {
             let survey = surveyor.lock().survey_some(|other| other == node);

@@ -1,6 +1,7 @@
 //! Keys with roles, on clusters whose nodes run with granted files.
 
 mod roles;
+mod rotating;
 mod withdrawing;
 
 use std::collections::BTreeMap;

@@ -28,6 +28,12 @@ pub enum KeyError {
     /// The file is a salvage's.
     #[error("a salvage has one key of its own, which is neither granted nor rotated. Copy its file instead")]
     Salvage,
+    /// The file is between the two steps of a rotation.
+    #[error(
+        "no new secret was drawn, since a rotation is under way. End it with `holdfast rotate --finish`. If the file may have \
+         leaked since that one began, then rotate again"
+    )]
+    Rotating,
 }
 
 impl ClusterFile {
@@ -89,12 +95,13 @@ impl ClusterFile {
         self.former_secret.is_some()
     }
 
-    /// Draws a new authority, and keeps the old one beside it. Does nothing during a rotation.
+    /// Draws a new authority, and keeps the old one beside it. Fails during a rotation.
     pub fn begin_rotation(&mut self) -> Result<(), KeyError> {
         self.require_authority()?;
-        if !self.is_rotating() {
-            self.former_secret = self.secret.replace(Secret::random());
+        if self.is_rotating() {
+            return Err(KeyError::Rotating);
         }
+        self.former_secret = self.secret.replace(Secret::random());
         Ok(())
     }
 

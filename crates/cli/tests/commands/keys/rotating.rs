@@ -1,0 +1,35 @@
+//! Rotations that meet an unfinished one.
+
+use std::fs;
+
+use super::{Granted, assert_denied};
+
+fn grant_nodes(granted: &Granted) {
+    (0..3).for_each(|node| drop(granted.grant_node(node)));
+}
+
+#[test]
+fn rotate_does_not_pass_an_unfinished_rotation_off_as_a_new_one() {
+    let granted = Granted::start(1, 1);
+    granted.run("rotate");
+    granted.refuses("rotate", "no new secret was drawn");
+}
+
+#[test]
+fn a_rotation_by_another_copy_of_the_operators_file_does_not_lock_the_operator_out() {
+    let mut granted = Granted::start(3, 1);
+    fs::copy(granted.path("cluster"), granted.path("kept")).unwrap();
+    granted.run("rotate");
+    grant_nodes(&granted);
+    (0..3).for_each(|node| granted.start_node(node));
+    granted.wait_healthy();
+    fs::rename(granted.path("cluster"), granted.path("rival")).unwrap();
+    fs::rename(granted.path("kept"), granted.path("cluster")).unwrap();
+
+    granted.run("rotate");
+    granted.refuses("rotate --finish --force", "nothing was retired");
+    grant_nodes(&granted);
+    granted.run("rotate --finish --force");
+    granted.wait_healthy();
+    assert_denied(granted.attach("rival"), "rotation");
+}
