@@ -148,6 +148,14 @@ fn replicas_that_are_overdue_for_rebuilding_are_named_with_the_way_out() {
 }
 
 #[test]
+fn a_cluster_that_refuses_programs_is_not_called_healthy() {
+    let status = || Scene::new(3, 3, 1).status();
+    assert!(status().is_healthy_with_room());
+    assert!(!Status { restoring: true, ..status() }.is_healthy_with_room());
+    assert!(!Status { salvage: true, ..status() }.is_healthy_with_room());
+}
+
+#[test]
 fn full_disks_and_homes_that_refuse_writes_are_not_called_healthy() {
     let mut scene = Scene::new(3, 3, 1);
     scene.of_node(0).full_homes = vec![0];

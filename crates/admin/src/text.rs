@@ -82,7 +82,7 @@ impl Status {
 
     /// What scripts and alerts get as `healthy`.
     pub fn is_healthy_with_room(&self) -> bool {
-        self.healthy && self.refusal().is_none()
+        self.healthy && !self.restoring && !self.salvage && self.refusal().is_none()
     }
 
     /// What programs are refused for want of room, if anything, and what to do about it.

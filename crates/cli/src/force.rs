@@ -120,6 +120,12 @@ fn begin_salvage(salvage: &ClusterFile, out: &Path) -> anyhow::Result<()> {
 fn survey_all(args: &Args, cluster: &ClusterFile, surveyor: &mut Surveyor) -> anyhow::Result<Survey> {
     surveyor.patience = PATIENCE;
     let survey = surveyor.reach()?;
+    let answering = Vec::from_iter(args.without.iter().filter(|&&node| survey.status_of(node).is_some()));
+    ensure!(
+        answering.is_empty(),
+        "nodes {answering:?} are named in --without, but have joined the salvage. To leave out what they hold, stop all its \
+         nodes, and begin again without starting those"
+    );
     let nodes = Status::new(&cluster.layout, &survey).nodes;
     // The file's list of removed nodes excuses none: one may have been added again with another copy of the file.
     let silent = nodes.iter().filter(|node| node.state == NodeState::Down);
@@ -159,8 +165,10 @@ fn force_some(
         .map(|()| None);
     }
     if stuck[0].group == GroupId::Root && stuck.len() > 1 {
-        stuck.truncate(1);
-        crate::print("The root comes first. Only then can it be told which homes must be forced on too.\n")?;
+        crate::print(
+            "The root comes first. Then these homes are forced on too, unless they find a leader:\n",
+        )?;
+        stuck.drain(1..).try_for_each(|remains| crate::print(&format!("  {remains}\n")))?;
     }
     ensure!(
         stuck[0].group == GroupId::Root || Status::new(layout, &survey).root.leader.is_some(),
@@ -258,6 +266,12 @@ impl fmt::Display for Remains {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Remains { group, best, absent, empty } = self;
         let Some((Survivor { node, .. }, replica)) = best else {
+            if !empty.is_empty() {
+                return write!(
+                    f,
+                    "{group}: starts afresh, since nodes {empty:?} have nothing of it. ALL ITS DATA IS LOST, and its pages read as zero."
+                );
+            }
             return write!(
                 f,
                 "{group}: no replica answers. Start one of nodes {absent:?} with the salvage's file, even on an empty directory."
@@ -293,6 +307,13 @@ impl fmt::Display for Remains {
                 f,
                 " {} of its pages are damaged on every disk that answers, and will read as ZERO.",
                 repair.lost_pages
+            )?;
+        }
+        if let Some(repair) = replica.repair.as_ref().filter(|repair| repair.missing_entries > 0) {
+            write!(
+                f,
+                " Its log is DAMAGED on every disk that answers, and its last {} entries are left out, with their commits.",
+                repair.missing_entries
             )?;
         }
         if !absent.is_empty() {

@@ -117,7 +117,8 @@ fn resize(
     {
         holdfast_cli::say!("warning: {warning}");
     }
-    if joining.iter().any(|new| file.nodes().iter().all(|listed| listed.address != new.address)) {
+    let members = || (0..).zip(file.nodes()).filter(|(node, _)| !file.removed.contains(node));
+    if joining.iter().any(|new| members().all(|(_, listed)| listed.address != new.address)) {
         check_replaceable(path).with_context(|| {
             format!(
                 "nothing was ordered. The new nodes are written into the cluster file, so give --cluster a copy that can be \

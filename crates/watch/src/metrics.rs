@@ -178,6 +178,7 @@ impl Collector for Snapshot {
                 let mut point = family.encode_family(&labels)?;
                 match kind {
                     MetricType::Counter => point.encode_counter::<NoLabelSet, _, f64>(value, None)?,
+                    _ if value.fract() == 0.0 => point.encode_gauge(&(*value as i64))?,
                     _ => point.encode_gauge(value)?,
                 }
             }

@@ -222,6 +222,19 @@ fn the_only_copy_is_not_passed_over_because_its_node_is_silent() {
     assert_eq!(get(&attach(salvage.restore().folder())), Ok(7));
 }
 
+#[test]
+fn the_preview_names_the_homes_behind_the_root_and_no_node_that_is_left_out_is_used() {
+    let mut cluster = Cluster::start(3, 1);
+    let folder = &cluster.folder().to_owned();
+    put(&attach(folder), 7);
+    cluster.kill_all();
+    cluster.wipe(0);
+    let mut salvage = Salvage::begin(&mut cluster, &[1, 2]);
+    assert_contains(&exits(1, folder, &salvage.line(Step::Preview)).0, "home 0: starts afresh");
+    salvage.without.push(0);
+    fails(folder, &salvage.line(Step::Force), "nodes [0] are named in --without");
+}
+
 /// The node was added again by a command that had another copy of the file.
 #[test]
 fn nor_because_an_old_file_lists_its_node_as_removed() {
