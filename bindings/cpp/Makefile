@@ -3,6 +3,11 @@
 # The top-level `make install` comes here once cargo has built the rest.
 
 PREFIX ?= /usr/local
+# sh and zsh leave the tilde of PREFIX=~/.local to make.
+override PREFIX := $(patsubst ~/%,$(HOME)/%,$(PREFIX))
+ifneq ($(filter-out /%,$(PREFIX) $(DESTDIR))$(word 2,$(DESTDIR)$(PREFIX)),)
+$(error PREFIX and DESTDIR must be whole paths from /, with no spaces)
+endif
 # Where cargo left holdfast and libholdfast.so, and where this file's own products go.
 BUILT ?= ../../target/release
 OUT ?= $(BUILT)/plain
