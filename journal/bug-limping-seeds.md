@@ -11,6 +11,7 @@ The program went on claiming busy lines for 3.3 s, before it found that it limps
 A lower limit only moves it. The home would have to judge the claimant, by the time for which all of one program's tries together keep others waiting.
 
 **Test.** `open::a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound`. It is expected to fail. Since a section [sleeps only twice](two-sleeps.md), waits of 80 and 100 ms show it, and so did [most from 110 to 140 ms](crowd.md#what-is-left).
+`open::so_does_one_that_waits_longer_for_its_core`, at 120 ms, passed only while its measure could not see a section that was still open. It is expected to fail too.
 
 ## With calls
 The seeds that earlier checks had listed all pass at `bd537ca0`, since a seed's run shifts. Of 300 fresh ones of `--calls --limps --regime one-at-a-time`, from 885500000, seven missed the 2 s, with up to 3.6 s.

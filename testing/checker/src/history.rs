@@ -236,6 +236,8 @@ impl Fault {
 pub struct Outage {
     /// `None` if the root is among them, or it is not known which they are.
     pub homes: Option<Vec<u32>>,
+    /// The recording processes that were cut off from them, or `None` for all.
+    pub processes: Option<Vec<u16>>,
     /// The earliest that a majority can have been lost.
     pub from: Micros,
     /// The latest that it can have come back.

@@ -8,12 +8,31 @@
 mod skip;
 
 use std::any::Any;
+use std::cell::Cell;
 use std::env;
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
 
 pub use skip::skip;
+
+thread_local! {
+    static SECOND_FAILURE: Cell<Option<String>> = const { Cell::new(None) };
+}
+
+/// Runs a check in a destructor. If the test is failing already, a failure of the check keeps that from passing as a known issue.
+pub fn check_at_drop(check: impl FnOnce()) {
+    if !std::thread::panicking() {
+        check();
+    } else if let Some(message) = failure_of(check) {
+        SECOND_FAILURE.set(Some(message));
+    }
+}
+
+/// The message with which `test` panics, if it does.
+pub fn failure_of(test: impl FnOnce()) -> Option<String> {
+    panic::catch_unwind(AssertUnwindSafe(test)).err().map(|failure| message_of(&*failure).to_owned())
+}
 
 /// Runs `test`, which must panic with a message that contains `reason`. `name` is the bug's, as KNOWN_ISSUES.md has it.
 ///
@@ -40,12 +59,12 @@ fn list(name: &str, reason: &str) {
 
 fn expect_failure(name: &str, reason: &str, test: impl FnOnce()) {
     assert!(!reason.is_empty(), "the known issue `{name}` needs a reason");
-    let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) else {
+    let Some(message) = failure_of(test) else {
         panic!(
             "the known issue `{name}` no longer shows: if it is fixed, unmark its test and update KNOWN_ISSUES.md"
         );
     };
-    let message = message_of(&*failure);
+    assert_eq!(SECOND_FAILURE.take(), None, "the known issue `{name}` hides another failure");
     assert!(message.contains(reason), "the known issue `{name}` should fail with {reason:?}, not: {message}");
 }
 
@@ -68,6 +87,21 @@ mod tests {
     #[should_panic(expected = "no longer shows")]
     fn a_pass_is_an_error() {
         expect_failure("fixed", "was lost", || {});
+    }
+
+    #[test]
+    #[should_panic(expected = "hides another failure")]
+    fn so_is_a_second_failure_on_the_way_out() {
+        struct Judged;
+        impl Drop for Judged {
+            fn drop(&mut self) {
+                super::check_at_drop(|| panic!("a write was lost"));
+            }
+        }
+        expect_failure("slow", "too slow", || {
+            let _world = Judged;
+            panic!("too slow");
+        });
     }
 
     #[test]

@@ -124,7 +124,7 @@ impl Trial<'_, '_> {
     ) -> Result<()> {
         let from = now();
         let outcome = harm(self).and_then(|()| self.recover());
-        self.events.push(Event::Outage(Outage { homes, from, to: now() }));
+        self.events.push(Event::Outage(Outage { homes, processes: None, from, to: now() }));
         outcome
     }
 }

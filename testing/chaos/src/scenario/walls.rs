@@ -57,7 +57,10 @@ impl Trial<'_, '_> {
     fn build_wall(&mut self, directions: &[Direction], packets: &str) -> Result<()> {
         let from = now();
         let to = from + TIME_TO_NOTICE.as_micros() as u64;
-        self.events.push(Event::Outage(Outage { homes: None, from, to }));
+        // A wall that stops only programs is no excuse for the others.
+        let senders = directions.iter().flat_map(|(senders, _)| *senders);
+        let processes = senders.map(|&host| self.lab.process_on(host)).collect();
+        self.events.push(Event::Outage(Outage { homes: None, processes, from, to }));
         network::drop_matching(directions, packets)
     }
 

@@ -59,7 +59,9 @@ fn check_speed(history: &History, tries: &[Entry], rules: &Rules, report: &mut R
     let spared = |lost: &Vec<u32>| first.only_home.is_some_and(|home| !lost.contains(&home));
     let struck = faults()
         .filter(|fault| fault.victims.contains(&first.id.client.process) && first.began < fault.healed);
-    let needed = outages().filter(|outage| !outage.homes.as_ref().is_some_and(spared));
+    let needed = outages()
+        .filter(|outage| !outage.homes.as_ref().is_some_and(spared))
+        .filter(|outage| outage.processes.as_ref().is_none_or(|it| it.contains(&first.id.client.process)));
     if let Some(excused_to) = struck.map(|fault| fault.healed).chain(needed.map(|outage| outage.to)).max() {
         if first.began + took > excused_to + RECOVERY_BOUND {
             report.flag(Anomaly::NoRecovery, || {

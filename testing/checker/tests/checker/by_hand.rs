@@ -242,7 +242,7 @@ fn a_section_is_timed_across_its_retries_unless_its_process_is_the_victim() {
 fn a_lost_majority_blocks_its_homes_and_no_others() {
     let (from, to) = (SECOND, 9 * SECOND);
     let events = [
-        Event::Outage(Outage { homes: Some(vec![7]), from, to }),
+        Event::Outage(Outage { homes: Some(vec![7]), processes: None, from, to }),
         Event::Blocked { homes: vec![7], from, to },
     ];
     let on = |home, ended| {

@@ -14,7 +14,7 @@ mod restores;
 mod wide;
 
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use holdfast_checker::{self as checker, Anomaly, Rules};
 use holdfast_wire::Peer;
@@ -211,6 +211,8 @@ pub fn run(seed: u64, options: Options) -> Run {
         }
         runner.run()
     }));
+    // A run that failed on time or progress may have done worse too.
+    let result = catch_unwind(AssertUnwindSafe(|| world.dismiss_oracle())).and(result);
     let (slowest, failure) = match result {
         Ok(slowest) => (slowest, None),
         Err(panic) => {
@@ -219,8 +221,6 @@ pub fn run(seed: u64, options: Options) -> Run {
             (BTreeMap::new(), Some(format!("{regime:?}: {}", words.unwrap_or("a panic"))))
         }
     };
-    // The run may have failed before the oracle had its say.
-    world.oracle = None;
     let mut coverage = world.coverage.clone();
     coverage += &world.books.borrow().coverage;
     Run {
@@ -286,7 +286,19 @@ impl<'a> Runner<'a> {
         assert!(self.world.run_until(RECOVERY_LIMIT, World::has_preferred_leaders));
     }
 
+    /// Safety is judged first, and however the run ends.
     fn run(mut self) -> BTreeMap<String, Micros> {
+        let played = catch_unwind(AssertUnwindSafe(|| self.play()));
+        self.world.dismiss_oracle();
+        let slowest = self.judge(played.as_ref().ok().copied());
+        if !played.unwrap_or_else(|failure| resume_unwind(failure)) {
+            self.force();
+        }
+        slowest
+    }
+
+    /// Returns whether all was healed.
+    fn play(&mut self) -> bool {
         self.world.network.cuts_delay = self.world.rng.random();
         if self.regime != Regime::Storm || self.world.rng.random_ratio(4, 5) {
             self.demand_whole();
@@ -298,13 +310,7 @@ impl<'a> Runner<'a> {
             Regime::OneAtATime => (0..2).for_each(|_| self.single_fault()),
             Regime::Storm | Regime::Reckless => self.storm(),
         }
-        let healed = self.heal();
-        let slowest = self.judge(healed);
-        self.world.dismiss_oracle();
-        if !healed {
-            self.force();
-        }
-        slowest
+        self.heal()
     }
 
     /// The operator salvages what is left. Answers may be wrong from here on, but all of it must be readable, for a backup.
@@ -457,11 +463,13 @@ impl<'a> Runner<'a> {
         self.world.demand_agreement(RECOVERY_LIMIT);
     }
 
-    fn judge(&mut self, healed: bool) -> BTreeMap<String, Micros> {
+    /// `healed` is None if the run was cut short.
+    fn judge(&mut self, healed: Option<bool>) -> BTreeMap<String, Micros> {
+        let (is_complete, healed) = (healed.is_some(), healed == Some(true));
         let rules = Rules {
             final_read: healed.then_some(self.load.shape),
             least_writers: healed.into(),
-            faults_recorded: matches!(self.regime, Regime::Calm | Regime::OneAtATime),
+            faults_recorded: is_complete && matches!(self.regime, Regime::Calm | Regime::OneAtATime),
             short_of_memory: self.world.setup.memory_budget_bytes < 1 << 20,
             ..Rules::new(self.load.shape)
         };
@@ -477,7 +485,11 @@ impl<'a> Runner<'a> {
             Anomaly::SlowSection => self.load.dawdling > SECOND,
             _ => false,
         };
-        if let Some(violation) = report.violations.iter().find(|violation| !excused(violation.anomaly)) {
+        let is_of_time = |anomaly| {
+            matches!(anomaly, Anomaly::SlowSection | Anomaly::BystanderBlocked | Anomaly::NoRecovery)
+        };
+        let violations = report.violations.iter().filter(|violation| !excused(violation.anomaly));
+        if let Some(violation) = violations.min_by_key(|violation| is_of_time(violation.anomaly)) {
             panic!("{:?}: {}", violation.anomaly, violation.explanation);
         }
         // A reader has no turn to wait for, so the dawdlers are no excuse for it.

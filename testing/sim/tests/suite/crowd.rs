@@ -1,8 +1,5 @@
 //! Hundreds of programs, whose sections each need a few of the same twenty lines. None is overtaken for long.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_known::known_issue;
 use holdfast_sim::world::{Death, Program};
@@ -85,10 +82,10 @@ fn demand_bound_through(latency: Micros, disk_latency: Micros, lasts: Micros, fa
     let mut world = World::new(setup, 1);
     world.oracle = None;
     await_whole(&mut world);
-    let open_since = Vec::from_iter((0..200).map(|_| {
+    let open = crate::open::OpenSections::default();
+    for _ in 0..200 {
         let (peer, mut rng) = (world.attach(), SmallRng::from_rng(&mut world.rng));
-        let since = Rc::new(Cell::new(world.now()));
-        let began = since.clone();
+        let began = open.add_thread(world.now());
         world.spawn(peer, async move |program| {
             load::join(&program).await;
             loop {
@@ -100,12 +97,10 @@ fn demand_bound_through(latency: Micros, disk_latency: Micros, lasts: Micros, fa
                 }
             }
         });
-        since
-    }));
-    let is_overdue = |world: &World| open_since.iter().any(|since| world.now() > since.get() + 2 * SECOND);
-    assert!(!world.run_until(lasts / 3, is_overdue), "a section took over 2 s");
+    }
+    open.demand_bound(&mut world, lasts / 3);
     fault(&mut world);
-    assert!(!world.run_until(lasts - lasts / 3, is_overdue), "a section took over 2 s");
+    open.demand_bound(&mut world, lasts - lasts / 3);
 }
 
 /// A commit takes about 16 ms.

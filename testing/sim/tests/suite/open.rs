@@ -2,7 +2,7 @@
 //!
 //! KNOWN_ISSUES.md describes them. Open bugs that need an area's own staging are in that area's file.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use holdfast_client::{Failure, Mode, Try};
@@ -18,19 +18,47 @@ use crate::stage::*;
 const P6_BOUND: Micros = 2 * SECOND;
 const TOO_SLOW: &str = "a section took over 2 s";
 
-/// The longest that any section has taken.
+/// The longest that any section has taken, and those that are open.
 #[derive(Clone, Default)]
-pub struct Slowest(Rc<Cell<Micros>>);
+pub struct Slowest(Rc<Cell<Micros>>, OpenSections);
+
+/// When each thread's present section began.
+#[derive(Clone, Default)]
+pub struct OpenSections(Rc<RefCell<Vec<Rc<Cell<Micros>>>>>);
+
+impl OpenSections {
+    /// The thread must set this whenever it begins a section.
+    pub fn add_thread(&self, now: Micros) -> Rc<Cell<Micros>> {
+        let began = Rc::new(Cell::new(now));
+        self.0.borrow_mut().push(began.clone());
+        began
+    }
+
+    fn any_began_before(&self, time: Micros) -> bool {
+        self.0.borrow().iter().any(|began| began.get() < time)
+    }
+
+    /// A section that never ends fails with other words than one that is slow.
+    pub fn demand_bound(&self, world: &mut World, lasts: Micros) {
+        let due = |world: &World| world.now().saturating_sub(P6_BOUND);
+        if world.run_until(lasts, |world| self.any_began_before(due(world))) {
+            let due = due(world);
+            assert!(world.run_until(120 * SECOND, |_| !self.any_began_before(due)), "a section never ends");
+            panic!("{TOO_SLOW}");
+        }
+    }
+}
 
 impl Slowest {
     /// Starts threads that count up the words, in one section after another, and `work` before each commit.
     fn start(&self, world: &mut World, peer: Peer, threads: u32, work: Micros, words: &'static [u64]) {
         for _ in 0..threads {
-            let slowest = self.0.clone();
+            let Slowest(slowest, open) = self.clone();
             world.spawn(peer, async move |program| {
                 load::join(&program).await;
+                let began = open.add_thread(program.true_time());
                 loop {
-                    let began = program.true_time();
+                    began.set(program.true_time());
                     let body = async |attempt: &mut Try<Program>| {
                         for &at in words {
                             let value = get(attempt, at).await?;
@@ -39,8 +67,10 @@ impl Slowest {
                         program.sleep(work).await;
                         Ok(())
                     };
-                    _ = run(&program, Mode::Writing, body).await;
-                    slowest.set(slowest.get().max(program.true_time() - began));
+                    let result = run(&program, Mode::Writing, body).await;
+                    let took = program.true_time() - began.get();
+                    assert!(result.is_ok() || took > P6_BOUND, "a section failed early: {result:?}");
+                    slowest.set(slowest.get().max(took));
                 }
             });
         }
@@ -51,7 +81,7 @@ impl Slowest {
     }
 
     fn demand_bound(&self, world: &mut World, lasts: Micros) {
-        world.run_until(lasts, |_| !self.is_within_bound());
+        self.1.demand_bound(world, lasts);
         assert!(self.is_within_bound(), "{TOO_SLOW}: {} us", self.0.get());
     }
 }
@@ -149,12 +179,7 @@ fn a_program_that_loses_a_fifth_of_its_packets_keeps_the_bound() {
     let slowest = Slowest::default();
     [a, b].into_iter().for_each(|peer| slowest.start(&mut world, peer, 4, 10 * MILLI, &[X, Y]));
     world.limp(&[a], Limp::Lossy(20));
-    known_issue("lossy-program", TOO_SLOW, || {
-        slowest.demand_bound(&mut world, 20 * SECOND);
-        // Only a section that ends is counted.
-        world.cure(a);
-        slowest.demand_bound(&mut world, 20 * SECOND);
-    });
+    known_issue("lossy-program", TOO_SLOW, || slowest.demand_bound(&mut world, 20 * SECOND));
 }
 
 /// The sections already wait 1.8 s for their line. The half second that the leader takes to notice comes on top.
@@ -214,7 +239,7 @@ fn a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound
 #[test]
 fn so_does_one_that_waits_longer_for_its_core() {
     let (mut world, others) = starve_a_program(120 * MILLI);
-    others.demand_bound(&mut world, 15 * SECOND);
+    known_issue("limping-seeds", TOO_SLOW, || others.demand_bound(&mut world, 15 * SECOND));
 }
 
 fn restart_all(world: &mut World) {

@@ -456,10 +456,8 @@ fn a_section_over_all_homes_gets_its_turn_at_logs_that_small_ones_keep_full() {
 
 /// No machine fails, so however long it waits, it must learn what became of each try. Among equal disks it takes luck for
 /// every leader to have room while both followers have none. That is the rule at the homes that a larger disk leads.
-#[test]
-fn nor_is_it_left_in_doubt_there() {
-    let kinds = [(true, true), (false, true), (true, false)];
-    let cases = kinds.into_iter().flat_map(|it| [95, 107, 100, 80, 60, 40].map(|speed| (it, speed)));
+fn first_failure_at_full_logs(kinds: &[(bool, bool)]) -> Option<Failure> {
+    let cases = kinds.iter().flat_map(|&it| [95, 107, 100, 80, 60, 40].map(|speed| (it, speed)));
     let results = cases.map(|((has_a_larger_disk, is_over_all_homes), kibibytes_per_s)| {
         let (mut world, a) = with_logs_kept_full(kibibytes_per_s << 10);
         if has_a_larger_disk {
@@ -481,7 +479,17 @@ fn nor_is_it_left_in_doubt_there() {
         });
         world.run_until(120 * SECOND, |_| large.is_done()).then(|| world.finish(large))
     });
-    let failure = results.flatten().next();
+    results.flatten().next()
+}
+
+#[test]
+fn a_section_over_all_homes_is_not_left_in_doubt_there() {
+    assert_eq!(first_failure_at_full_logs(&[(true, true), (false, true)]), None);
+}
+
+#[test]
+fn nor_is_it_left_in_doubt_there() {
+    let failure = first_failure_at_full_logs(&[(true, false)]);
     holdfast_known::known_issue("large-try-loses-on-full-disk", "Some(Unknown)", || {
         assert_eq!(failure, None)
     });

@@ -74,15 +74,13 @@ fn seeds_with_calls_pass() {
 /// These seeds draw cells whose nodes can afford a packet only every 3 to 5 ms. Any one run may be lucky, so each has variants.
 #[test]
 fn calls_beside_sections_keep_the_bound_through_slow_cells() {
-    known_issue("calls-through-slow-cells", "SlowSection", || {
-        for variant in 0..8 {
-            let options =
-                Options { calls: true, regime: Some(Regime::OneAtATime), variant, ..Options::default() };
-            for seed in [4573, 4774, 5898, 6002] {
-                assert_eq!(run(seed, options).failure, None, "seed {seed}, variant {variant}");
-            }
-        }
-    });
+    let failures = Vec::from_iter((0..8).flat_map(|variant| {
+        let options =
+            Options { calls: true, regime: Some(Regime::OneAtATime), variant, ..Options::default() };
+        [4573, 4774, 5898, 6002].into_iter().filter_map(move |seed| run(seed, options).failure)
+    }));
+    assert!(failures.iter().all(|it| it.contains("SlowSection")), "{failures:#?}");
+    known_issue("calls-through-slow-cells", "SlowSection", || assert!(failures.is_empty(), "{failures:#?}"));
 }
 
 #[test]

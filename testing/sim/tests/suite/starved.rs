@@ -54,8 +54,10 @@ fn demand_commit(
         })
         .await
     });
-    assert!(world.run_until(limit, |_| job.is_done()), "it has not committed after {} tries", tries.get());
+    let is_in_time = world.run_until(limit, |_| job.is_done());
+    assert!(world.run_until(300 * SECOND, |_| job.is_done()), "it never ends");
     assert_eq!(world.finish(job), Ok(()));
+    assert!(is_in_time, "it has not committed in time, and took {} tries", tries.get());
 }
 
 /// A cluster whose logs and ceilings are no obstacle to a large section.

@@ -105,9 +105,7 @@ impl World {
 
 impl Drop for World {
     fn drop(&mut self) {
-        if !std::thread::panicking() {
-            self.dismiss_oracle();
-        }
+        holdfast_known::check_at_drop(|| self.dismiss_oracle());
     }
 }
 
