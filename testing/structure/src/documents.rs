@@ -106,17 +106,34 @@ fn every_relative_link_leads_somewhere() {
 #[test]
 fn the_known_issues_are_the_tests_that_are_expected_to_fail() {
     let mut marked = BTreeSet::new();
-    for file in files_under(&repository(), "rs") {
-        let code = fs::read_to_string(file).unwrap();
-        // In two pieces, or this file would have a mark.
-        let calls = code.split(concat!("known_", "issue(")).skip(1);
-        marked.extend(
-            calls.filter_map(|it| Some(it.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())),
-        );
+    // In two pieces, or this file would have a mark.
+    let rust = [concat!("known_", "issue("), concat!("known_", "race(")];
+    for (extension, marks) in [("rs", rust), ("py", ["\nKNOWN = (", "xfail(strict=True, reason="])] {
+        for file in files_under(&repository(), extension) {
+            let code = fs::read_to_string(file).unwrap();
+            let calls = marks.iter().flat_map(|mark| code.split(mark).skip(1));
+            let name =
+                |it: &str| Some(it.trim_start().strip_prefix('"')?.split_once(['"', ':'])?.0.to_owned());
+            marked.extend(calls.filter_map(name));
+        }
     }
-    let list = fs::read_to_string(repository().join("KNOWN_ISSUES.md")).unwrap();
-    let rows = list.lines().filter_map(|line| line.strip_prefix("| [")?.split_once("](journal/bug-"));
-    assert_eq!(BTreeSet::from_iter(rows.map(|(name, _)| name.to_owned())), marked);
+    let listed = names_after("KNOWN_ISSUES.md", "## Limits", "| [", "](journal/bug-");
+    assert!(listed == marked, "only listed: {:?}; only marked: {:?}", &listed - &marked, &marked - &listed);
+}
+
+/// What stands between `before` and `after` at the start of each line, from the heading on.
+fn names_after(file: &str, heading: &str, before: &str, after: &str) -> BTreeSet<String> {
+    let text = fs::read_to_string(repository().join(file)).unwrap();
+    let lines = text.split_once(heading).unwrap().1.lines();
+    lines.filter_map(|line| Some(line.strip_prefix(before)?.split_once(after)?.0.to_owned())).collect()
+}
+
+#[test]
+fn the_readme_has_a_line_for_each_open_bug() {
+    assert_eq!(
+        names_after("README.md", "## Known issues", "- `", "`: "),
+        names_after("KNOWN_ISSUES.md", "## Open bugs", "| [", "](journal/bug-")
+    );
 }
 
 #[test]
