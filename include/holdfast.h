@@ -225,6 +225,10 @@ const void *hf_borrow_page(hf_section *section, hf_addr addr);
 /* For the same: a byte that is nonzero once a call has failed or ended the try, until the next try
  * begins. It lasts as long as the section. */
 const unsigned char *hf_over_flag(const hf_section *section);
+/* For the same: the live block that holds addr, with its length rounded up. That is 0 if none does. */
+hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
+/* For the same: fails the try as HF_INVALID, in these words. */
+hf_status hf_refuse(hf_section *section, const char *why);
 /* Nonzero inside a body or a procedure; another thread or fiber is outside it. A section that begins
  * there is no part of that one, so interfaces whose sections nest refuse to begin. */
 int hf_is_in_body(void);

@@ -8,13 +8,12 @@
 // and then one to the whole. So each byte has its *place* beforehand: in a Mirror of the space, or, if none is to be had, in a
 // mirror of its page. A copy lies *apart* only if its place is not aligned for its type, or if it crosses such pages.
 //
-// In a read-only try copies cannot differ. It copies whole pages where the library lends them, and other objects apart.
+// reach.hpp says which bytes a copy has. A read-only try keeps its copies in another way: see read_only_copies.hpp.
 #ifndef HOLDFAST_COPIES_HPP
 #define HOLDFAST_COPIES_HPP
 
 #include <algorithm>
 #include <cstring>
-#include <forward_list>
 #include <map>
 #include <memory>
 #include <new>
@@ -23,6 +22,8 @@
 #include "errors.hpp"
 #include "mirror.hpp"
 #include "pages.hpp"
+#include "reach.hpp"
+#include "read_only_copies.hpp"
 
 namespace holdfast::detail {
 
@@ -56,9 +57,8 @@ class Copies {
   }
 
   // Where the program finds these bytes, up to date, for one expression.
-  __attribute__((always_inline)) View lend(hf_addr addr, std::size_t len, std::size_t alignment) {
-    View view = *is_over_ ? View{} : find(addr, len, alignment);
-    if (__builtin_expect(!view.now, false)) view = make(addr, len, alignment);
+  __attribute__((always_inline)) View lend(hf_addr addr, std::size_t len, std::size_t alignment, Reach reach) {
+    const View view = reach.is_beyond_size() ? make_with_reach(addr, len, alignment, reach) : find_or_make(addr, len, alignment);
     ++loans_;
     return view;
   }
@@ -73,10 +73,9 @@ class Copies {
 
   void before_commit() noexcept {
     write_back(0, SIZE_MAX);
-    if (!is_read_only_) return;
     // So that a change to one is refused, like any other.
-    for (const auto &[addr, object] : retired_) write_back(object->whole());
-    for (const WholePage &page : whole_pages_) write_changes(page.addr, HF_PAGE_SIZE, {page.copy.start(), borrowed_.find(page.addr, 1)});
+    read_only_.each([this](hf_addr addr, std::size_t len, unsigned char *now, const unsigned char *before) { write_changes(addr, len, {now, before}); });
+    for (const auto &entry : pages_) look_for_overrun(*entry.second, 0, HF_PAGE_SIZE);
   }
 
  private:
@@ -91,19 +90,6 @@ class Copies {
     void forget_changes() const { std::memcpy(before, now, len); }
   };
 
-  // Aligned bytes, which start with no value.
-  class Buffer {
-   public:
-    Buffer() = default;
-    Buffer(std::size_t len, std::size_t alignment)
-        : memory_(new unsigned char[len + alignment]), start_(memory_.get() + -reinterpret_cast<std::uintptr_t>(memory_.get()) % alignment) {}
-    unsigned char *start() const { return start_; }
-
-   private:
-    std::unique_ptr<unsigned char[]> memory_;
-    unsigned char *start_ = nullptr;
-  };
-
   struct Apart {
     hf_addr addr;
     std::size_t len;
@@ -114,7 +100,8 @@ class Copies {
 
   // A page of a writing try, with the copies that lie in their places.
   struct Page {
-    ByteSet held;
+    // The second has the bytes of freed blocks too.
+    ByteSet held, ever_held;
     unsigned char *now;
     // If there is no Mirror.
     Buffer mirror;
@@ -124,20 +111,15 @@ class Copies {
     void hold(std::size_t offset, std::size_t len) {
       std::memmove(before + offset, now + offset, len);
       held.set(true, offset, offset + len);
+      ever_held.set(true, offset, offset + len);
     }
   };
 
-  struct WholePage {
-    hf_addr addr;
-    Buffer copy;
-  };
+  static constexpr std::size_t granule_bytes = 16;
+  // What a Page has where it holds no copy, so that a write there shows. This much after each copy is always watched so.
+  static constexpr unsigned char filler = 0xa5;
+  static constexpr std::size_t watched_bytes = 256;
 
-  static constexpr std::size_t line_bytes = 64, granule_bytes = 16;
-
-  static bool is_aligned(const void *at, std::size_t alignment) { return (reinterpret_cast<std::uintptr_t>(at) & (alignment - 1)) == 0; }
-  static bool is_ordinary(hf_addr addr, std::size_t len, std::size_t alignment) {
-    return is_in_one_page(addr, len) && alignment <= line_bytes && addr % alignment == 0;
-  }
   // The range is the program's, and may be anything.
   static hf_addr end_of(hf_addr addr, std::size_t len) { return addr + std::min<hf_addr>(len, UINT64_MAX - addr); }
 
@@ -166,6 +148,8 @@ class Copies {
 
   // Changes that are still to be written would land in whatever is allocated there next.
   void after_free(hf_addr addr, std::size_t len) noexcept {
+    extents_.forget({addr, end_of(addr, len)});
+    long_spans_.erase(long_spans_.lower_bound({addr, 0}), long_spans_.lower_bound({end_of(addr, len), 0}));
     each_page(addr, len, [](Page &page, hf_addr, std::size_t from, std::size_t to) { page.held.set(false, from, to); });
     each_apart(addr, len, [&](Apart &object, Piece piece) {
       piece.forget_changes();
@@ -175,28 +159,31 @@ class Copies {
 
   void after_retry() noexcept {
     borrowed_.clear();
-    whole_page_table_.clear();
+    read_only_.clear(loans_ > 0);
+    extents_.forget({0, UINT64_MAX});
+    long_spans_.clear();
     // An expression that is not over yet needs its memory, but must not bring the last try's changes into this one.
     if (loans_ > 0) {
       after_free(0, SIZE_MAX);
-      for (const auto &[addr, object] : retired_) object->whole().forget_changes();
-      old_pages_.splice_after(old_pages_.before_begin(), whole_pages_);
       return;
     }
     page_table_.clear();
     pages_.clear();
     apart_.clear();
     retired_.clear();
-    whole_pages_.clear();
-    old_pages_.clear();
   }
 
   // ---- Finding and making copies ----
 
+  __attribute__((always_inline)) View find_or_make(hf_addr addr, std::size_t len, std::size_t alignment) {
+    const View view = *is_over_ ? View{} : find(addr, len, alignment);
+    return __builtin_expect(!view.now, false) ? make(addr, len, alignment) : view;
+  }
+
   // The quick ways, for an aligned object on one page that the try has met.
   __attribute__((always_inline)) View find(hf_addr addr, std::size_t len, std::size_t alignment) {
     if (!is_ordinary(addr, len, alignment)) return {};
-    if (unsigned char *const *const whole = whole_page_table_.find(addr)) return {*whole + addr % HF_PAGE_SIZE, nullptr};
+    if (is_read_only_) return {read_only_.find(addr, len), nullptr};
     if (Page *const page = page_that_holds(addr, len)) return View{page->now, page->before} + addr % HF_PAGE_SIZE;
     return find_in_place(addr, len);
   }
@@ -213,7 +200,8 @@ class Copies {
     Page &page = **found;
     const std::size_t offset = addr % HF_PAGE_SIZE;
     if (!page.held.has_all(offset, len)) {
-      if (!apart_.empty() || page.held.first(true, offset, offset + len) < offset + len) return {};
+      if (!apart_.empty() || page.held.has_any(offset, len) || offset + len + watched_bytes > HF_PAGE_SIZE) return {};
+      look_for_overrun(page, offset, offset + len);
       check(read_own(addr, page.now + offset, len));
       page.hold(offset, len);
     }
@@ -231,30 +219,48 @@ class Copies {
     begin_observing();
     if (len > space_bytes_) throw Invalid("a holdfast::Ptr was followed to more bytes than the space has");
     if (*is_over_) check(read_own(addr, nullptr, 0));
+    if (is_read_only_) return lend_read_only(addr, len, alignment);
     View found{};
     bool meets_apart = false;
     each_apart(addr, len, [&](Apart &, Piece piece) {
       meets_apart = true;
       if (piece.len == len && is_aligned(piece.now, alignment)) found = {piece.now, piece.before};
     });
-    if (!found.now && is_read_only_) found = copy_page(addr, len, alignment);
-    if (!meets_apart && !is_read_only_) found = copy_in_place(addr, len, alignment);
+    if (!meets_apart) found = copy_in_place(addr, len, alignment);
     return found.now ? found : copy_apart(addr, len, alignment);
   }
 
-  View copy_page(hf_addr addr, std::size_t len, std::size_t alignment) {
-    if (!is_ordinary(addr, len, alignment)) return {};
-    unsigned char first;
-    check(read_own(addr, &first, 1));
-    const unsigned char *const page = borrowed_.borrow(section_, addr);
-    if (!page) return {};
-    // It joins the others only once nothing more can throw.
-    std::forward_list<WholePage> made;
-    made.push_front({addr - addr % HF_PAGE_SIZE, Buffer(HF_PAGE_SIZE, line_bytes)});
-    unsigned char *const copy = whole_page_table_.add(addr, made.front().copy.start());
-    std::memcpy(copy, page, HF_PAGE_SIZE);
-    whole_pages_.splice_after(whole_pages_.before_begin(), made);
-    return {copy + addr % HF_PAGE_SIZE, nullptr};
+  View lend_read_only(hf_addr addr, std::size_t len, std::size_t alignment) {
+    const auto read = [this](hf_addr from, void *into, std::size_t count) { check(read_own(from, into, count)); };
+    const auto borrow = [&] {
+      unsigned char first;
+      read(addr, &first, 1);
+      return borrowed_.borrow(section_, addr);
+    };
+    return {read_only_.lend(addr, len, alignment, read, borrow), nullptr};
+  }
+
+  // A change beyond the object is written as one through a kept reference is.
+  __attribute__((noinline)) View make_with_reach(hf_addr addr, std::size_t len, std::size_t alignment, Reach reach) {
+    begin_observing();
+    if (*is_over_ || len > space_bytes_ || addr - HF_SPACE_BASE > space_bytes_ - len) return make(addr, len, alignment);
+    Span span{addr - reach.before, addr + len + reach.after};
+    // No block begins or ends within a granule.
+    const bool leaves_granules = span.start / granule_bytes != addr / granule_bytes || (span.end - 1) / granule_bytes != (addr + len - 1) / granule_bytes;
+    if (reach.tail != Tail::none || leaves_granules) {
+      span = extents_.around(section_, {addr, addr + len}, reach, {HF_SPACE_BASE, HF_SPACE_BASE + space_bytes_});
+      span.start += (addr - span.start) % alignment;
+    }
+    const View view = lend_span(span, alignment);
+    return is_read_only_ ? View{view.now + (addr - span.start), nullptr} : view + (addr - span.start);
+  }
+
+  View lend_span(Span span, std::size_t alignment) {
+    const std::size_t len = span.end - span.start;
+    if (is_read_only_ || len <= HF_PAGE_SIZE) return find_or_make(span.start, len, alignment);
+    View &known = long_spans_[{span.start, span.end}];
+    if (!known.now || !is_aligned(known.now, alignment)) known = make(span.start, len, alignment);
+    return known;
   }
 
   // Adds what the copies so far lack.
@@ -274,13 +280,20 @@ class Copies {
       filled = piece.end();
     });
     fill(filled, addr + len, view.now + (filled - addr));
+    if (mirror_) page_at(std::min(addr + len + watched_bytes, HF_SPACE_BASE + space_bytes_) - 1);
     return view;
   }
 
   void fill(hf_addr from, hf_addr end, unsigned char *place) {
-    if (from < end) check(read_own(from, place, end - from));
+    if (from >= end) return;
+    each_page(from, end - from, [this](Page &page, hf_addr, std::size_t first, std::size_t last) { look_for_overrun(page, first, last); });
+    // Those between are overwritten whole.
+    page_at(from);
+    page_at(end - 1);
+    check(read_own(from, place, end - from));
     while (from < end) {
-      Page &page = page_at(from);
+      Page *const *const known = page_table_.find(from);
+      Page &page = known ? **known : add_page(from);
       const std::size_t offset = from % HF_PAGE_SIZE, len = std::min<std::size_t>(end - from, HF_PAGE_SIZE - offset);
       page.hold(offset, len);
       from += len;
@@ -289,7 +302,10 @@ class Copies {
 
   Page &page_at(hf_addr addr) {
     Page *const *const known = page_table_.find(addr);
-    return known ? **known : add_page(addr - addr % HF_PAGE_SIZE);
+    if (known) return **known;
+    Page &page = add_page(addr - addr % HF_PAGE_SIZE);
+    std::memset(page.now, filler, HF_PAGE_SIZE);
+    return page;
   }
 
   Page &add_page(hf_addr start) {
@@ -300,8 +316,6 @@ class Copies {
   }
 
   View copy_apart(hf_addr addr, std::size_t len, std::size_t alignment) {
-    // Copies of what cannot change cannot differ.
-    if (is_read_only_) each_apart(addr, len, [&](Apart &object, Piece) { retire(object); });
     each_piece(addr, len, [&](Piece) {
       if (mirror_ || is_in_one_page(addr, len)) {
         throw Invalid("a try followed holdfast::Ptrs to overlapping objects, and the address of one is not aligned for its type; "
@@ -379,6 +393,15 @@ class Copies {
     is_own_access_ = false;
   }
 
+  // Nothing would save such a write, so it fails the try.
+  void look_for_overrun(const Page &page, std::size_t from, std::size_t end) noexcept {
+    page.ever_held.each_run(false, from, end, [&](std::size_t at, std::size_t len) {
+      if (*is_over_ || (page.now[at] == filler && std::memcmp(page.now + at, page.now + at + 1, len - 1) == 0)) return;
+      hf_refuse(section_, "a write through a holdfast::Ptr's `->` or `borrow` went outside the object; follow a Ptr to the whole object "
+                          "first, or end the struct with a flexible array");
+    });
+  }
+
   __attribute__((noinline)) void end_loan(hf_addr addr, std::size_t len) noexcept {
     write_back(addr, len);
   }
@@ -410,19 +433,22 @@ class Copies {
   // Known once the observing has begun.
   std::uint64_t space_bytes_ = 0;
 
+  Extents extents_;
+
   // A read-only try's.
   BorrowedPages borrowed_;
-  PageTable<unsigned char *> whole_page_table_;
-  std::forward_list<WholePage> whole_pages_, old_pages_;
+  ReadOnlyCopies read_only_;
 
   // A writing try's.
   std::unique_ptr<Mirror> mirror_;
   std::map<hf_addr, std::unique_ptr<Page>> pages_;
   PageTable<Page *> page_table_;
+  // By their start and end, so that each `->` need not visit all their pages.
+  std::map<std::pair<hf_addr, hf_addr>, View> long_spans_;
 
   // No two of these overlap, nor does any overlap what a Page holds.
   std::map<hf_addr, std::unique_ptr<Apart>> apart_;
-  // Of freed blocks, or in a read-only try of parts whose whole came later.
+  // Of freed blocks.
   std::multimap<hf_addr, std::unique_ptr<Apart>> retired_;
 };
 

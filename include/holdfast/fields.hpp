@@ -21,6 +21,7 @@
 #include <utility>
 #include <variant>
 
+#include "derived.hpp"
 #include "own_heap.hpp"
 #include "procedures.hpp"
 
@@ -86,6 +87,7 @@ struct FieldVisitor {
 
   template <class... Fields>
   Types<std::remove_cv_t<Fields>...> operator()(const char *names, const Fields &...fields) const {
+    note_class<Class>();
     visit.names = names;
     (visit.add(std::addressof(fields), size_of<Fields>, std::is_integral_v<Fields> || std::is_enum_v<Fields>), ...);
     return {};

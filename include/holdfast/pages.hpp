@@ -26,6 +26,10 @@ class ByteSet {
     return is_in_one_word(from, len) ? (~words_[from / 64] & bits(from, len)) == 0 : first(false, from, from + len) == from + len;
   }
 
+  bool has_any(std::size_t from, std::size_t len) const noexcept {
+    return is_in_one_word(from, len) ? (words_[from / 64] & bits(from, len)) != 0 : first(true, from, from + len) < from + len;
+  }
+
   // The first byte that is in the set, or that is not. `end` if there is none before that.
   std::size_t first(bool is_in, std::size_t from, std::size_t end) const noexcept {
     for (; from < end; from += 64 - from % 64) {

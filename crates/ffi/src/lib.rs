@@ -24,6 +24,7 @@ mod pages;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod plain;
 mod races;
+mod reach;
 mod section;
 mod snapshot;
 mod space;

@@ -25,6 +25,35 @@ fn a_ptr_is_a_random_access_iterator() {
     }
 }
 
+#[test]
+fn an_arrow_reaches_all_of_its_object_at_one_address() {
+    let cluster = Cluster::start(1, 2);
+    for compiler in ["g++ -std=c++17 -O0 -fno-rtti", "g++ -std=c++20 -O2", "clang++ -std=c++17 -O2"] {
+        let compiler = format!("{compiler} -Wextra");
+        run(&cluster, &compile(&cluster, &compiler, &program("cpp/typed_reach.cpp"), "holdfast"), &[]);
+    }
+}
+
+fn show_open_bug_of_arrows(name: &str, verdict: &str, case: &str) {
+    let cluster = Cluster::start(1, 2);
+    let binary =
+        compile(&cluster, "g++ -std=c++17 -w -DOPEN_BUGS", &program("cpp/typed_reach.cpp"), "holdfast");
+    known_issue(name, verdict, || {
+        run(&cluster, &binary, &[case]);
+    });
+}
+
+#[test]
+fn a_read_outside_an_object_is_right_or_refused() {
+    show_open_bug_of_arrows("ptr-reads-outside", "== 5", "a_read_outside_an_object_is_right_or_refused");
+}
+
+#[test]
+fn a_read_only_whole_across_pages_lies_around_its_part() {
+    let case = "a_read_only_whole_across_pages_lies_around_its_part";
+    show_open_bug_of_arrows("read-only-whole-apart", "== members", case);
+}
+
 fn run_with_few_addresses(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "g++ -std=c++17 -O0", &program("cpp/typed_few_addresses.cpp"), "holdfast");

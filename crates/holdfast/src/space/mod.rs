@@ -8,6 +8,7 @@ mod async_section;
 mod beside;
 mod calls;
 mod checks;
+mod extent;
 mod heap;
 mod key;
 mod load;

@@ -1,0 +1,185 @@
+// `->` to objects that do not end at their `sizeof`, and the addresses that it gives.
+#include <array>
+#include <random>
+
+#include "check.hpp"
+
+using holdfast::Mode;
+using holdfast::Ptr;
+using holdfast::Section;
+
+struct Flexible {
+  long count, stops[];
+  HOLDFAST_FIELDS(Flexible, count, stops);
+};
+struct OfOne {
+  long count, stops[1];
+};
+struct EndsInOne {
+  long plate;
+  OfOne route;
+};
+
+template <class Route>
+static void check_tail(long count, long lead) {
+  for (const Mode mode : {Mode::writing, Mode::load}) {
+    const auto fill = [=](Section &section) {
+      const Ptr<Route> made((section.alloc<long>(lead + 1 + count) + lead).addr());
+      made->count = count;
+      for (long nth = 0; nth < count; ++nth) (&made->stops[0])[nth] = 100 + nth;
+      return made;
+    };
+    const Ptr<Route> route = ours().run(fill, mode);
+    const hf_addr last = route.addr() + 8 * count;
+    CHECK(peek(last) == 99 + count);
+    const auto last_stop = [=](Section &) -> long & { return (&route->stops[0])[route->count - 1]; };
+    CHECK(ours().run_read_only(last_stop) == 99 + count && ours().run(last_stop, mode) == 99 + count);
+    ours().call(route, [=](Section &section) { ++last_stop(section); });
+    CHECK(peek(last) == 100 + count);
+    ours().run([=](Section &section) { last_stop(section) = 0, section.alloc<char>(4 * MIB); }, mode);
+    CHECK(peek(last) == 0);
+  }
+}
+
+static void a_last_array_goes_on_to_the_end_of_its_block() {
+  for (const long count : {3, 700, 40000}) {
+    for (const long lead : {0, 1}) check_tail<Flexible>(count, lead), check_tail<OfOne>(count, lead);
+  }
+  check_tail<Flexible>(40000, 20000);
+  check_tail<OfOne>(700, 20000);
+  const Ptr<EndsInOne> truck(fresh(64));
+  ours().run([=](Section &) { truck->route.count = 5, (&truck->route.stops[0])[truck->route.count] = 7; });
+  CHECK(peek(truck.addr() + 56) == 7);
+}
+
+static void an_array_of_one_may_be_just_that() {
+  const Ptr<OfOne> all(fresh(50000 * sizeof(OfOne))), by_hand(HF_SPACE_BASE + hf_space_bytes(space) - sizeof(OfOne));
+  ours().run([=](Section &) {
+    for (long nth = 50000; nth-- > 0;) (all + nth)->stops[0] = nth;
+    (void)by_hand->count;
+  });
+  ours().run_read_only([=](Section &) {
+    for (long nth = 50000; nth-- > 0;) CHECK((all + nth)->stops[0] == nth);
+    (void)by_hand->count;
+  });
+}
+
+struct Vehicle {
+  long trips;
+  long &kilos();
+};
+struct Insured {
+  long premium;
+  long &trips_so_far();
+};
+struct Truck : Vehicle, Insured {
+  long plate[9], load;
+  HOLDFAST_FIELDS(Truck, trips, premium, plate, load);
+};
+long &Vehicle::kilos() { return static_cast<Truck *>(this)->load; }
+long &Insured::trips_so_far() { return static_cast<Truck *>(this)->trips; }
+
+template <class Self>
+struct Carrier {
+  void carry(long kilos) { static_cast<Self *>(this)->kilos += kilos; }
+};
+struct Barge : Carrier<Barge> {
+  long draught[3], kilos;
+};
+
+// Some of the trucks cross pages.
+static void a_base_may_be_cast_to_its_real_type() {
+  const Ptr<Truck> trucks(fresh(200 * sizeof(Truck)));
+  const auto each = [=](Mode mode, auto visit) {
+    const auto body = [&](Section &) {
+      for (long nth = 0; nth < 200; ++nth) visit(Ptr<Vehicle>((trucks + nth).addr()), Ptr<Insured>((trucks + nth).addr() + 8), nth);
+    };
+    ours().run(body, mode);
+  };
+  for (const Mode mode : {Mode::writing, Mode::load}) {
+    each(mode, [](Ptr<Vehicle> vehicle, Ptr<Insured>, long nth) { vehicle->kilos() += nth; });
+    each(mode, [](Ptr<Vehicle>, Ptr<Insured> insured, long) { ++insured->trips_so_far(); });
+  }
+  each(Mode::read_only, [](Ptr<Vehicle> vehicle, Ptr<Insured> insured, long nth) { CHECK(insured->trips_so_far() == 2 && vehicle->kilos() == 2 * nth); });
+  CHECK(peek((trucks + 199).field(&Truck::load).addr()) == 398);
+
+  const Ptr<Barge> barge = ours().run([](Section &section) { return section.make(Barge{{}, {}, 500}); });
+  ours().run([=](Section &) { Ptr<Carrier<Barge>>(barge.addr())->carry(20); });
+  CHECK(peek(barge.field(&Barge::kilos).addr()) == 520);
+}
+
+// No type says that anything follows it.
+struct Header {
+  long count;
+  __attribute__((noinline)) long &word(long nth) { return reinterpret_cast<long *>(this + 1)[nth]; }
+};
+
+static void any_other_write_outside_an_object_is_refused() {
+  const hf_addr block = fresh(2 * HF_PAGE_SIZE);
+  for (const Ptr<Header> header : {Ptr<Header>(block), Ptr<Header>(block + HF_PAGE_SIZE - 8)}) {
+    const auto overrun = [=](Section &) { header->count = 1, header->word(2) = 0; };
+    THROWS(holdfast::Invalid, ours().run(overrun));
+    THROWS(holdfast::Invalid, ours().call(header, overrun));
+    THROWS(holdfast::Invalid, ours().run([=](Section &section) { overrun(section), (void)(header + 3)->count; }));
+    CHECK(peek(header.addr()) == 0);
+    ours().run([=](Section &) { header.borrow(4)->word(2) = 9; });
+    CHECK(peek(header.addr() + 24) == 9);
+  }
+}
+
+struct Convoy {
+  int members[8];
+};
+struct Van {
+  long plate[6];
+  Convoy convoy;
+};
+
+static void a_read_only_object_keeps_its_address() {
+  constexpr int count = 1000;
+  const Ptr<Van> vans(fresh(count * sizeof(Van)));
+  ours().run([=](Section &) { std::fill_n(vans.borrow(count), count, Van{{1}, {}}); });
+  for (unsigned seed = 1; seed <= 5; ++seed) {
+    ours().run_read_only([=](Section &) {
+      std::minstd_rand random(seed);
+      std::array<Van *, count> whole{};
+      std::array<int *, count> part{};
+      for (int step = 0; step < 20000; ++step) {
+        const int nth = random() % (count - 70);
+        if (random() % 500 == 0) (vans + nth).borrow(70);
+        if (random() % 2) {
+          Van *const van = (vans + nth).borrow(1);
+          CHECK(!whole[nth] || whole[nth] == van);
+          whole[nth] = van;
+          if (!part[nth]) part[nth] = van->convoy.members;
+        } else {
+          int *const members = (vans + nth).field(&Van::convoy)->members;
+          CHECK(!part[nth] || part[nth] == members);
+          part[nth] = members;
+        }
+      }
+    });
+  }
+}
+
+#ifdef OPEN_BUGS
+static void a_read_outside_an_object_is_right_or_refused() try {
+  const Ptr<Header> header(fresh(64));
+  poke(header.addr() + 8, 5);
+  CHECK(ours().run([=](Section &) { return header->word(0); }) == 5);
+} catch (const holdfast::Invalid &) {
+}
+
+static void a_read_only_whole_across_pages_lies_around_its_part() {
+  const Ptr<Van> van(fresh(2 * HF_PAGE_SIZE) + HF_PAGE_SIZE - 16);
+  ours().run_read_only([=](Section &) {
+    const int *const members = van.field(&Van::convoy)->members;
+    CHECK(van->convoy.members == members);
+  });
+}
+
+MAIN(CASE(a_read_outside_an_object_is_right_or_refused), CASE(a_read_only_whole_across_pages_lies_around_its_part))
+#else
+MAIN(CASE(a_last_array_goes_on_to_the_end_of_its_block), CASE(an_array_of_one_may_be_just_that), CASE(a_base_may_be_cast_to_its_real_type),
+     CASE(any_other_write_outside_an_object_is_refused), CASE(a_read_only_object_keeps_its_address))
+#endif

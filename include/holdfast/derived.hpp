@@ -1,0 +1,104 @@
+// A part of holdfast.hpp: which of the program's classes derive from which. A base's method may cast `this` to any of them.
+//
+// C++ cannot list a class's bases. But a handler for a pointer to a base catches a pointer to a derived class. So each class that
+// the program shows to Holdfast enters a list as its module starts, and is tried in that way against each that `->` leads to.
+#ifndef HOLDFAST_DERIVED_HPP
+#define HOLDFAST_DERIVED_HPP
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <type_traits>
+
+#include "../holdfast.h"
+
+namespace holdfast::detail {
+
+// How far the classes that derive from one go beyond it, in bytes.
+struct Overhang {
+  std::atomic<std::size_t> before{0}, after{0};
+};
+
+// An entry of that list. The loader makes and destroys them one at a time.
+class __attribute__((visibility("default"))) KnownClass {
+ public:
+  using Throw = void (*)();
+  // Returns where the base lies in what is thrown, or `unrelated`.
+  using Catch = std::size_t (*)(Throw);
+  static constexpr std::size_t unrelated = SIZE_MAX;
+
+  KnownClass(std::size_t size, Throw as_derived) noexcept : size_(size), as_derived_(as_derived) { enter(); }
+  KnownClass(std::size_t size, Catch as_base, Overhang &overhang) noexcept : size_(size), as_base_(as_base), overhang_(&overhang) { enter(); }
+  KnownClass(const KnownClass &) = delete;
+  KnownClass &operator=(const KnownClass &) = delete;
+  ~KnownClass() {
+    KnownClass **link = &newest_;
+    while (*link && *link != this) link = &(*link)->older_;
+    if (*link) *link = older_;
+  }
+
+ private:
+  void enter() noexcept {
+    for (const KnownClass *other = older_; other; other = other->older_) {
+      relate(*this, *other);
+      relate(*other, *this);
+    }
+    newest_ = this;
+  }
+
+  static void relate(const KnownClass &base, const KnownClass &derived) noexcept {
+    if (!base.as_base_ || !derived.as_derived_ || derived.size_ <= base.size_) return;
+    const std::size_t offset = base.as_base_(derived.as_derived_);
+    if (offset == unrelated) return;
+    base.overhang_->before = std::max(base.overhang_->before.load(), offset);
+    base.overhang_->after = std::max(base.overhang_->after.load(), derived.size_ - offset - base.size_);
+  }
+
+  static inline KnownClass *newest_ = nullptr;
+  KnownClass *older_ = newest_;
+  const std::size_t size_;
+  const Throw as_derived_ = nullptr;
+  const Catch as_base_ = nullptr;
+  Overhang *const overhang_ = nullptr;
+};
+
+template <class T>
+[[noreturn]] void throw_pointer() {
+  throw reinterpret_cast<const volatile T *>(HF_SPACE_BASE);
+}
+
+template <class T>
+std::size_t catch_pointer(KnownClass::Throw throw_derived) {
+  try {
+    throw_derived();
+  } catch (const volatile T *base) {
+    return reinterpret_cast<std::uintptr_t>(base) - HF_SPACE_BASE;
+  } catch (...) {
+  }
+  return KnownClass::unrelated;
+}
+
+// The priority puts them before the program's own static objects, which may run sections.
+template <class T>
+struct Kin {
+  static inline Overhang overhang;
+  __attribute__((init_priority(101))) static inline KnownClass as_derived{sizeof(T), throw_pointer<T>};
+  __attribute__((init_priority(101))) static inline KnownClass as_base{sizeof(T), catch_pointer<T>, overhang};
+};
+
+// This has its effect by being compiled. A class with a virtual base is not trivially copyable, so no cast reads the object.
+template <class T>
+void note_class() noexcept {
+  if constexpr (std::is_class_v<T> && std::is_trivially_copyable_v<T>) static_cast<void>(&Kin<std::remove_cv_t<T>>::as_derived);
+}
+
+template <class T>
+const Overhang &overhang_of() noexcept {
+  static_cast<void>(&Kin<T>::as_base);
+  return Kin<T>::overhang;
+}
+
+}  // namespace holdfast::detail
+
+#endif

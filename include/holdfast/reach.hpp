@@ -1,0 +1,116 @@
+// A part of holdfast.hpp: which bytes the program may reach through `->`. An object need not end at its `sizeof`: its last field
+// may be an array that goes on, or it may be the base of a larger one. It does end with its block.
+#ifndef HOLDFAST_REACH_HPP
+#define HOLDFAST_REACH_HPP
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <type_traits>
+
+#include "derived.hpp"
+#include "errors.hpp"
+#include "fields.hpp"
+
+namespace holdfast::detail {
+
+enum class Tail { none, array_of_one, flexible };
+
+template <class T>
+constexpr Tail tail_of();
+
+template <class... Fields>
+constexpr Tail tail_among(Types<Fields...>, [[maybe_unused]] bool is_union) {
+  Tail tail = Tail::none;
+  ((tail = is_union ? std::max(tail, tail_of<Fields>()) : tail_of<Fields>()), ...);
+  return tail;
+}
+
+// To the standard library, `int[0]` is no array.
+template <class T, class = void>
+inline constexpr bool has_bytes = false;
+template <class T>
+inline constexpr bool has_bytes<T, std::enable_if_t<sizeof(T) != 0>> = true;
+
+template <class T>
+constexpr Tail tail_of() {
+  if constexpr (!has_bytes<T>) return Tail::flexible;
+  else if constexpr (std::is_array_v<T>) return std::extent_v<T> == 1 ? Tail::array_of_one : Tail::none;
+  else if constexpr (!std::is_class_v<T> && !std::is_union_v<T>) return Tail::none;
+  else if constexpr (is_of_standard_library<T>) return Tail::none;
+  else if constexpr (shows_fields<T>()) return tail_among(FieldTypes<T>{}, std::is_union_v<T>);
+  else return Tail::none;
+}
+
+// What a type says of that.
+struct Reach {
+  Tail tail = Tail::none;
+  std::size_t before = 0, after = 0;
+
+  __attribute__((always_inline)) bool is_beyond_size() const { return tail != Tail::none || (before | after) != 0; }
+};
+
+template <class T>
+__attribute__((always_inline)) inline Reach reach_of() noexcept {
+  Reach reach;
+  reach.tail = std::integral_constant<Tail, tail_of<T>()>::value;
+  if constexpr (std::is_class_v<T> && !std::is_final_v<T>) {
+    reach.before = overhang_of<T>().before.load(std::memory_order_relaxed);
+    reach.after = overhang_of<T>().after.load(std::memory_order_relaxed);
+  }
+  return reach;
+}
+
+struct Span {
+  hf_addr start, end;
+};
+
+// What the heap says of it, in one try.
+class Extents {
+ public:
+  Span around(hf_section *section, Span object, Reach reach, Span space) {
+    const std::optional<Span> block = block_at(section, object.start);
+    Span wanted{object.start - reach.before, object.end + reach.after};
+    if (reach.tail != Tail::none) {
+      const Span tail = block ? with_tail(object, reach.tail, *block) : with_tail_by_hand(object, reach.tail);
+      wanted = {std::min(wanted.start, tail.start), std::max(wanted.end, tail.end)};
+    }
+    const Span bounds = block.value_or(space);
+    return {std::max(wanted.start, bounds.start), std::max(object.end, std::min(wanted.end, bounds.end))};
+  }
+
+  void forget(Span freed) noexcept { start_by_end_.erase(start_by_end_.upper_bound(freed.start), start_by_end_.upper_bound(freed.end)); }
+
+ private:
+  static constexpr std::size_t window_bytes = 64 << 10;
+
+  // What lies where an array of its type would have an element gets a window that it shares with its neighbours. Otherwise no
+  // section could afford an element of a long array.
+  static Span with_tail(Span object, Tail tail, Span block) {
+    const std::size_t offset = object.start - block.start, len = object.end - object.start;
+    if (tail == Tail::flexible || offset == 0 || offset % len != 0) return block;
+    return {object.start / window_bytes * window_bytes, (object.end / window_bytes + 2) * window_bytes};
+  }
+
+  static Span with_tail_by_hand(Span object, Tail tail) {
+    if (tail == Tail::array_of_one) return {object.start, (object.end / HF_PAGE_SIZE + 2) * HF_PAGE_SIZE};
+    throw Invalid("a holdfast::Ptr was followed to a struct with a flexible array that is in no allocated block, so nothing says where "
+                  "it ends; allocate it, or use Section::read and Section::write");
+  }
+
+  std::optional<Span> block_at(hf_section *section, hf_addr addr) {
+    const auto known = start_by_end_.upper_bound(addr);
+    if (known != start_by_end_.end() && known->second <= addr) return Span{known->second, known->first};
+    hf_range block;
+    check(hf_block_at(section, addr, &block));
+    if (block.len == 0) return std::nullopt;
+    start_by_end_.emplace(block.addr + block.len, block.addr);
+    return Span{block.addr, block.addr + block.len};
+  }
+
+  std::map<hf_addr, hf_addr> start_by_end_;
+};
+
+}  // namespace holdfast::detail
+
+#endif
