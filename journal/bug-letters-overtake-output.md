@@ -1,10 +1,13 @@
-# letters-overtake-output: inlined writes pass what a section holds back (open)
+# letters-overtake-output: inlined writes passed what a section holds back (fixed)
 
-**How it shows.** A plain section runs `file << 'a', file.rdbuf()->sputc('b')`, and the file gets `ba`. The same happens with `putc_unlocked` after `printf`, and with a program's own `streambuf` that passes letters on by `sputc`.
-Each letter still appears once. Without optimisation, or once the buffer is full, the call stops the program.
+**Found by.** A model testing plain sections.
 
-**Cause.** The compiler inlines these calls. What is left is an ordinary store into the file's buffer, which a failed try undoes. All other output waits for the commit.
+**How it showed.** A section ran `file << 'a', file.rdbuf()->sputc('b')`, and the file got `ba`. So it was with `putc_unlocked`. Without optimisation, or once the buffer was full, the call stopped the program.
 
-**Why it is open.** The runtime sees no call. The pass would have to keep these functions from being inlined.
+**Cause.** The compiler inlines these calls into a store to the file's buffer, while all other output waits for the commit.
 
-**Test.** `plain::library::letters_that_go_straight_into_a_buffer_keep_their_order`, expected to fail.
+**Fix.** Each piece of held output notes where the file's buffer stood. At the commit, what the try has stored since is taken out again and put after that piece. The calls have stand-ins too.
+
+**Cost.** None to speak of.
+
+**Test.** `plain::library::letters_that_go_straight_into_a_buffer_keep_their_order`.

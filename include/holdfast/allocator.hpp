@@ -11,8 +11,10 @@ namespace holdfast {
 namespace detail {
 
 extern "C" {
-// Says that the allocator at this place outside the space has begun (1) or ceased (-1) to own memory in the space.
-void holdfast_plain_borrow(const void *allocator, int change) noexcept;
+// Says that the allocator at this place outside the space has begun (1) or ceased (-1) to own memory in the space. Returns how many do.
+std::int64_t holdfast_plain_borrow(const void *allocator, int change) noexcept;
+// Undoes the section, which throws Invalid.
+void holdfast_plain_reject(const char *why) noexcept;
 }
 
 inline bool is_in_space(const void *at) noexcept { return reinterpret_cast<hf_addr>(at) - HF_SPACE_BASE < largest_space_bytes; }
@@ -71,8 +73,10 @@ class allocator {
   }
 
   void deallocate(T *block, std::size_t count) noexcept {
-    if (detail::is_in_space(block)) plain::deallocate(block);
-    else std::allocator<T>().deallocate(block, count);
+    if (!detail::is_in_space(block)) return std::allocator<T>().deallocate(block, count);
+    if (side_.is_space()) return plain::deallocate(block);
+    // An exception may have given it back to its container there.
+    detail::holdfast_plain_reject("a container outside the space freed a node in it: splice, merge and node handles cannot move nodes into or out of the space");
   }
 
   template <class Other>

@@ -92,10 +92,10 @@ class QueueBase {
   template <class In, IfSection<In> = 0>
   std::optional<Entry> pop(In&& in, Wait wait = {}) const {
     Entry entry;
-    bool found;
+    bool found = false;
     operate(in, Mode::writing, [&, queue = handle_](hf_section* section) {
       return hf_queue_pop(section, &queue, to_ms(wait), &entry.first, &entry.second, sizeof(T), &found);
-    });
+    }, &found);
     return found ? std::optional(entry) : std::nullopt;
   }
 
@@ -103,7 +103,7 @@ class QueueBase {
   template <class In>
   std::optional<Entry> peek(In&& in) const {
     Entry entry;
-    bool found;
+    bool found = false;
     operate(in, Mode::read_only, [&, queue = handle_](hf_section* section) {
       return hf_queue_peek(section, &queue, &entry.first, &entry.second, sizeof(T), &found);
     });
@@ -158,10 +158,10 @@ class QueueBase {
   template <class Function, class In, class... More>
   bool change(Function* function, In& in, uint64_t priority, const T& value, More... more) const {
     static_assert(detail::compares_as_bytes<T>, "values are compared as bytes: leave no padding, or queue a pointer or an id");
-    bool found;
+    bool found = false;
     operate(in, Mode::writing, [&, queue = handle_, copy = bytes_of(value)](hf_section* section) {
       return function(section, &queue, priority, copy.bytes, sizeof(T), more..., &found);
-    });
+    }, &found);
     return found;
   }
 
@@ -212,7 +212,7 @@ class Map {
     if constexpr (!detail::is_string_key<K>) detail::vet<In>(key);
     detail::vet<In>(value);
     V old = value;
-    bool found;
+    bool found = false;
     detail::operate(in, Mode::writing, [&, map = handle_, key = KeyBytes(key), copy = detail::bytes_of(value)](hf_section* section) {
       return hf_map_exchange(section, &map, key.data(), key.size(), copy.bytes, sizeof(V), &old, &found);
     });
@@ -277,10 +277,10 @@ class Map {
   template <class In>
   std::optional<V> call(decltype(hf_map_get)* function, In& in, Mode mode, Key key) const {
     V value{};
-    bool found;
+    bool found = false;
     detail::operate(in, mode, [&, map = handle_, key = KeyBytes(key)](hf_section* section) {
       return function(section, &map, key.data(), key.size(), &value, sizeof(V), &found);
-    });
+    }, &found);
     return found ? std::make_optional<V>(value) : std::nullopt;
   }
 

@@ -23,8 +23,9 @@ namespace holdfast {
 namespace detail {
 
 extern "C" {
-// Whether this is in a stack frame of the running section's body, and so ends before the section does.
-bool holdfast_plain_is_temporary(const void *at) noexcept;
+// Whether a container lies in a stack frame of the running section's body, or in a standard algorithm's buffer. If it outlives the body
+// even so, `make_local` is called on it then.
+bool holdfast_plain_may_borrow(void *container, std::size_t len, void (*make_local)(void *)) noexcept;
 }
 
 template <class Given, class Wanted>
@@ -58,15 +59,12 @@ class Placed : public Base {
   }
 
   Placed &operator=(const Placed &) = default;
-  Placed &operator=(Placed &&other) noexcept {
-    Base::operator=(std::move(other));
-    if (this->get_allocator() != other.get_allocator()) other.clear();
-    return *this;
-  }
+  Placed &operator=(Placed &&other) noexcept { return take(other); }
   template <class Other, std::enable_if_t<!std::is_base_of_v<Placed, std::decay_t<Other>> && std::is_assignable_v<Base &, Other>, int> = 0>
   Placed &operator=(Other &&other) {
+    if constexpr (std::is_same_v<Other, Base>) return take(other);
     Base::operator=(std::forward<Other>(other));
-    if constexpr (std::is_same_v<Other, Base> || std::is_same_v<Other, Local>) other.clear();
+    if constexpr (std::is_same_v<Other, Local>) other.clear();
     return *this;
   }
   Placed &operator=(std::initializer_list<typename Base::value_type> elements) {
@@ -91,9 +89,24 @@ class Placed : public Base {
   friend void swap(Placed &one, Placed &other) noexcept { one.swap(other); }
 
  private:
-  // A variable of the body may borrow a buffer in the space, so that std::swap and std::sort neither copy nor invalidate it.
+  Placed &take(Base &source) {
+    // Asked first, since `source` may be a part of an element that the assignment destroys.
+    const bool crosses = this->get_allocator() != source.get_allocator();
+    Base::operator=(std::move(source));
+    if (crosses) source.clear();
+    return *this;
+  }
+
+  static void make_local(void *place) {
+    Base &self = *static_cast<Placed *>(place);
+    Base local(std::move(self), Allocator());
+    self.~Base();
+    ::new (static_cast<void *>(&self)) Base(std::move(local));
+  }
+
+  // Borrowing a buffer in the space lets std::swap and the algorithms neither copy nor invalidate it.
   static Allocator allocator_at(void *place, const Base &source) noexcept {
-    return Allocator(Side(is_in_space(place) || (source.get_allocator() != Allocator() && holdfast_plain_is_temporary(place))));
+    return Allocator(Side(is_in_space(place) || (source.get_allocator() != Allocator() && holdfast_plain_may_borrow(place, sizeof(Base), make_local))));
   }
 };
 
@@ -108,6 +121,34 @@ void require_one_side(const To &to, const From &from) {
 template <class Local, class... Functions>
 using IfStateless = std::conditional_t<(std::is_empty_v<Functions> && ...), Local, void>;
 
+// Before GCC 13.3, a node handle that is inserted never destroys its allocator, which would count as a borrower for the rest of the
+// try. This corrects the count once a container has taken nodes from a handle, or from another container.
+template <class Container>
+class Recount {
+ public:
+  explicit Recount(const Container &taker, const void *handle = nullptr)
+      : taker_(taker), handle_(handle), size_(taker.size()), is_space_(taker.get_allocator() != typename Container::allocator_type()) {
+    if (is_space_) borrowers_ = holdfast_plain_borrow(this, 0);
+  }
+  Recount(const Recount &) = delete;
+  Recount &operator=(const Recount &) = delete;
+  ~Recount() {
+    if (!is_space_ || taker_.size() == size_) return;
+    const std::int64_t left = handle_ ? borrowers_ - 1 : borrowers_;
+    holdfast_plain_borrow(handle_ ? handle_ : this, static_cast<int>(left - holdfast_plain_borrow(this, 0)));
+  }
+
+ private:
+  const Container &taker_;
+  const void *const handle_;
+  const std::size_t size_;
+  const bool is_space_;
+  std::int64_t borrowers_ = 0;
+};
+
+// What `{}` becomes if a list of elements could not be copied.
+enum class NoElements {};
+
 // A map or a set.
 template <class Base, class Local, class... Functions>
 class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
@@ -115,18 +156,34 @@ class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
   using Placed<Base, IfStateless<Local, Functions...>>::Placed;
   using Base::insert;
 
+  // Through a temporary container, the hash or comparison function would be replaced too.
+  // These are templates since the elements' type may be incomplete here.
+  template <class Element = typename Base::value_type, std::enable_if_t<std::is_copy_constructible_v<Element>, int> = 0>
+  Keyed &operator=(std::initializer_list<typename Base::value_type> elements) {
+    Base::operator=(elements);
+    return *this;
+  }
+  template <class Element = typename Base::value_type, std::enable_if_t<!std::is_copy_constructible_v<Element>, int> = 0>
+  Keyed &operator=(NoElements) {
+    this->clear();
+    return *this;
+  }
+
   auto insert(typename Base::node_type &&node) {
     require_one_side(*this, node);
+    const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(std::move(node));
   }
   auto insert(typename Base::const_iterator hint, typename Base::node_type &&node) {
     require_one_side(*this, node);
+    const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(hint, std::move(node));
   }
   template <class Source>
   void merge(Source &&source) {
     require_one_side(*this, source);
-    Base::merge(source);
+    const Recount<Base> recount(*this);
+    if (!source.empty()) Base::merge(source);
   }
 };
 
@@ -139,12 +196,12 @@ class Linked : public Placed<Base, Local> {
   template <class Source, class... Range>
   void splice(typename Base::const_iterator before, Source &&source, Range... range) {
     require_one_side(*this, source);
-    Base::splice(before, source, range...);
+    if (!source.empty()) Base::splice(before, source, range...);
   }
   template <class Source, class... Order>
   void merge(Source &&source, Order... order) {
     require_one_side(*this, source);
-    Base::merge(source, order...);
+    if (!source.empty()) Base::merge(source, order...);
   }
 };
 

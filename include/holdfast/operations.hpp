@@ -14,7 +14,7 @@
 namespace holdfast::detail {
 
 extern "C" {
-void holdfast_plain_operate(hf_status (*operation)(hf_section *, void *), void *argument, bool is_change) noexcept;
+void holdfast_plain_operate(hf_status (*operation)(hf_section *, void *), void *argument, const bool *has_changed) noexcept;
 void *holdfast_plain_scratch(std::size_t len) noexcept;
 // Returns `outgoing`, which the compiler then cannot tell from the space.
 void *holdfast_plain_watch(void *outgoing, std::size_t len) noexcept;
@@ -28,11 +28,13 @@ inline constexpr bool is_plain = std::is_same_v<std::decay_t<In>, PlainSection>;
 template <class In>
 using IfSection = std::enable_if_t<is_plain<In> || std::is_convertible_v<In, Section &>, int>;
 
+// A writing operation that may find nothing to change sets `has_changed`.
 template <class In, class Operation>
-void operate(In &in, Mode mode, Operation operation) {
+void operate(In &in, Mode mode, Operation operation, [[maybe_unused]] const bool *has_changed = nullptr) {
   if constexpr (is_plain<In>) {
     const auto call = [](hf_section *section, void *self) { return (*static_cast<Operation *>(self))(section); };
-    holdfast_plain_operate(call, &operation, mode == Mode::writing);
+    const bool is_writing = mode == Mode::writing;
+    holdfast_plain_operate(call, &operation, is_writing && has_changed ? has_changed : &is_writing);
   } else {
     check(operation(static_cast<Section &>(in).handle()));
   }

@@ -94,6 +94,12 @@ class PageTable {
     return put({key_of(addr), value});
   }
 
+  // As many values can then be added again with no allocation.
+  void clear_in_place() noexcept {
+    std::fill(memory_.begin(), memory_.end(), Slot{});
+    count_ = 0;
+  }
+
   void clear() noexcept {
     memory_.clear();
     slots_ = &none_;

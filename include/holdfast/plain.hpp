@@ -99,6 +99,7 @@ inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(na
 // body drops its writes to the space, and comes out only if what it read was current.
 //
 // Inside another section with plain pointers it becomes a part of that one. An exception then drops only this part's writes.
+// The outer one throws Invalid if it reads an older state than `access` allows, or another than its snapshot's.
 // Inside Space::run, Space::call, hf_run, a procedure or a holdfast::Using, it throws Invalid. So it does if the body leaves a
 // pointer to the process's own memory in the space.
 template <class Body>
@@ -145,13 +146,13 @@ auto load(Body body) {
 // The root of this name. The first to ask makes it, as `T(arguments...)`. Outside a section this is one of its own.
 template <class T, class... Arguments>
 T *root_or_create(const char *name, Arguments &&...arguments) {
-  return atomically([&] { return detail::find_or_make_root<T>(name, std::forward<Arguments>(arguments)...); });
+  return atomically([&] { return detail::find_or_make_root<T>(name, std::forward<Arguments>(arguments)...); }, Access::within_any(Mode::writing));
 }
 
 // The same in a `load`, for a T that owns much.
 template <class T, class... Arguments>
 T *root_or_load(const char *name, Arguments &&...arguments) {
-  return plain::load([&] { return detail::find_or_make_root<T>(name, std::forward<Arguments>(arguments)...); });
+  return atomically([&] { return detail::find_or_make_root<T>(name, std::forward<Arguments>(arguments)...); }, Access::within_any(Mode::load));
 }
 
 namespace detail {

@@ -59,9 +59,15 @@ __uint128_t holdfast_plain_load_bits(const void *from, std::size_t first_bit, st
 void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits, __uint128_t value) noexcept;
 // The ranges may overlap.
 void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept;
-// The same for a type that has pointers. `rows` says where, and may have any alignment.
+// The same for a type that is known. `rows` says where it has pointers, and may have any alignment.
 struct holdfast_plain_pointer_row {
   std::size_t offset, stride, count;
+  // `of_member` is a function's address or a small number. `unsure` lies in a union that does not say what it holds.
+  enum Kind : std::size_t { sure, of_member, unsure } kind = sure;
+  // In a std::optional or a std::variant, it is a pointer only while the byte at this distance has this value. 0 is no distance.
+  struct Tag {
+    std::int32_t distance, value;
+  } tags[3] = {};
 };
 void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept;
 // The same for any number of elements. The first row has only their stride, and the others describe one of them.
@@ -71,6 +77,11 @@ void holdfast_plain_clear(void *to, std::size_t len) noexcept;
 void holdfast_plain_before_indexed_write(const void *base, const void *to) noexcept;
 // Comes before a call that makes its result in place, and before a HOLDFAST_PURE constructor or destructor.
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept;
+
+// An *owner* is the pointer in a std::unique_ptr, or in a class of the program's that is like one. This comes before each function
+// that may change it.
+enum holdfast_plain_owner_event : std::size_t { holdfast_plain_owner_made, holdfast_plain_owner_changed, holdfast_plain_owner_destroyed };
+void holdfast_plain_before_owner(const void *owner, holdfast_plain_owner_event event) noexcept;
 
 // These come before what cannot be undone, and stop the program with `what` in the message. The second lets a
 // write pass if the try itself made that memory, so that it vanishes with the try. The third lets the space pass too.

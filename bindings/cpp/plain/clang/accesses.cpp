@@ -9,20 +9,35 @@ namespace {
 
 using policy::PointerRows;
 
-// Where a type is sure to have pointers. A union is not.
-PointerRows pointers_in(Type *type, const DataLayout &layout) {
+bool is_named(const Type *type, const char *pattern) {
+  const auto *const record = dyn_cast<StructType>(type);
+  return record && record->hasName() && policy::matches(record->getName().str(), {pattern});
+}
+
+// `user` is the function that copies it.
+PointerRows pointers_in(Type *type, const Function &user) {
+  const DataLayout &layout = user.getParent()->getDataLayout();
   if (type->isPointerTy()) return {{0, 0, 1}};
   if (type->isArrayTy() && layout.getTypeAllocSize(type) > 0) {
     Type *const element = type->getArrayElementType();
-    return policy::pointers_in_array(pointers_in(element, layout), layout.getTypeAllocSize(element), type->getArrayNumElements());
+    return policy::pointers_in_array(pointers_in(element, user), layout.getTypeAllocSize(element), type->getArrayNumElements());
   }
   auto *const record = dyn_cast<StructType>(type);
-  if (!record || (record->hasName() && policy::matches(record->getName().str(), {"union.*"}))) return {};
+  if (!record) return {};
+  const auto start_of = [&](unsigned nth) -> std::size_t { return layout.getStructLayout(record)->getElementOffset(nth); };
+  Type *const word = Type::getInt64Ty(type->getContext());
+  if (record == StructType::get(word, word)) return {{0, 0, 1, holdfast_plain_pointer_row::of_member}};
+  // LLVM knows only a union's largest member.
+  if (is_named(type, "union.*")) return {{0, sizeof(void *), layout.getTypeAllocSize(type) / sizeof(void *), holdfast_plain_pointer_row::unsure}};
   PointerRows rows;
-  for (unsigned nth = 0; nth < record->getNumElements(); ++nth) {
-    const std::uint64_t start = layout.getStructLayout(record)->getElementOffset(nth);
-    for (const auto &row : pointers_in(record->getElementType(nth), layout)) rows.push_back({start + row.offset, row.stride, row.count});
+  if (record->getNumElements() >= 2 && is_named(record->getElementType(0), "union.*")) {
+    if (is_named(type, "struct.std::__detail::__variant::_Variant_storage*")) return pointers_in_variant(user, start_of(1));
+    if (is_named(type, "struct.std::_Optional_payload_base*")) {
+      policy::add_alternative(rows, pointers_in(record->getElementType(0)->getStructElementType(0), user), start_of(1), true);
+      return rows;
+    }
   }
+  for (unsigned nth = 0; nth < record->getNumElements(); ++nth) policy::add_part(rows, pointers_in(record->getElementType(nth), user), start_of(nth));
   return rows;
 }
 
@@ -31,19 +46,20 @@ PointerRows pointers_from(std::uint64_t start, const PointerRows &all) {
   PointerRows rows;
   for (const auto &row : all) {
     const std::size_t skipped = row.offset >= start ? 0 : row.stride ? divideCeil(start - row.offset, row.stride) : row.count;
-    if (skipped < row.count) rows.push_back({row.offset + skipped * row.stride - start, row.stride, row.count - skipped});
+    if (skipped < row.count) rows.push_back(policy::moved(row, row.offset + skipped * row.stride - start, row.stride, row.count - skipped));
   }
   return rows;
 }
 
 // The pointers in so many bytes at an address, if its computation names a type that covers them. See copies.cpp.
 // That may be a type around them, since a class's own assignment copies a run of fields at once.
-PointerRows pointers_at(Value *address, std::uint64_t len, const DataLayout &layout) {
+std::optional<PointerRows> pointers_at(Value *address, std::uint64_t len, const Function &user) {
+  const DataLayout &layout = user.getParent()->getDataLayout();
   for (APInt offset(64, 0);;) {
     while (auto *const cast = dyn_cast<BitCastOperator>(address)) address = cast->getOperand(0);
     auto *const step = dyn_cast<GEPOperator>(address);
     const auto covers = [&](Type *type) { return type->isSized() && !offset.isNegative() && offset.getZExtValue() + len <= layout.getTypeAllocSize(type); };
-    const auto within = [&](Type *type) { return pointers_from(offset.getZExtValue(), pointers_in(type, layout)); };
+    const auto within = [&](Type *type) { return pointers_from(offset.getZExtValue(), pointers_in(type, user)); };
     if (auto *const global = dyn_cast<GlobalVariable>(address); global && covers(global->getValueType())) return within(global->getValueType());
     if (auto *const local = dyn_cast<AllocaInst>(address); local && covers(local->getAllocatedType())) return within(local->getAllocatedType());
     if (step && covers(step->getResultElementType())) return within(step->getResultElementType());
@@ -54,21 +70,24 @@ PointerRows pointers_at(Value *address, std::uint64_t len, const DataLayout &lay
 }
 
 // As `holdfast_plain_copy_elements` takes them.
-PointerRows pointers_in_elements(Value *address, const DataLayout &layout) {
+std::optional<PointerRows> pointers_in_elements(Value *address, const Function &user) {
   if (auto *const cast = dyn_cast<BitCastOperator>(address)) address = cast->getOperand(0);
   auto *const first = dyn_cast<GEPOperator>(address);
-  PointerRows rows = first ? pointers_in(first->getResultElementType(), layout) : PointerRows();
-  if (!rows.empty()) rows.insert(rows.begin(), {0, layout.getTypeAllocSize(first->getResultElementType()), 0});
+  if (!first) return std::nullopt;
+  Type *const element = first->getResultElementType();
+  PointerRows rows = pointers_in(element, user);
+  if (rows.empty() && !element->isStructTy()) return std::nullopt;
+  rows.insert(rows.begin(), {0, user.getParent()->getDataLayout().getTypeAllocSize(element), 0});
   return rows;
 }
 
-void copy_with(Builder &builder, const char *function, Value *to, Value *from, Value *len, const PointerRows &rows) {
-  if (rows.empty()) {
+void copy_with(Builder &builder, const char *function, Value *to, Value *from, Value *len, const std::optional<PointerRows> &rows) {
+  if (!rows) {
     builder.call("copy", {to, from, len});
     return;
   }
-  Constant *const table = builder.bytes({reinterpret_cast<const char *>(rows.data()), rows.size() * sizeof rows[0]});
-  builder.call(function, {to, from, len, table, builder.getInt64(rows.size())});
+  Constant *const table = builder.bytes({reinterpret_cast<const char *>(rows->data()), rows->size() * sizeof(holdfast_plain_pointer_row)});
+  builder.call(function, {to, from, len, table, builder.getInt64(rows->size())});
 }
 
 // The integer as which the runtime loads and stores this type, or null.
@@ -119,7 +138,7 @@ bool unroute(CallInst &call) {
   } else if (name == "clear" && is_own_variable(address)) {
     builder.CreateMemSet(address, builder.getInt8(0), call.getArgOperand(1), Align(1));
   } else {
-    return false;
+    return name == "before_owner" && is_own_variable(address);
   }
   return true;
 }
@@ -174,7 +193,7 @@ void route_load(LoadInst &load) {
   load.eraseFromParent();
 }
 
-void route_store(StoreInst &store) {
+void route_store(StoreInst &store, const Function &original) {
   Builder builder(store);
   Value *const to = store.getPointerOperand(), *const value = store.getValueOperand();
   Type *const type = value->getType();
@@ -186,21 +205,21 @@ void route_store(StoreInst &store) {
   } else {
     AllocaInst *const copy = builder.temporary(type);
     builder.CreateStore(value, copy);
-    copy_with(builder, "copy_pointers", to, copy, builder.getInt64(builder.size_of(type)), pointers_in(type, store.getModule()->getDataLayout()));
+    copy_with(builder, "copy_pointers", to, copy, builder.getInt64(builder.size_of(type)), pointers_in(type, original));
   }
   store.eraseFromParent();
 }
 
-void route_copy(MemTransferInst &copy, bool is_of_whole_elements) {
+void route_copy(MemTransferInst &copy, const Function &original) {
   Value *const to = copy.getRawDest(), *const from = copy.getRawSource();
   if (is_own_variable(to) && is_direct(from)) return;
   Builder builder(copy);
-  const DataLayout &layout = copy.getModule()->getDataLayout();
   Value *const len = builder.CreateZExt(copy.getLength(), builder.getInt64Ty());
   const auto *const known_len = dyn_cast<ConstantInt>(len);
   if (known_len && !known_len->isZero()) declare_index(builder, to);
-  const PointerRows rows = known_len && !is_own_variable(to) ? pointers_at(from, known_len->getZExtValue(), layout) : PointerRows();
-  if (is_of_whole_elements && !known_len) copy_with(builder, "copy_elements", to, from, len, pointers_in_elements(to, layout));
+  const auto rows = known_len && !is_own_variable(to) ? pointers_at(from, known_len->getZExtValue(), original) : std::nullopt;
+  const bool is_of_whole_elements = policy::copies_whole_elements(file_of(original));
+  if (is_of_whole_elements && !known_len) copy_with(builder, "copy_elements", to, from, len, pointers_in_elements(to, original));
   else copy_with(builder, "copy_pointers", to, from, len, rows);
   copy.eraseFromParent();
 }

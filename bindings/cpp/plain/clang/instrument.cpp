@@ -89,7 +89,7 @@ class Instrumenter : public InstVisitor<Instrumenter> {
     if (store.isAtomic()) return require_private(store, to, policy::atomic_write);
     if (store.isVolatile()) Builder(store).call("before_volatile", to);
     if (store.isVolatile() && is_global(to)) report_refusal(store, policy::volatile_write);
-    route_store(store);
+    route_store(store, original_);
   }
 
   void visitAtomicRMWInst(AtomicRMWInst &change) { require_private(change, change.getPointerOperand(), policy::atomic_write); }
@@ -97,7 +97,7 @@ class Instrumenter : public InstVisitor<Instrumenter> {
   void visitVAArgInst(VAArgInst &next) { require_private(next, next.getPointerOperand(), policy::va_list_setup); }
 
   void visitCallBase(CallBase &call) {
-    if (auto *const copy = dyn_cast<MemTransferInst>(&call)) return route_copy(*copy, policy::copies_whole_elements(file_of(original_)));
+    if (auto *const copy = dyn_cast<MemTransferInst>(&call)) return route_copy(*copy, original_);
     if (auto *const fill = dyn_cast<MemSetInst>(&call)) return visit_fill(*fill);
     if (isa<IntrinsicInst>(call)) return visit_intrinsic(call);
     if (const auto *const code = dyn_cast<InlineAsm>(call.getCalledOperand())) return visit_assembly(*code, call);
@@ -230,6 +230,14 @@ class Instrumenter : public InstVisitor<Instrumenter> {
   SmallPtrSet<const Function *, 8> reported_callees_;
 };
 
+void declare_owners(Function &twin, const Function &original) {
+  for (const OwnerUse &use : owners_changed_by(original)) {
+    Builder builder(twin.getEntryBlock().front());
+    Value *const object = builder.CreatePointerCast(twin.getArg(use.argument), byte_pointer(twin.getContext()));
+    builder.call("before_owner", {builder.CreateConstGEP1_64(builder.getInt8Ty(), object, use.offset), builder.getInt64(use.event)});
+  }
+}
+
 }  // namespace
 
 void instrument(Function &twin, const Function &original, Twins &twins) {
@@ -247,6 +255,7 @@ void instrument(Function &twin, const Function &original, Twins &twins) {
   Instrumenter instrumenter(twin, original, twins);
   for (Instruction *const instruction : all) instrumenter.examine(*instruction);
   for (Instruction *const instruction : all) instrumenter.visit(*instruction);
+  declare_owners(twin, original);
 }
 
 }  // namespace holdfast::pass

@@ -52,8 +52,8 @@ Value &base_of(Value *address);
 bool is_own_variable(Value *address);
 bool is_known_constant(Value *address);
 void route_load(LoadInst &load);
-void route_store(StoreInst &store);
-void route_copy(MemTransferInst &copy, bool is_of_whole_elements);
+void route_store(StoreInst &store, const Function &original);
+void route_copy(MemTransferInst &copy, const Function &original);
 // Takes the runtime out again where inlining has shown that an address is the twin's own. Returns whether it did.
 bool unroute_own_variables(Function &twin);
 

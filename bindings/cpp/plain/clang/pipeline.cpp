@@ -66,6 +66,19 @@ class FreeOwnVariables : public PassInfoMixin<FreeOwnVariables> {
   FunctionPassManager move_to_registers_;
 };
 
+// A function that is only `__builtin_unreachable()` would have no code, and so the address of the next. Twins go by addresses.
+struct FillEmptyFunctions : PassInfoMixin<FillEmptyFunctions> {
+  static bool isRequired() { return true; }
+
+  PreservedAnalyses run(Module &module, ModuleAnalysisManager &) {
+    for (Function &function : module) {
+      if (function.isDeclaration() || !isa<UnreachableInst>(function.getEntryBlock().getTerminator())) continue;
+      Builder(*function.getEntryBlock().getTerminator()).CreateIntrinsic(Intrinsic::trap, ArrayRef<Type *>(), ArrayRef<Value *>());
+    }
+    return PreservedAnalyses::none();
+  }
+};
+
 }  // namespace
 
 void add_passes(PassBuilder &builder, bool warns) {
@@ -74,6 +87,7 @@ void add_passes(PassBuilder &builder, bool warns) {
     // A released Clang would not check our work.
     cantFail(builder.parsePassPipeline(passes, "verify"));
   });
+  builder.registerOptimizerLastEPCallback([](ModulePassManager &passes, auto...) { passes.addPass(FillEmptyFunctions()); });
   builder.registerCGSCCOptimizerLateEPCallback([&builder](CGSCCPassManager &passes, OptimizationLevel level) {
     if (level != OptimizationLevel::O0) passes.addPass(createCGSCCToFunctionPassAdaptor(FreeOwnVariables(builder)));
   });

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "../policy/pointers.hpp"
 #include "../policy/report.hpp"
 
 namespace clang {
@@ -23,6 +24,12 @@ class PassBuilder;
 
 namespace holdfast::pass {
 
+struct OwnerUse {
+  unsigned argument;
+  std::size_t offset;
+  holdfast_plain_owner_event event;
+};
+
 // ---- source.cpp ----
 
 // Call before Clang generates code for the functions in `declaration`, and once more for the whole file.
@@ -36,6 +43,8 @@ std::optional<std::uint64_t> pure_object_bytes(const llvm::Function &function);
 bool is_from_system_header(const llvm::Function &function);
 std::string file_of(const llvm::Function &function);
 llvm::BitVector padding_of_argument(const llvm::Function &function);
+std::vector<OwnerUse> owners_changed_by(const llvm::Function &function);
+policy::PointerRows pointers_in_variant(const llvm::Function &function, std::size_t index_offset);
 
 // Without -g, instructions have no lines. So these search the source, and fall back on the function's own line.
 std::vector<policy::Line> lines_that_call(const llvm::Function &caller, const llvm::Function &callee);
@@ -52,6 +61,17 @@ void examine_pure_function(const clang::FunctionDecl &function);
 
 // Makes the type of each struct that the function copies show in its code.
 void reveal_copied_types(clang::FunctionDecl &function);
+
+// ---- owners.cpp ----
+
+// `this` is the first argument.
+std::vector<OwnerUse> owners_changed_by(const clang::FunctionDecl &function);
+
+// ---- variants.cpp ----
+
+// The generated code does not name a std::variant's alternatives. These are the pointers that all variants have in common which the
+// function copies, and which keep their index at this offset.
+policy::PointerRows pointers_in_variant(const clang::FunctionDecl &function, std::size_t index_offset);
 
 // ---- padding.cpp ----
 

@@ -57,14 +57,30 @@ constexpr char pointers_attribute[] = "holdfast pointers";
 using policy::PointerRows;
 using policy::Precaution;
 
-// Where a type is sure to have pointers. A union is not.
+tree field_named(tree type, const char *name) {
+  for (tree field = RECORD_OR_UNION_TYPE_P(type) ? TYPE_FIELDS(type) : NULL_TREE; field; field = DECL_CHAIN(field)) {
+    if (TREE_CODE(field) == FIELD_DECL && DECL_NAME(field) && id_equal(DECL_NAME(field), name)) return field;
+  }
+  return NULL_TREE;
+}
+
 PointerRows pointers_in(tree type) {
   if (POINTER_TYPE_P(type)) return {{0, 0, 1}};
   PointerRows rows;
-  if (TREE_CODE(type) == RECORD_TYPE) {
+  if (const tree flag = field_named(type, "_M_engaged"), value = field_named(type, "_M_payload"); flag && value) {
+    if (const tree held = field_named(TREE_TYPE(value), "_M_value")) policy::add_alternative(rows, pointers_in(TREE_TYPE(held)), int_byte_position(flag), true);
+  } else if (tree index = field_named(type, "_M_index"), rest = field_named(type, "_M_u"); index && rest) {
+    for (int nth = 0; const tree first = field_named(TREE_TYPE(rest), "_M_first"); ++nth) {
+      policy::add_alternative(rows, pointers_in(TREE_TYPE(first)), int_byte_position(index), nth);
+      rest = field_named(TREE_TYPE(rest), "_M_rest");
+    }
+  } else if (RECORD_OR_UNION_TYPE_P(type)) {
     for (tree field = TYPE_FIELDS(type); field; field = DECL_CHAIN(field)) {
       if (TREE_CODE(field) != FIELD_DECL || !tree_fits_shwi_p(byte_position(field))) continue;
-      for (const auto &row : pointers_in(TREE_TYPE(field))) rows.push_back({row.offset + int_byte_position(field), row.stride, row.count});
+      policy::add_part(rows, pointers_in(TREE_TYPE(field)), int_byte_position(field));
+    }
+    for (auto &row : rows) {
+      if (TREE_CODE(type) != RECORD_TYPE) row.kind = row.unsure;
     }
   } else if (TREE_CODE(type) == ARRAY_TYPE && int_size_in_bytes(type) > 0 && int_size_in_bytes(TREE_TYPE(type)) > 0) {
     const std::size_t stride = int_size_in_bytes(TREE_TYPE(type));
@@ -85,6 +101,18 @@ tree stored_type(tree to) {
     if (int_bit_position(field) + tree_to_shwi(DECL_SIZE(field)) > 8 * int_size_in_bytes(type)) return type;
   }
   return named;
+}
+
+// Only what is reached through a pointer can be in the space.
+bool is_indirect(tree operand) {
+  const tree base = operand ? get_base_address(operand) : NULL_TREE;
+  return base && (TREE_CODE(base) == MEM_REF || TREE_CODE(base) == TARGET_MEM_REF);
+}
+
+// GCC makes such an assignment of a `memcpy` whose length it knows.
+bool stores_mere_bytes(tree to) {
+  const tree base = get_base_address(to);
+  return TREE_CODE(base) == MEM_REF && TYPE_REF_CAN_ALIAS_ALL(TREE_TYPE(TREE_OPERAND(base, 1)));
 }
 
 // Adds statements in front of a given one.
@@ -115,10 +143,11 @@ class Builder {
   }
   void copy(tree to, tree from, HOST_WIDE_INT len) { call("copy", void_type_node, {to, from, size_constant(len)}); }
   // For a target that may be in the space.
-  void copy_as(tree type, tree to, tree from, HOST_WIDE_INT len) {
-    const PointerRows rows = pointers_in(type);
-    if (rows.empty()) return copy(to, from, len);
-    const tree table = build_string_literal(rows.size() * sizeof rows[0], reinterpret_cast<const char *>(rows.data()));
+  void copy_into(tree target, tree to, tree from, HOST_WIDE_INT len) {
+    if (!is_indirect(target)) return copy(to, from, len);
+    const PointerRows rows = pointers_in(stored_type(target));
+    if (rows.empty() && stores_mere_bytes(target)) return copy(to, from, len);
+    const tree table = rows.empty() ? null_pointer_node : build_string_literal(rows.size() * sizeof rows[0], reinterpret_cast<const char *>(rows.data()));
     call("copy_pointers", void_type_node, {to, from, size_constant(len), table, size_constant(rows.size())});
   }
   void clear(tree to, HOST_WIDE_INT len) { call("clear", void_type_node, {to, size_constant(len)}); }
@@ -138,12 +167,6 @@ class Builder {
 };
 
 // ---- Places in memory ----
-
-// Only what is reached through a pointer can be in the space.
-bool is_indirect(tree operand) {
-  const tree base = operand ? get_base_address(operand) : NULL_TREE;
-  return base && (TREE_CODE(base) == MEM_REF || TREE_CODE(base) == TARGET_MEM_REF);
-}
 
 // With --coverage or -fprofile-generate, these count every try. Twins share them with the originals, in all threads.
 bool is_coverage_counter(tree base) {
@@ -274,7 +297,7 @@ void store(Builder &builder, tree to, tree value) {
   } else {
     const tree temporary = new_temporary(TREE_TYPE(value));
     builder.add(gimple_build_assign(temporary, value));
-    builder.copy_as(stored_type(to), address, build_fold_addr_expr(temporary), MIN(place.bytes(), int_size_in_bytes(TREE_TYPE(value))));
+    builder.copy_into(to, address, build_fold_addr_expr(temporary), MIN(place.bytes(), int_size_in_bytes(TREE_TYPE(value))));
   }
 }
 
@@ -297,8 +320,7 @@ bool copy_in_place(Builder &builder, tree to, tree from) {
   const Place source(from);
   if (!source.has_address()) return false;
   // A base class may be shorter than its type, with another's fields in the padding.
-  const tree type = is_indirect(to) ? stored_type(to) : void_type_node;
-  builder.copy_as(type, target.address(builder), source.address(builder), MIN(target.bytes(), source.bytes()));
+  builder.copy_into(to, target.address(builder), source.address(builder), MIN(target.bytes(), source.bytes()));
   return true;
 }
 
@@ -569,6 +591,12 @@ void visit_call(gcall *call) {
 // ---- Assembly ----
 
 void visit_assembly(gasm *assembly) {
+  if (is_mark_of_owner(assembly)) {
+    const auto operand = [=](unsigned nth) { return TREE_VALUE(gimple_asm_input_op(assembly, nth)); };
+    Builder builder(assembly);
+    if (may_be_older(variable_behind(build_simple_mem_ref(operand(0))))) builder.call("before_owner", void_type_node, {operand(0), operand(1)});
+    return builder.remove();
+  }
   policy::Assembly facts;
   facts.is_empty = !*gimple_asm_string(assembly);
   facts.has_effects = gimple_asm_volatile_p(assembly) || gimple_asm_clobbers_memory_p(assembly);
@@ -704,7 +732,8 @@ void mark_copies_of_pointers(cgraph_node *function) {
     if (!copies_bytes(call) || !POINTER_TYPE_P(TREE_TYPE(gimple_call_arg(call, 0)))) continue;
     const tree element = TREE_TYPE(TREE_TYPE(gimple_call_arg(call, 0)));
     PointerRows rows = pointers_in(element);
-    if (rows.empty() || int_size_in_bytes(element) <= 0) continue;
+    // A struct with no pointer needs the mark too, or its padding would be searched for one.
+    if ((rows.empty() && !RECORD_OR_UNION_TYPE_P(element)) || int_size_in_bytes(element) <= 0) continue;
     rows.insert(rows.begin(), {0, static_cast<std::size_t>(int_size_in_bytes(element)), 0});
     const tree table = build_string(rows.size() * sizeof rows[0], reinterpret_cast<const char *>(rows.data()));
     TREE_TYPE(table) = build_array_type_nelts(char_type_node, TREE_STRING_LENGTH(table));

@@ -5,6 +5,9 @@
 #include <diagnostic.h>
 #include <plugin-version.h>
 #include <plugin.h>
+#include <rtl.h>
+#include <memmodel.h>
+#include <emit-rtl.h>
 #include <target.h>
 #include <tree-pass.h>
 
@@ -35,6 +38,15 @@ void register_attributes(void *, void *) {
 decltype(targetm.asm_out.can_output_mi_thunk) target_can_output_thunk;
 bool can_output_thunk(const_tree thunk, HOST_WIDE_INT delta, HOST_WIDE_INT vcall_offset, const_tree target) {
   return stdarg_p(TREE_TYPE(thunk)) && target_can_output_thunk(thunk, delta, vcall_offset, target);
+}
+
+// A function that is only `__builtin_unreachable()` has no code, and so the address of the next. Twins go by addresses.
+decltype(targetm.asm_out.function_epilogue) target_end_code;
+void end_code(FILE *assembly) {
+  const rtx_insn *instruction = get_insns();
+  while (instruction && !JUMP_P(instruction) && !CALL_P(instruction)) instruction = NEXT_INSN(instruction);
+  if (!instruction) fputs("\tud2\n", assembly);
+  target_end_code(assembly);
 }
 
 void start_unit(void *, void *) {
@@ -103,6 +115,8 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
   }
   target_can_output_thunk = targetm.asm_out.can_output_mi_thunk;
   targetm.asm_out.can_output_mi_thunk = can_output_thunk;
+  target_end_code = targetm.asm_out.function_epilogue;
+  targetm.asm_out.function_epilogue = end_code;
 
   const char *const name = plugin->base_name;
   register_pass_info last{new InstrumentTwins, "optimized", 1, PASS_POS_INSERT_AFTER};

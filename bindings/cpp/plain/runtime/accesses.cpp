@@ -1,4 +1,5 @@
 // The functions of ../abi.hpp by which twins touch memory.
+#include <algorithm>
 #include <cstring>
 
 #include "../abi.hpp"
@@ -129,23 +130,38 @@ static holdfast_plain_pointer_row row_of(const void *rows, std::size_t nth) {
   return row;
 }
 
+// Whether the optionals and variants around a pointer hold it.
+static bool is_present(const char *pointer, const holdfast_plain_pointer_row &row) {
+  return std::all_of(std::begin(row.tags), std::end(row.tags), [=](auto tag) { return tag.distance == 0 || load<std::uint8_t>(pointer + tag.distance) == tag.value; });
+}
+
 static void check_row(Block &block, void *to, const void *from, std::size_t len, holdfast_plain_pointer_row row) {
   for (; row.count > 0 && row.offset + sizeof(void *) <= len; --row.count, row.offset += row.stride) {
-    block.after_pointer_write(static_cast<char *>(to) + row.offset, static_cast<const char *>(from) + row.offset);
+    const char *const pointer = static_cast<char *>(to) + row.offset;
+    if (is_present(pointer, row)) block.after_pointer_write(pointer, static_cast<const char *>(from) + row.offset, row.kind);
   }
 }
 
-void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
-  Block &block = Block::current();
+// Returns whether the pointers in it must be checked.
+static bool copy_typed(void *to, const void *from, std::size_t len) {
+  if (is_shared(to)) {
+    Block::current().copy_typed(to, from, len);
+    return !is_shared(from);
+  }
   holdfast_plain_copy(to, from, len);
-  for (std::size_t nth = 0; block.is_bound_for_space(to) && nth < row_count; ++nth) check_row(block, to, from, len, row_of(rows, nth));
+  return !Block::is_quick() && Block::current().is_bound_for_space(to);
+}
+
+void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
+  if (!copy_typed(to, from, len)) return;
+  for (std::size_t nth = 0; nth < row_count; ++nth) check_row(Block::current(), to, from, len, row_of(rows, nth));
 }
 
 void holdfast_plain_copy_elements(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
+  if (!copy_typed(to, from, len)) return;
   Block &block = Block::current();
-  holdfast_plain_copy(to, from, len);
   const std::size_t stride = row_of(rows, 0).stride;
-  for (std::size_t start = 0; block.is_bound_for_space(to) && start < len; start += stride) {
+  for (std::size_t start = 0; row_count > 1 && start < len; start += stride) {
     for (std::size_t nth = 1; nth < row_count; ++nth) {
       holdfast_plain_pointer_row row = row_of(rows, nth);
       row.offset += start;
@@ -162,6 +178,10 @@ void holdfast_plain_before_indexed_write(const void *base, const void *to) noexc
 
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
   if (!is_shared(at)) Block::current().before_local_write(at, nullptr, len);
+}
+
+void holdfast_plain_before_owner(const void *owner, holdfast_plain_owner_event event) noexcept {
+  if (!is_shared(owner)) Block::current().before_owner(owner, event);
 }
 
 void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept { Block::current().before_local_read(at, len); }

@@ -159,7 +159,9 @@ void *find_stand_in(void *function, const char *name) {
 // An initialiser is about to run code that is not instrumented.
 void before_unseen_call(const char *name) {
   // No write of a try can change what these return.
-  if (name && fnmatch("_ZNSt3_V2*_categoryEv", name, 0) == 0) return;
+  for (const char *const pattern : {"_ZNSt3_V2*_categoryEv", "__errno_location", "__ctype_*_loc"}) {
+    if (name && fnmatch(pattern, name, 0) == 0) return;
+  }
   Block::current().before_unseen_reads(name ? name : "a function through a pointer");
 }
 
@@ -168,6 +170,7 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
   const Symbol symbol(function);
   const bool is_through_pointer = !name;
   if (!name) name = symbol.name;
+  if (!name) name = name_in_static_library(function);
   void *instead = symbol.is_stub ? twins.find(behind_stub(symbol.name)) : nullptr;
   if (!instead && name) instead = find_stand_in(function, name);
   // The loader may know the function by another of its names, such as `__vsnprintf`, or by none.
@@ -224,6 +227,9 @@ void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noe
   if (!only_reads || twin != function) return twin;
   // It might read the executor's variables.
   Block::decline_if_executing();
-  if (Block::current().is_for_good()) before_unseen_call(name);
+  if (!Block::current().is_for_good()) return twin;
+  // Those of C's functions that sections call as they are, such as `toupper`, read nothing that a try can write.
+  const bool is_listed = name && name[0] != '_' && find_stand_in(function, name);
+  if (!is_listed) before_unseen_call(name);
   return twin;
 }

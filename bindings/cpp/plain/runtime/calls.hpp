@@ -34,6 +34,8 @@ StandIns stream_stand_ins();
 
 // Null if it has none.
 void *find_twin(const void *function);
+// In static_names.cpp. Null if it is none of those.
+const char *name_in_static_library(const void *function);
 // Whether one executable or shared library defines both.
 bool are_in_one_module(void *function, void *other);
 

@@ -272,6 +272,7 @@ int put_letter(int number, FILE *file) {
   return put_bytes(file, {&letter, 1}) ? static_cast<unsigned char>(letter) : EOF;
 }
 
+int put_when_full(FILE *file, int number) { return put_letter(number, file); }
 int put_letter_out(int number) { return put_letter(number, stdout); }
 int flush_file(FILE *file) { return put_bytes(file, {}, true) ? 0 : EOF; }
 

@@ -44,9 +44,10 @@ void *holdfast_plain_root(const char *, GetRoot) noexcept { stop_outside(); }
 void holdfast_plain_set_root(const char *, const void *, ChangeRoot) noexcept { stop_outside(); }
 void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
 void holdfast_plain_set_name(const char *) noexcept { stop_outside(); }
-void holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
-bool holdfast_plain_is_temporary(const void *) noexcept { stop_outside(); }
-void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, bool) noexcept { stop_outside(); }
+std::int64_t holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
+bool holdfast_plain_may_borrow(void *, std::size_t, Body) noexcept { stop_outside(); }
+void holdfast_plain_reject(const char *) noexcept { stop_outside(); }
+void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, const bool *) noexcept { stop_outside(); }
 void *holdfast_plain_watch(void *, std::size_t) noexcept { stop_outside(); }
 // Only an operation calls this, and that is no twin.
 void *holdfast_plain_scratch(std::size_t len) noexcept { return Block::current().scratch(len); }
@@ -68,24 +69,25 @@ void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept {
 
 namespace inside {
 
-static void run(Body body, void *argument, const Access *) { Block::current().run_nested(twin_of(body), argument); }
-static void call(Body body, void *argument, Block::Send, const bool *) { run(body, argument, nullptr); }
+static void run(Body body, void *argument, const Access *access) { Block::current().run_nested(twin_of(body), argument, *access); }
+static void call(Body body, void *argument, Block::Send, const bool *) { Block::current().run_nested(twin_of(body), argument, Mode::writing); }
 static void *allocate(std::size_t len, const void *near) { return Block::current().allocate(len, near); }
 static void *root(const char *name, GetRoot get) { return Block::current().root(name, get); }
 static void set_root(const char *name, const void *to, ChangeRoot change) { Block::current().set_root(name, to, change); }
 static void restart_on_change() { Block::current().restart_on_change(); }
 static void set_name(const char *name) { Block::current().set_name(name); }
 static void add(std::int64_t *counter, std::int64_t delta) { Block::current().add(counter, delta); }
-static void borrow(const void *allocator, int change) { Block::current().count_borrower(allocator, change); }
-static bool is_temporary(const void *at) { return Block::current().is_in_own_frames(at); }
+static std::int64_t borrow(const void *allocator, int change) { return Block::current().count_borrower(allocator, change); }
+static bool may_borrow(void *container, std::size_t len, Body make_local) { return Block::current().may_borrow({{container, len}, make_local}); }
+static void reject(const char *why) { Block::current().reject(why); }
 
 static void *watch(void *outgoing, std::size_t len) {
   Block::current().watch({outgoing, len});
   return outgoing;
 }
 
-static void operate(hf_status (*operation)(hf_section *, void *), void *argument, bool is_change) {
-  Block::current().operate(operation, argument, is_change);
+static void operate(hf_status (*operation)(hf_section *, void *), void *argument, const bool *has_changed) {
+  Block::current().operate(operation, argument, has_changed);
 }
 
 static void deallocate(void *block) {
@@ -111,7 +113,8 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_add", inside::add},
       {"holdfast_plain_prefetch", inside::prefetch},
       {"holdfast_plain_borrow", inside::borrow},
-      {"holdfast_plain_is_temporary", inside::is_temporary},
+      {"holdfast_plain_may_borrow", inside::may_borrow},
+      {"holdfast_plain_reject", inside::reject},
       {"holdfast_plain_operate", inside::operate},
       {"holdfast_plain_watch", inside::watch},
   };

@@ -13,6 +13,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "block.hpp"
 #include "uninstrumented.hpp"
 
 // The headers leave these to libstdc++.so, which has no twins.
@@ -138,7 +139,39 @@ char *next_token(char *text, const char *separators, char **rest) {
   return end == text ? nullptr : text;
 }
 
+char *split_off(char **rest, const char *separators) {
+  char *const token = *rest;
+  if (!token) return nullptr;
+  char *const end = token + span<false>(token, separators);
+  *rest = *end ? end + 1 : nullptr;
+  if (*end) *end = 0;
+  return token;
+}
+
+const char *find_letter_or_end(const char *text, int letter) {
+  const char *const found = find_letter(text, letter);
+  return found ? found : text + text_length(text);
+}
+
+const char *find_byte_unbounded(const char *bytes, int byte) { return find_byte(bytes, byte, SIZE_MAX); }
+
+char *copy_up_to(char *to, const char *from, int byte, size_t room) {
+  const char *const last = find_byte(from, byte, room);
+  const size_t len = last ? last + 1 - from : room;
+  std::memmove(to, from, len);
+  return last ? to + len : nullptr;
+}
+
+char *copy_padded_to_end(char *to, const char *from, size_t room) { return copy_padded(to, from, room) + bounded_length(from, room); }
+void copy_from(const void *from, void *to, size_t len) { std::memmove(to, from, len); }
+void zero_bytes(void *to, size_t len) { std::memset(to, 0, len); }
+
 // For _FORTIFY_SOURCE.
+void zero_bytes_checked(void *to, size_t len, size_t room) {
+  if (len > room) std::abort();
+  zero_bytes(to, len);
+}
+
 template <auto copy>
 char *copy_text_checked(char *to, const char *from, size_t room) {
   if (text_length(from) >= room) std::abort();
@@ -155,9 +188,10 @@ char *append_bounded_checked(char *to, const char *from, size_t limit, size_t ro
   return append_bounded(to, from, limit);
 }
 
+template <auto copy>
 char *copy_padded_checked(char *to, const char *from, size_t len, size_t room) {
   if (len > room) std::abort();
-  return copy_padded(to, from, len);
+  return copy(to, from, len);
 }
 
 // ---- What std::wstring calls ----
@@ -260,7 +294,12 @@ void sort_elements(char *first, size_t count, size_t size, Compare compare) {
   });
   OwnVector<char> sorted(count * size);
   for (size_t nth = 0; nth < count; ++nth) std::memcpy(&sorted[nth * size], order[nth], size);
-  std::copy(sorted.begin(), sorted.end(), first);
+  if (!is_shared(first)) return void(std::copy(sorted.begin(), sorted.end(), first));
+  // The section must learn where any local pointer in them has gone.
+  uninstrumented([&] {
+    for (size_t nth = 0; nth < count; ++nth) Block::current().before_move(first + nth * size, order[nth], size);
+    Block::current().copy_typed(first, sorted.data(), sorted.size());
+  });
 }
 
 const char *search_elements(const void *key, const char *first, size_t count, size_t size, Compare compare) {

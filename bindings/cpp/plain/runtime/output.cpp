@@ -14,6 +14,8 @@ struct Piece {
   Sink sink;
   holdfast::detail::OwnString text;
   bool flushes;
+  // Where the file's own buffer stood when the piece began.
+  char *position;
 };
 using Pieces = OwnVector<Piece>;
 
@@ -22,6 +24,30 @@ thread_local Pieces *pending = nullptr;
 
 bool are_same(const Sink &one, const Sink &other) {
   return std::tie(one.file, one.buffer, one.stream) == std::tie(other.file, other.buffer, other.stream);
+}
+
+struct Buffer : std::streambuf {
+  static constexpr auto position = &Buffer::_M_out_cur;
+};
+
+// Inlined calls such as `sputc` and `putc_unlocked` store there by themselves.
+char *&position_in(const Sink &sink) {
+  static char *nowhere = nullptr;
+  return sink.buffer ? sink.buffer->*Buffer::position : sink.file ? sink.file->_IO_write_ptr : nowhere;
+}
+
+bool has_stored_letters(const Block &block, const Piece &piece) {
+  char *const &position = position_in(piece.sink);
+  return piece.position && block.has_written(&position, sizeof position) && piece.position < position;
+}
+
+// What the try has stored since a piece began belongs after that piece.
+void take_stored_letters(const Block &block) {
+  for (auto piece = pending->rbegin(); piece != pending->rend(); ++piece) {
+    if (!has_stored_letters(block, *piece)) continue;
+    piece->text.append(piece->position, position_in(piece->sink));
+    position_in(piece->sink) = piece->position;
+  }
 }
 
 bool print_to_buffer(const Sink &sink, std::string_view text, bool flushes) try {
@@ -49,7 +75,8 @@ void print(const Sink &sink, std::string_view text, bool flushes) try {
 
 void drop_pending(void *) { delete_from_own_heap<Pieces>(std::exchange(pending, nullptr)); }
 
-void print_pending(void *) {
+void print_pending(void *block) {
+  take_stored_letters(*static_cast<Block *>(block));
   for (const Piece &piece : *pending) print(piece.sink, piece.text, piece.flushes);
   drop_pending(nullptr);
 }
@@ -57,9 +84,11 @@ void print_pending(void *) {
 void add_piece(const Sink &sink, std::string_view text, bool flushes) try {
   if (!pending) {
     pending = new (OwnHeap<Pieces>().allocate(1)) Pieces;
-    Block::current().later({print_pending, drop_pending, nullptr});
+    Block::current().later({print_pending, drop_pending, &Block::current()});
   }
-  if (pending->empty() || !are_same(pending->back().sink, sink)) pending->push_back({sink, {}, false});
+  if (pending->empty() || !are_same(pending->back().sink, sink) || has_stored_letters(Block::current(), pending->back())) {
+    pending->push_back({sink, {}, false, position_in(sink)});
+  }
   pending->back().text += text;
   pending->back().flushes |= flushes;
 } catch (const std::bad_alloc &) {

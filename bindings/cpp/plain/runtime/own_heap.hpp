@@ -15,4 +15,9 @@ void delete_from_own_heap(void *object) {
   __libc_free(object);
 }
 
+template <class Map, class Test>
+void erase_where(Map &map, Test test) {
+  for (auto entry = map.begin(); entry != map.end();) entry = test(*entry) ? map.erase(entry) : std::next(entry);
+}
+
 }  // namespace holdfast::plain

@@ -11,11 +11,11 @@
 
 namespace holdfast::plain {
 
-Strays::Stray Strays::stored_here(std::uintptr_t word, bool is_pointer) {
+Strays::Stray Strays::stored_here(bool is_pointer) {
   struct Walk {
     Stray stray;
     std::size_t depth;
-  } walk{{word, is_pointer, {}}, 0};
+  } walk{{is_pointer, {}}, 0};
   const auto visit = [](_Unwind_Context *frame, void *argument) {
     Walk &walk = *static_cast<Walk *>(argument);
     walk.stray.calls[walk.depth++] = _Unwind_GetIP(frame) - 1;
@@ -45,7 +45,7 @@ std::string Strays::Stray::trace() const {
 }
 
 void Strays::note_pointer(hf_addr at, std::uintptr_t pointer) {
-  if (holdfast::detail::is_address_in_process(pointer)) by_place_[at] = stored_here(pointer, true);
+  if (holdfast::detail::is_address_in_process(pointer)) by_store_[{at, pointer}] = stored_here(true);
 }
 
 void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log) {
@@ -54,11 +54,20 @@ void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog 
     std::memcpy(&word, static_cast<const char *>(bytes) + offset, sizeof word);
     // The heap of an executable with fixed addresses is so low that everyday numbers would lead into it.
     if (address(word) <= UINT32_MAX || !log.was_allocated(word, 1)) continue;
-    Stray &stray = by_place_[at + offset];
-    if (stray.word != address(word)) stray = stored_here(address(word), false);
+    const Store store{at + offset, address(word)};
+    if (!by_store_.count(store)) by_store_[store] = stored_here(false);
   }
 }
 
-void Strays::note_free(hf_addr block, std::size_t len) { by_place_.erase(by_place_.lower_bound(block), by_place_.lower_bound(block + len)); }
+void Strays::note_copy(Store original, hf_addr to) {
+  const Stray &stray = by_store_.at(original);
+  by_store_.try_emplace({to, original.second}, stray).first->second.is_pointer |= stray.is_pointer;
+}
+
+void Strays::forget_freed(UndoLog &log) {
+  erase_where(by_store_, [&](const auto &entry) { return !entry.second.is_pointer && log.was_freed(reinterpret_cast<const void *>(entry.first.second)); });
+}
+
+void Strays::note_free(hf_addr block, std::size_t len) { by_store_.erase(by_store_.lower_bound({block, 0}), by_store_.lower_bound({block + len, 0})); }
 
 }  // namespace holdfast::plain

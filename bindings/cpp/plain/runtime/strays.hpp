@@ -17,8 +17,9 @@ namespace holdfast::plain {
 
 class Strays {
  public:
+  // A place in the space, and a word that it has had. An inner section's exception may bring back any of them.
+  using Store = std::pair<hf_addr, std::uintptr_t>;
   struct Stray {
-    std::uintptr_t word;
     // Whether the compiler says so. Otherwise it may be padding, which often has the address of a block that has been freed.
     bool is_pointer;
     // The calls that led to the store, the innermost first.
@@ -33,20 +34,23 @@ class Strays {
   // Bytes of no known type are taken for a pointer only if they lead into a block that the try has allocated.
   void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log);
 
+  void note_copy(Store original, hf_addr to);
+  // Drops the words of no known type that lead into blocks which the try has freed.
+  void forget_freed(UndoLog &log);
   // Nobody will follow what lies in a block of the space that the try has freed.
   void note_free(hf_addr block, std::size_t len);
 
-  // By their place in the space. Any of them may have been overwritten since.
-  const OwnMap<hf_addr, Stray> &all() const { return by_place_; }
+  // Any of them may have been overwritten since.
+  const OwnMap<Store, Stray> &all() const { return by_store_; }
   void clear() { *this = {}; }
 
  private:
   // A trace takes microseconds, and a sort of lists makes a stray for each move.
   static constexpr std::size_t max_traced = 64;
 
-  Stray stored_here(std::uintptr_t word, bool is_pointer);
+  Stray stored_here(bool is_pointer);
 
-  OwnMap<hf_addr, Stray> by_place_;
+  OwnMap<Store, Stray> by_store_;
   std::size_t count_ = 0;
 };
 

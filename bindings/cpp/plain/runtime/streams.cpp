@@ -2,6 +2,7 @@
 //
 // The C++ library does the converting. We put the letters into a string stream's buffer, or keep them for a file.
 #include <algorithm>
+#include <complex>
 #include <cstring>
 #include <ext/stdio_filebuf.h>
 #include <ext/stdio_sync_filebuf.h>
@@ -15,6 +16,10 @@
 
 // The constructor of std::ios_base, which is protected.
 extern "C" void _ZNSt8ios_baseC2Ev(void *place) noexcept;
+
+// Those of string streams as bases, which C++ cannot name. They take a list of virtual tables.
+extern "C" void _ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(void *, const long *const *, std::ios::openmode);
+extern "C" void _ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(void *, const long *const *, std::ios::openmode);
 
 namespace holdfast::plain {
 namespace {
@@ -44,6 +49,12 @@ auto ask(const ios &stream) {
   return uninstrumented([&] { return (stream.*getter)(); });
 }
 
+template <class Object, auto getter, class... Arguments>
+auto ask_of(Object &object, Arguments... arguments) {
+  before_reading(&object, sizeof(void *));
+  return uninstrumented([&] { return (object.*getter)(arguments...); });
+}
+
 // For a function that changes only its object's own bytes.
 template <class Object, class Result, class... Arguments>
 struct Member {
@@ -67,9 +78,56 @@ HOLDFAST_PURE void destroy(Object &object) {
   if (Block::current().is_private(&object)) object.Object::~Object();
 }
 
+template <class Object>
+void destroy_and_free(Object *object) {
+  destroy(*object);
+  ::operator delete(object);
+}
+
+std::locale &assign_locale(std::locale &to, const std::locale &from) {
+  if (&to == &from) return to;
+  destroy(to);
+  construct<std::locale, const std::locale &>(&to, from);
+  return to;
+}
+
+// An older stream gets its locale back if the try is undone, whatever has become of the stream that took it.
+HOLDFAST_PURE void before_moving(std::ios_base &stream) {
+  before_changing(&stream, sizeof(ios));
+  alignas(std::locale) char kept[sizeof(std::locale)];
+  if (!Block::current().is_private(&stream)) ::new (kept) std::locale(stream.getloc());
+}
+
 struct Ios : ios {
   using ios::init;
+  static constexpr auto cache_locale = Member<ios, void, const std::locale &>::call<&Ios::_M_cache_locale>;
+
+  static void add_state_or_rethrow(Ios &stream, iostate state) {
+    stream._M_streambuf_state |= state;
+    if (stream._M_exception & state) throw;
+  }
+
+  template <bool swaps>
+  static void take_state(Ios &to, Ios &from) {
+    before_moving(to);
+    before_moving(from);
+    uninstrumented([&] { swaps ? to._M_swap(from) : to._M_move(from); });
+  }
 };
+
+template <class Stream>
+struct Swapper : Stream {
+  static void call(Stream &one, Stream &other) {
+    for (Stream *const each : {&one, &other}) {
+      before_changing(each, sizeof(Stream) - sizeof(ios));
+      before_moving(*each);
+    }
+    uninstrumented([&] { (one.*&Swapper::swap)(other); });
+  }
+};
+
+template <class File>
+bool is_open(const File &file) { return ask_of<const File, static_cast<bool (File::*)() const>(&File::is_open)>(file); }
 
 void construct_base(void *place) {
   before_changing(place, sizeof(std::ios_base));
@@ -81,6 +139,53 @@ constexpr auto get_fill = ask<static_cast<char (ios::*)() const>(&ios::fill)>;
 constexpr auto set_fill = Member<ios, char, char>::call<&ios::fill>;
 constexpr auto clear_state = Member<ios, void, ios::iostate>::call<&ios::clear>;
 constexpr auto add_state = Member<ios, void, ios::iostate>::call<&ios::setstate>;
+
+constexpr auto get_buffer = ask<static_cast<std::streambuf *(ios::*)() const>(&ios::rdbuf)>;
+constexpr auto get_tie = ask<static_cast<ostream *(ios::*)() const>(&ios::tie)>;
+constexpr auto set_tie = Member<ios, ostream *, ostream *>::call<&ios::tie>;
+constexpr auto get_exceptions = ask<static_cast<ios::iostate (ios::*)() const>(&ios::exceptions)>;
+constexpr auto set_exceptions = Member<ios, void, ios::iostate>::call<&ios::exceptions>;
+
+// ---- Buffers ----
+
+struct Buffer : std::streambuf {
+  Buffer() = default;
+  explicit Buffer(const std::streambuf &other) : std::streambuf(other) {}
+
+  // Or the compiler would take it for one of this very class, and make no virtual call.
+  static std::streambuf &any(Buffer &buffer) { return *holdfast::detail::obscure<std::streambuf>(&buffer); }
+
+  static std::streamsize put_text(Buffer &buffer, const char *text, std::streamsize len) { return (any(buffer).*&Buffer::xsputn)(text, len); }
+  static int flush(Buffer &buffer) { return (any(buffer).*&Buffer::sync)(); }
+
+  static std::locale change_locale(Buffer &buffer, const std::locale &locale) {
+    std::locale old(buffer._M_buf_locale);
+    (any(buffer).*&Buffer::imbue)(locale);
+    assign_locale(buffer._M_buf_locale, locale);
+    return old;
+  }
+
+  static int put_letter(Buffer &buffer, char letter) {
+    if (buffer.pptr() >= buffer.epptr()) return (any(buffer).*&Buffer::overflow)(traits_type::to_int_type(letter));
+    *buffer.pptr() = letter;
+    buffer.pbump(1);
+    return traits_type::to_int_type(letter);
+  }
+
+  static std::streamsize put_each(Buffer &buffer, const char *text, std::streamsize len) {
+    std::streamsize done = 0;
+    while (done < len && put_letter(buffer, text[done]) != EOF) ++done;
+    return done;
+  }
+
+  static Buffer &assign(Buffer &to, const Buffer &from) {
+    to.setg(from.eback(), from.gptr(), from.egptr());
+    to.setp(from.pbase(), from.epptr());
+    to.__safe_pbump(from.pptr() - from.pbase());
+    assign_locale(to._M_buf_locale, from._M_buf_locale);
+    return to;
+  }
+};
 
 // ---- String streams ----
 
@@ -107,7 +212,53 @@ struct StringBuffer : std::stringbuf {
     return taken;
   }
 
+  static void construct_with(StringBuffer &buffer, const std::string &text, ios::openmode mode) {
+    construct<std::stringbuf>(&buffer, mode);
+    buffer.set_text(text);
+  }
+
+  static void end(StringBuffer &buffer) {
+    buffer.release();
+    destroy<std::stringbuf>(buffer);
+  }
+
+  static int put_when_full(StringBuffer &buffer, int number) {
+    const char letter = number;
+    return buffer.put({&letter, number != EOF}) ? traits_type::not_eof(number) : EOF;
+  }
+
+  static string_view view_text(const StringBuffer &buffer) { return buffer.text(); }
+  static constexpr auto point_to_write = Member<std::stringbuf, void, char *, char *, off_type>::call<&StringBuffer::_M_pbump>;
+
+  // The library's `__xfer_bufptrs`, which keeps the places for reading and writing while a buffer's text is moved.
+  struct Places {
+    StringBuffer *to;
+    off_type reading[3], writing[3];
+
+    static void take(Places &places, StringBuffer &from, StringBuffer *to) {
+      const char *const start = from._M_string.data();
+      places = {to, {-1, -1, -1}, {-1, -1, -1}};
+      if (from.eback()) places.reading[0] = from.eback() - start, places.reading[1] = from.gptr() - start, places.reading[2] = from.egptr() - start;
+      if (from.pbase()) places.writing[0] = from.pbase() - start, places.writing[1] = from.pptr() - from.pbase(), places.writing[2] = from.epptr() - start;
+      const std::string whole(from.text());
+      from._M_string.assign(whole.data(), whole.size());
+    }
+
+    static void give(const Places &places) {
+      char *const start = places.to->_M_string.data();
+      if (places.reading[0] != -1) places.to->setg(start + places.reading[0], start + places.reading[1], start + places.reading[2]);
+      if (places.writing[0] != -1) point_to_write(*places.to, start + places.writing[0], start + places.writing[2], places.writing[1]);
+    }
+  };
+
   void release() { std::string().swap(_M_string); }
+
+  string_view take_unread() {
+    if (!(_M_mode & ios::in)) return {};
+    char *const start = gptr(), *const end = std::max(pptr(), egptr());
+    setg(eback(), end, end);
+    return string_view(start, end - start);
+  }
 
   bool put(string_view more) {
     if (!(_M_mode & ios::out)) return more.empty();
@@ -143,11 +294,59 @@ struct StringStream {
     destroy(stream);
   }
 
-  static void end_and_free(Stream *stream) {
-    end(*stream);
-    ::operator delete(stream);
+  static void end_and_free(Stream &stream) {
+    end(stream);
+    ::operator delete(&stream);
+  }
+
+  static string_view view_text(const Stream &stream) { return StringBuffer::in(stream).text(); }
+
+  // In a derived class, its `ios` does not follow it.
+  static constexpr size_t own_bytes = sizeof(Stream) - sizeof(ios);
+  static constexpr bool reads = std::is_base_of_v<std::istream, Stream>;
+
+  static void construct_base(Stream &stream, const long *const *tables, ios::openmode mode) {
+    before_changing(&stream, own_bytes);
+    before_changing(reinterpret_cast<char *>(&stream) + tables[0][-3], sizeof(ios));
+    uninstrumented([&] {
+      if (reads) _ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(&stream, tables, mode);
+      else _ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(&stream, tables, mode);
+    });
+  }
+  static void construct_empty_base(Stream &stream, const long *const *tables) { construct_base(stream, tables, reads ? ios::in | ios::out : ios::out); }
+  static void construct_base_with(Stream &stream, const long *const *tables, const std::string &text, ios::openmode mode) {
+    construct_base(stream, tables, mode);
+    set_text(stream, text);
+  }
+  static void end_base(Stream &stream) { StringBuffer::end(StringBuffer::in(stream)); }
+
+  // None of these three allocates or frees.
+  static void before_move(Stream &stream) {
+    before_changing(&stream, own_bytes);
+    // Its buffer has a reference to the locale too.
+    before_moving(stream);
+    before_moving(stream);
+  }
+  static void construct_moved(void *place, Stream &from) {
+    before_move(from);
+    before_changing(place, sizeof(Stream));
+    uninstrumented([&] { ::new (place) Stream(std::move(from)); });
+  }
+  static void swap(Stream &one, Stream &other) {
+    before_move(one);
+    before_move(other);
+    uninstrumented([&] { one.swap(other); });
+  }
+  static Stream &assign(Stream &to, Stream &from) {
+    swap(to, from);
+    set_text(from, {});
+    return to;
   }
 };
+
+// For a virtual call through a base that does not start the object.
+template <class Object, auto function>
+void on_whole(ios &base) { function(*static_cast<Object *>(dynamic_cast<void *>(&base))); }
 
 // ---- Writing ----
 
@@ -159,13 +358,50 @@ HOLDFAST_PURE bool is_exactly(const std::streambuf *buffer) {
   return table[-1] && ((*table[-1] == typeid(Types)) || ...);
 }
 
+bool is_file(const std::streambuf *buffer) {
+  return is_exactly<std::filebuf, __gnu_cxx::stdio_filebuf<char>, __gnu_cxx::stdio_sync_filebuf<char>>(buffer);
+}
+
+bool put_in_file(Sink sink, string_view text, bool flushes) {
+  const OwnString copy(text);
+  return uninstrumented([&] { return print_later(sink, copy, flushes); });
+}
+
+template <class Base>
+struct FileBuffer : Base {
+  // A static variable's initialiser prints at once.
+  HOLDFAST_PURE bool waits() const { return !Block::current().is_for_good(); }
+
+  void put(string_view text, bool flushes) {
+    // Its own functions would see the text a second time.
+    if (!is_file(this)) uninstrumented([] { refuse({"a section cannot print to a class that derives from a file's buffer"}); });
+    put_in_file({nullptr, this, nullptr}, text, flushes);
+  }
+
+  static std::streamsize put_text(FileBuffer &buffer, const char *text, std::streamsize len) {
+    if (!buffer.waits()) return uninstrumented([&] { return buffer.Base::xsputn(text, len); });
+    buffer.put(string_view(text, len), false);
+    return len;
+  }
+
+  static int put_when_full(FileBuffer &buffer, int number) {
+    if (!buffer.waits()) return uninstrumented([&] { return buffer.Base::overflow(number); });
+    const char letter = number;
+    buffer.put({&letter, number != EOF}, number == EOF);
+    return Base::traits_type::not_eof(number);
+  }
+
+  static int flush(FileBuffer &buffer) {
+    if (!buffer.waits()) return uninstrumented([&] { return buffer.Base::sync(); });
+    buffer.put({}, true);
+    return 0;
+  }
+};
+
 bool put_in_buffer(ostream &stream, string_view text, bool flushes) {
   std::streambuf *const buffer = stream.rdbuf();
   if (is_exactly<std::stringbuf>(buffer)) return static_cast<StringBuffer *>(buffer)->put(text);
-  if (is_exactly<std::filebuf, __gnu_cxx::stdio_filebuf<char>, __gnu_cxx::stdio_sync_filebuf<char>>(buffer)) {
-    const OwnString copy(text);
-    return uninstrumented([&] { return print_later({nullptr, buffer, &stream}, copy, flushes); });
-  }
+  if (is_file(buffer)) return put_in_file({nullptr, buffer, &stream}, text, flushes);
   const std::streamsize len = text.size();
   return (len == 0 || buffer->sputn(text.data(), len) == len) && (!flushes || buffer->pubsync() == 0);
 }
@@ -190,6 +426,19 @@ ostream &write_bytes(ostream &stream, const char *bytes, std::streamsize len) { 
 ostream &put_letter(ostream &stream, char letter) { return emit(stream, {&letter, 1}); }
 ostream &flush_stream(ostream &stream) { return stream.rdbuf() ? emit(stream, {}, true) : stream; }
 ostream &end_line(ostream &stream) { return emit(stream, "\n", true); }
+ostream &end_text(ostream &stream) { return put_letter(stream, 0); }
+
+struct Sentry {
+  bool is_ok;
+  ostream *stream;
+
+  static void begin(Sentry &sentry, ostream &stream) { sentry = {is_ready(stream), &stream}; }
+  static bool ask(const Sentry &sentry) { return sentry.is_ok; }
+  static void end(const Sentry &sentry) {
+    if (sentry.is_ok && sentry.stream->flags() & ios::unitbuf) put_in_buffer(*sentry.stream, {}, true);
+  }
+};
+static_assert(sizeof(Sentry) == sizeof(ostream::sentry));
 
 ostream &insert_bytes(ostream &stream, const char *bytes, std::streamsize len) {
   if (stream.width() <= len) return emit_field(stream, string_view(bytes, len));
@@ -205,6 +454,20 @@ ostream &insert_text(ostream &stream, const char *text) {
   if (text) return insert_bytes(stream, text, std::strlen(text));
   add_state(stream, ios::badbit);
   return stream;
+}
+
+ostream &insert_null(ostream &stream) { return insert_text(stream, "nullptr"); }
+
+ostream &insert_buffer(ostream &stream, std::streambuf *from) {
+  if (from && !is_exactly<std::stringbuf>(from)) {
+    uninstrumented([] { Block::current().is_for_good() ? Block::current().before_unseen_reads("a stream's input") : refuse({"a section cannot read from a file"}); });
+    return *uninstrumented([&] { return &(stream << from); });
+  }
+  if (!from) add_state(stream, ios::badbit);
+  if (!from || !is_ready(stream)) return stream;
+  const OwnString rest(static_cast<StringBuffer *>(from)->take_unread());
+  if (rest.empty()) add_state(stream, ios::failbit);
+  return emit(stream, rest);
 }
 
 // Returns the whole length, as `snprintf` does.
@@ -234,6 +497,22 @@ ostream &insert_number(ostream &stream, Number number) {
   return emit_field(stream, long_text);
 }
 
+template <class Real>
+ostream &insert_complex(ostream &stream, const std::complex<Real> &number) { return insert_number(stream, number); }
+
+using Letters = std::ostreambuf_iterator<char>;
+
+Letters put_time(const void *, Letters to, std::ios_base &style, char, const std::tm *time, const char *format, const char *end) {
+  const std::tm copy = *time;
+  const OwnString pattern(format, end);
+  const auto spell_into = [&](OwnString &text) { return spell(text.data(), text.size(), static_cast<ios &>(style), std::put_time(&copy, pattern.c_str())); };
+  OwnString text;
+  text.resize(spell_into(text));
+  spell_into(text);
+  for (const char letter : text) to = letter;
+  return to;
+}
+
 // ---- Manipulators ----
 
 template <class Base>
@@ -247,6 +526,10 @@ void adopt(ios &stream, std::_Setprecision wanted) { stream.precision(wanted._M_
 void adopt(ios &stream, std::_Setfill<char> wanted) { set_fill(stream, wanted._M_c); }
 void adopt(ios &stream, std::_Setiosflags wanted) { stream.setf(wanted._M_mask); }
 void adopt(ios &stream, std::_Resetiosflags wanted) { stream.unsetf(wanted._M_mask); }
+void adopt(ios &stream, std::_Setbase wanted) {
+  const int base = wanted._M_base;
+  stream.setf(base == 8 ? ios::oct : base == 10 ? ios::dec : base == 16 ? ios::hex : ios::fmtflags(), ios::basefield);
+}
 
 template <class Setting>
 ostream &insert_setting(ostream &stream, Setting setting) {

@@ -2,11 +2,21 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cmath>
 #include <iostream>
 
 #include "guard.hpp"
 
 namespace holdfast::plain {
+namespace {
+
+template <class... Objects>
+bool is_in(const void *at, std::size_t len, const Objects &...objects) { return (Bytes{&objects, sizeof objects}.hold(at, len) || ...); }
+
+// The C library sets these by the way, and they mean something only just after the call.
+bool is_side_result(const void *at, std::size_t len) { return is_in(at, len, errno, signgam); }
+
+}  // namespace
 
 void Ranges::add(const void *at, std::size_t len) {
   std::uintptr_t start = address(at), end = start + len;
@@ -43,6 +53,33 @@ void UndoLog::add(const Action &action) {
   actions_.push_back(action);
   if (action.block_len > 0) longest_.add({action.argument, action.block_len});
   if (action.is_free) longest_.remove(action.argument);
+  bytes_until_sweep_ -= action.block_len + bytes_per_entry;
+}
+
+void UndoLog::sweep() {
+  // All that can throw comes first.
+  OwnMap<const void *, std::size_t> allocation_by_block;
+  OwnVector<std::pair<std::size_t, std::size_t>> pairs;
+  for (std::size_t nth = 0; nth < actions_.size(); ++nth) {
+    if (actions_[nth].block_len > 0) allocation_by_block[actions_[nth].argument] = nth;
+    if (!actions_[nth].is_free) continue;
+    if (const auto allocation = allocation_by_block.extract(actions_[nth].argument)) pairs.emplace_back(allocation.mapped(), nth);
+  }
+  for (const auto &[allocation, free] : pairs) written_.forget(actions_[allocation].argument, actions_[allocation].block_len);
+  written_.drop_unwritten();
+  for (const auto &[allocation, free] : pairs) {
+    actions_[free].on_keep(actions_[free].argument);
+    actions_[allocation] = actions_[free] = {};
+  }
+  const auto is_void = [](const Action &action) { return !action.on_keep && !action.on_undo; };
+  actions_.erase(std::remove_if(actions_.begin(), actions_.end(), is_void), actions_.end());
+  clear_indexes();
+  // So that all sweeps together take time in proportion to the try's own.
+  bytes_until_sweep_ = least_bytes_between_sweeps + bytes_per_entry * (actions_.size() + written_.page_count());
+}
+
+bool UndoLog::was_changed(const void *at, std::size_t len) {
+  return !is_side_result(at, len) && (written_.overlaps(at, len) || was_allocated(at, len));
 }
 
 void UndoLog::remember(void *at, const void *from, std::size_t len) {
@@ -83,7 +120,9 @@ bool UndoLog::was_freed(const void *at) {
 }
 
 bool UndoLog::changed_older_memory() {
-  return written_.any_written([this](const void *at, std::size_t len) { return !was_allocated(at, len) || !allocated_.covers(at, len); });
+  return written_.any_written([this](const void *at, std::size_t len) {
+    return !is_side_result(at, len) && (!was_allocated(at, len) || !allocated_.covers(at, len));
+  });
 }
 
 void UndoLog::keep() {
@@ -96,9 +135,8 @@ void UndoLog::keep() {
 // It allocates nothing, since the try may be ending for lack of memory.
 bool UndoLog::is_older_variable(const void *at) const {
   const auto has_it = [=](const Action &action) { return Bytes{action.argument, action.block_len}.hold(at, 1); };
-  const auto is_in = [=](const auto &...objects) { return (Bytes{&objects, sizeof objects}.hold(at, 1) || ...); };
   // Threads may share the standard streams without a lock, at the price of each other's formats.
-  return !is_in(errno, std::cout, std::cerr, std::clog) && std::none_of(actions_.begin(), actions_.end(), has_it);
+  return !is_side_result(at, 1) && !is_in(at, 1, std::cout, std::cerr, std::clog) && std::none_of(actions_.begin(), actions_.end(), has_it);
 }
 
 // The bytes go first, since some lie in blocks that the actions free.
@@ -118,6 +156,11 @@ void UndoLog::clear() {
   actions_.clear();
   written_.clear();
   longest_ = {};
+  bytes_until_sweep_ = least_bytes_between_sweeps;
+  clear_indexes();
+}
+
+void UndoLog::clear_indexes() {
   allocated_ = {};
   freed_ = {};
   long_blocks_ = {};

@@ -68,10 +68,15 @@ class UndoLog {
   bool was_allocated(const void *at, std::size_t len);
   // Whether it is in a block that the try both allocated and freed.
   bool was_freed(const void *at);
+  bool was_written(const void *at, std::size_t len) const { return written_.overlaps(at, len); }
   // What the try has allocated counts as changed.
-  bool was_changed(const void *at, std::size_t len) { return written_.overlaps(at, len) || was_allocated(at, len); }
+  bool was_changed(const void *at, std::size_t len);
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
+
+  // A block that the try has both allocated and freed is needed by no undoing. A sweep releases those, and forgets them.
+  bool is_worth_sweeping() const { return bytes_until_sweep_ <= 0; }
+  void sweep();
 
   // Each leaves the log empty. `undo` stops the program if it finds that it would wipe out a write that was not the try's.
   void keep();
@@ -81,7 +86,11 @@ class UndoLog {
   bool is_own_page(hf_addr page);
   bool is_older_variable(const void *at) const;
   void clear();
+  void clear_indexes();
 
+  static constexpr std::int64_t least_bytes_between_sweeps = 4 << 20, bytes_per_entry = 256;
+
+  std::int64_t bytes_until_sweep_ = least_bytes_between_sweeps;
   OwnVector<Action> actions_;
   WrittenPages written_;
   LongestBlocks longest_;

@@ -30,6 +30,19 @@ bool WrittenPages::overlaps(const void *at, std::size_t len) const {
   return does;
 }
 
+void WrittenPages::forget(const void *at, std::size_t len) noexcept {
+  each_page(at, len, [](Page *page, std::size_t offset, std::size_t end, std::size_t) {
+    if (!page) return;
+    for (ByteSet *const bytes : {&page->saved, &page->known, &page->overwritten}) bytes->set(false, offset, end);
+  });
+}
+
+void WrittenPages::drop_unwritten() noexcept {
+  pages_.remove_if([](const Page &page) { return !page.saved.has_any(0, HF_PAGE_SIZE); });
+  table_.clear_in_place();
+  for (Page &page : pages_) table_.add(address(page.start), &page);
+}
+
 void WrittenPages::put_back() const {
   for (const Page &page : pages_) {
     page.saved.each_run(true, 0, HF_PAGE_SIZE, [&](std::size_t at, std::size_t len) { std::memcpy(page.start + at, page.first + at, len); });

@@ -65,6 +65,11 @@ class WrittenPages {
     return false;
   }
 
+  // For memory that is about to be released. Call the second after the first: it drops the private pages too.
+  void forget(const void *at, std::size_t len) noexcept;
+  void drop_unwritten() noexcept;
+  std::size_t page_count() const { return std::distance(pages_.begin(), pages_.end()); }
+
   // Gives each byte its first value.
   void put_back() const;
   void clear();

@@ -36,6 +36,16 @@ fn containers_keep_their_elements_where_they_lie() {
 }
 
 #[test]
+fn algorithms_and_assignments_do_what_they_do_on_standard_containers() {
+    run_in_each_build("algorithms");
+}
+
+#[test]
+fn inner_sections_and_exceptions_keep_each_block_with_one_owner() {
+    run_in_each_build("nesting");
+}
+
+#[test]
 fn plain_sections_use_maps_and_queues() {
     run_in_each_build("collections");
 }

@@ -173,6 +173,11 @@ impl Checks {
         if is_covered || word(count) != 0 {
             runs.add(&(data.start..data.start));
         }
+        // A write that runs on from a block into an empty run is no data that was placed by hand.
+        let ends_in_block = is_covered || each_entry(entries).next_back() != Some(0);
+        if ends_in_block && self.joined.contains(&data.end) {
+            runs.add(data);
+        }
         let is_heaps = runs.has(data.start);
         let granules = data.clone().step_by(GRANULE as usize);
         granules.zip(each_entry(entries)).find_map(|(at, entry)| match entry {

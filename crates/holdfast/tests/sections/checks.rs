@@ -100,6 +100,17 @@ fn the_blocks_of_a_process_that_does_not_check_are_guarded_too() {
 }
 
 #[test]
+fn a_write_from_anothers_block_into_an_empty_run_is_refused() {
+    let (cluster, space) = start();
+    for (start, len) in [(7 * STRIPE, 2 * STRIPE), (12 * STRIPE - 16, 16)] {
+        space.run(|section| section.alloc_at(at(start), len as usize)).unwrap();
+        for edge in [start, start + len] {
+            assert_refused(&attach(&cluster, Some(true)), |section| section.write(at(edge - 8), &[1; 16]));
+        }
+    }
+}
+
+#[test]
 fn data_that_is_placed_by_hand_and_memory_that_is_used_again_pass() {
     let (_cluster, space) = start();
     let [first, second] = neighbours(&space);

@@ -43,6 +43,21 @@ static void letters_that_go_straight_into_a_buffer() {
   std::string printed;
   std::ifstream("letters") >> printed;
   CHECK(printed == ">ab");
+
+  // More than a buffer holds.
+  file.open("letters");
+  FILE *const other = fopen("other letters", "w");
+  file << '>', fputc('>', other);
+  std::string wanted = ">";
+  atomically([&] {
+    for (int nth = 0; nth < 10000; ++nth) {
+      file.rdbuf()->sputc('a'), file << nth, file.rdbuf()->sputc('b');
+      putc_unlocked('a', other), fprintf(other, "%d", nth), putc_unlocked('b', other);
+      wanted += 'a' + std::to_string(nth) + 'b';
+    }
+  });
+  file.close(), fclose(other);
+  for (const char *const name : {"letters", "other letters"}) CHECK(std::ifstream(name) >> printed && printed == wanted);
 }
 
 MAIN(CASE(an_initialiser_hears_of_a_full_disk), CASE(letters_that_go_straight_into_a_buffer))

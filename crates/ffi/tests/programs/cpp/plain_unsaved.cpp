@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <holdfast/plain.hpp>
+#include <variant>
 #include <vector>
 
 #include "check.hpp"
@@ -310,6 +311,73 @@ static void what_leaves_no_such_pointer_is_saved() {
   });
 }
 
+struct Driver {
+  void (Driver::*next_step)();
+  void drive() {}
+};
+
+static void one_that_is_moved_or_wrapped() {
+  const auto refuses = [](auto body) { return is_refused("its process's own memory", [&] { atomically(body); }); };
+  Leg *const legs = *in_space<Leg[3]>();
+  const auto sort = [=] {
+    legs[0].cents = 3, legs[1].cents = 1, legs[2].cents = 2;
+    std::qsort(legs, 3, sizeof(Leg), [](const void *one, const void *other) -> int { return *static_cast<const long *>(one) - *static_cast<const long *>(other); });
+  };
+  CHECK(refuses([=] { legs[1].next = &global, sort(); }));
+  CHECK(refuses([=] { legs[1].next = &global, copy_bytes(legs, legs + 1, sizeof(Leg)), legs[1].next = nullptr; }));
+  CHECK(refuses([=] {
+    legs[1].next = &global;
+    try {
+      atomically([=] { legs[1].next = "late", throw 1; });
+    } catch (int) {
+    }
+  }));
+  atomically([=] { legs[1].next = &global, sort(), legs[0].next = nullptr; });
+
+  const auto takes = [=](auto value) {
+    auto *const shared = in_space<decltype(value)>();
+    const std::vector<decltype(value)> older(1, value);
+    const bool is_refused = refuses([&] { *shared = value; });
+    CHECK(refuses([&] { new (shared) auto(older[0]); }) == is_refused);
+    CHECK(refuses([&] { std::copy(older.begin(), older.end(), shared); }) == is_refused);
+    return !is_refused;
+  };
+  using Text = std::optional<std::string_view>;
+  using Either = std::variant<long, const long *, Text>;
+  CHECK(!takes(Driver{&Driver::drive}) && !takes(&Driver::drive));
+  CHECK(!takes(std::optional(&global)) && !takes(Text("fragile")) && !takes(Either(&global)) && !takes(std::optional(Text("fragile"))));
+  CHECK(!takes(std::array<Text, 3>{Text(), Text(), Text("fragile")}) && !takes(Either(Text("fragile"))));
+  Text emptied = "fragile";
+  emptied.reset();
+  CHECK(takes(emptied) && takes(Either(emptied)) && takes(Either(static_cast<long>(at(&global)))) && takes(std::optional(legs)) && takes(Driver{}));
+}
+
+struct Sparse {
+  bool is_pickup;
+  std::optional<long> truck;
+  char text[200];
+};
+struct Note {
+  long id;
+  char text[200];
+};
+
+template <class T>
+static void check_unused_bytes() {
+  T *const shared = *in_space<T[3]>();
+  atomically([=] {
+    // So large that it is not in the heap's low part.
+    std::unique_ptr<char[]> kept(new char[40 << 20]);
+    T local[3] = {};
+    const char *const stale = kept.get();
+    copy_bytes(local[1].text + 96, &stale, sizeof stale);
+    assign(shared, local[1]), assign(shared + 2, *shared), copy_three(local, shared);
+    return kept;
+  });
+}
+
+static void unused_bytes_are_not_taken_for_pointers() { check_unused_bytes<Sparse>(), check_unused_bytes<Note>(); }
+
 // ---- Known issues. Each case demands a refusal or the right result. ----
 
 static void a_pointer_that_is_saved_as_bytes() {
@@ -348,4 +416,5 @@ MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_f
      CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(one_in_an_array_that_is_copied),
      CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),
      CASE(one_in_a_class_with_padding_at_its_end), CASE(one_that_a_loop_copies), CASE(one_that_ranges_copy_copies),
+     CASE(one_that_is_moved_or_wrapped), CASE(unused_bytes_are_not_taken_for_pointers),
      CASE(one_far_into_arrays_within_arrays), CASE(one_between_the_fields_of_a_packed_class))

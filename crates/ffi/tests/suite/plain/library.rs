@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use holdfast_known::known_issue;
-
 use super::{FORCE_RESTARTS, build, for_each, is_clang};
 use crate::tools::{program, run, shell};
 
@@ -38,11 +36,41 @@ fn an_initialiser_hears_of_a_full_disk() {
 
 #[test]
 fn letters_that_go_straight_into_a_buffer_keep_their_order() {
-    for_each(&["-O2"], &[], |cluster, compiler| {
+    for_each(&["-O0", "-O2"], &["-O2"], |cluster, compiler| {
         let binary = build(cluster, compiler, &program("cpp/plain_output.cpp"));
-        known_issue("letters-overtake-output", "printed ==", || {
-            run(cluster, &binary, &["letters_that_go_straight_into_a_buffer"]);
-        });
+        run(cluster, &binary, &["letters_that_go_straight_into_a_buffer"]);
+    });
+}
+
+#[test]
+fn what_the_reference_lists_works_at_every_level_and_with_a_static_library() {
+    let for_gcc = [
+        "-O0 -std=c++20",
+        "-O0 -static-libstdc++",
+        "-O1",
+        "-O2 -D_FORTIFY_SOURCE=2 -static-libstdc++",
+        "-O3 -std=c++20",
+        "-Os -std=c++20",
+        "-Og -std=c++20",
+    ];
+    for_each(&for_gcc, &["-O0", "-O2 -std=c++20 -static-libstdc++", "-Os"], |cluster, compiler| {
+        run(cluster, &build(cluster, compiler, &program("cpp/plain_listed.cpp")), &[]);
+    });
+}
+
+#[test]
+fn what_the_libraries_do_by_the_way_stops_no_section() {
+    for_each(&["-O0", "-O2"], &["-O2"], |cluster, compiler| {
+        run(cluster, &build(cluster, compiler, &program("cpp/plain_side_effects.cpp")), &[]);
+    });
+}
+
+#[test]
+fn a_function_with_no_code_has_an_address_of_its_own() {
+    for_each(&["-O2", "-Os"], &["-O2"], |cluster, compiler| {
+        fs::write(cluster.folder().join("empty.cpp"), "void never() { __builtin_unreachable(); }").unwrap();
+        let line = format!("{compiler} -c empty.cpp $(pkg-config --cflags holdfast-plain) && nm --size-sort empty.o");
+        assert!(shell(cluster, &line).contains(" T _Z5neverv\n"), "it has no size");
     });
 }
 

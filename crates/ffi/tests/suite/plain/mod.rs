@@ -185,6 +185,8 @@ fn a_pointer_to_the_processs_own_memory_is_not_saved() {
         run(cluster, &binary, &["one_between_the_fields_of_a_packed_class"]);
         run(cluster, &binary, &["one_far_into_arrays_within_arrays"]);
         run(cluster, &binary, &["numbers_that_are_copied_are_not_taken_for_pointers"]);
+        run(cluster, &binary, &["one_that_is_moved_or_wrapped"]);
+        run(cluster, &binary, &["unused_bytes_are_not_taken_for_pointers"]);
         run(cluster, &binary, &["what_leaves_no_such_pointer_is_saved"]);
     });
 }

@@ -5,6 +5,14 @@
 #include "../check.hpp"
 #include "../restarts.hpp"
 
+// This one works in a section too.
+#undef CHECK
+#define CHECK(condition) ((condition) ? void() : fail(__FILE__, __LINE__, #condition))
+[[noreturn]] HOLDFAST_PURE static void fail(const char *file, int line, const char *condition) {
+  fprintf(stderr, "%s:%d: %s (last error: %s)\n", file, line, condition, hf_last_error());
+  _exit(1);
+}
+
 namespace plain = holdfast::plain;
 using plain::atomically;
 

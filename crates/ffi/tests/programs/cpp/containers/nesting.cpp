@@ -1,0 +1,173 @@
+// What an exception leaves of owners and containers, and the modes of inner sections.
+#include <forward_list>
+#include <holdfast/collections.hpp>
+
+#include "common.hpp"
+
+using holdfast::Mode;
+using namespace std::chrono_literals;
+
+struct Job {
+  long id;
+};
+
+// An owner of the program's own.
+class Box {
+ public:
+  explicit Box(Job *job = nullptr) : job_(job) {}
+  Box(Box &&other) noexcept : job_(std::exchange(other.job_, nullptr)) {}
+  Box &operator=(Box other) noexcept { return swap(*this, other), *this; }
+  ~Box() { delete job_; }
+  friend void swap(Box &one, Box &other) noexcept { std::swap(one.job_, other.job_); }
+  Job *operator->() const { return job_; }
+
+ private:
+  Job *job_;
+};
+
+template <class Owner>
+struct Depot {
+  holdfast::deque<Owner> waiting;
+  holdfast::vector<Owner> loaded;
+  long declined;
+
+  Owner take() {
+    Owner job = std::move(waiting.front());
+    waiting.pop_front();
+    return job;
+  }
+};
+
+template <class Body>
+static void declined(Body body) {
+  THROWS(int, atomically([&] { body(), throw 1; }));
+}
+
+template <class Owner>
+static void check_owners() {
+  const Shared<Depot<Owner>> depot;
+  const auto book = [&](long id) { depot->waiting.emplace_back(new (plain::shared) Job{id}); };
+  atomically([&] { book(1), book(2); });
+  const auto refuses = [&](bool takes_first, auto inner) {
+    CHECK(is_refused("two owners or none", [&] {
+      Owner job = takes_first ? depot->take() : Owner();
+      std::vector<Owner> jobs;
+      declined([&] { inner(job, jobs); });
+    }));
+    Owner job;
+    std::vector<Owner> jobs;
+    if (takes_first) atomically([&] { job = depot->take(); });
+    CHECK(is_refused("two owners or none", [&] { inner(job, jobs), throw 1; }));
+    if (takes_first) atomically([&] { depot->waiting.push_front(std::move(job)); });
+    CHECK(atomically([&] { return depot->waiting.size() == 2 && depot->waiting[0]->id == 1 && depot->loaded.empty(); }));
+  };
+  refuses(false, [&](Owner &job, auto &) { job = depot->take(); });
+  refuses(false, [&](Owner &job, auto &) { atomically([&] { job = depot->take(); }); });
+  refuses(false, [&](Owner &, auto &jobs) { jobs.push_back(depot->take()); });
+  refuses(false, [&](Owner &, auto &) { throw depot->take(); });
+  refuses(false, [&](Owner &job, auto &) { job = Owner(new (plain::shared) Job{3}); });
+  refuses(true, [&](Owner &job, auto &) { depot->loaded.push_back(std::move(job)); });
+  refuses(true, [&](Owner &job, auto &) { swap(job, depot->waiting.front()); });
+
+  // None of these leaves a block with two owners or none.
+  restarted([&] {
+    declined([&] { depot->loaded.push_back(depot->take()); });
+    declined([&] { std::vector<Owner>().push_back(depot->take()); });
+    const Job *seen = nullptr;
+    declined([&] { seen = depot->take().operator->(); });
+    Owner job = depot->take(), local;
+    std::vector<Owner> jobs;
+    declined([&] { ++depot->declined, job->id = 9, local = Owner(new Job{}); });
+    declined([&] { ++depot->declined, jobs.push_back(std::move(job)), jobs.resize(40); });
+    CHECK(seen->id == 1);
+    depot->loaded.push_back(std::move(jobs[0]));
+  });
+  declined([&] { depot->take(); });
+  CHECK(atomically([&] { return depot->waiting[0]->id == 2 && depot->loaded[0]->id == 1 && depot->declined == 0; }));
+
+  // A `delete` is a write like any other.
+  restarted([&] {
+    Owner job = depot->take();
+    Job *const block = job.operator->();
+    declined([&] { job = Owner(); });
+    delete block;
+  });
+}
+
+static void no_exception_leaves_a_block_with_two_owners_or_none() {
+  check_owners<std::unique_ptr<Job>>();
+  check_owners<Box>();
+}
+
+static void a_local_container_frees_no_node_of_the_space() {
+  using Stops = std::forward_list<long, holdfast::allocator<long>>;
+  const Shared<Stops> shared;
+  atomically([&] { *shared = {1, 2}; });
+  CHECK(is_refused("cannot move nodes", [&] {
+    Stops local;
+    declined([&] { local.splice_after(local.before_begin(), *shared, shared->before_begin()); });
+  }));
+}
+
+template <class Map>
+static void check_nodes() {
+  const Shared<std::pair<Map, Map>> maps;
+  const auto move_nodes = [&] {
+    auto &[from, to] = *maps;
+    from = {{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}, {6, 6}}, to = {{3, 0}};
+    to.insert(from.extract(1));
+    to.insert(to.end(), from.extract(2));
+    CHECK(!to.insert(from.extract(3)).inserted && !to.insert(from.extract(9)).inserted);
+    std::vector<typename Map::node_type> handles;
+    to.insert(std::move(handles.emplace_back(from.extract(4))));
+    to.merge(from);
+  };
+  restarted([&] { move_nodes(), declined([&] { maps->second.clear(); }); });
+  CHECK(maps.copy().second.size() == 6);
+  CHECK(is_refused("left an inner section", [&] {
+    move_nodes();
+    typename Map::node_type held;
+    declined([&] { held = maps->second.extract(1); });
+  }));
+}
+
+static void an_inner_exception_is_no_reason_to_refuse_what_is_over() {
+  check_nodes<holdfast::map<int, int>>();
+  check_nodes<holdfast::unordered_map<int, int>>();
+  const auto jobs = atomically([] { return holdfast::Queue<long>::create(); });
+  const auto prices = atomically([] { return holdfast::Map<long, long>::create(); });
+  atomically([&] { declined([&] { CHECK(!jobs.pop() && !jobs.remove(1, 1) && !prices.remove(1)); }); });
+  CHECK(is_refused("a Map or a Queue", [&] { jobs.push(1, 1), declined([&] { jobs.pop(); }); }));
+  CHECK(is_refused("a Map or a Queue", [&] { prices.insert(1, 1), declined([&] { prices.remove(1); }); }));
+}
+
+static void an_inner_section_gets_its_mode_or_is_refused() {
+  plain::use(ours());
+  long *const toll = plain::root_or_create<long>("toll");
+  atomically([=] { *toll = 5; });
+  const holdfast::Snapshot early = ours().snapshot(200s);
+  atomically([=] { *toll = 7; });
+  const holdfast::Snapshot late = ours().snapshot(200s);
+  const auto read = [=](holdfast::Access outer, holdfast::Access inner) {
+    try {
+      return atomically([=] { return atomically([=] { return *toll; }, inner); }, outer);
+    } catch (const holdfast::Invalid &) {
+      return -1L;
+    }
+  };
+  const holdfast::Access recent = holdfast::recent(60s);
+  CHECK(read(Mode::writing, early) == -1 && read(late, early) == -1 && read(recent, early) == -1);
+  CHECK(read(early, Mode::read_only) == -1 && read(early, recent) == -1 && read(recent, Mode::writing) == -1 && read(recent, holdfast::recent(1s)) == -1);
+  CHECK(read(early, early) == 5 && read(Mode::writing, recent) == 7 && read(recent, recent) == 7);
+  CHECK(read(Mode::read_only, Mode::writing) == 7 && read(Mode::load, Mode::read_only) == 7);
+  CHECK(atomically([] { return plain::root_or_create<long>("toll"); }, early) == toll);
+  CHECK(is_refused("read-only", [=] { atomically([=] { atomically([=] { ++*toll; }); }, Mode::read_only); }));
+  atomically([=] {
+    THROWS(int, atomically([] { throw 1; }, Mode::read_only));
+    *toll = atomically([=] { return *toll; }, Mode::read_only) + 1;
+  });
+  CHECK(read(Mode::writing, Mode::writing) == 8);
+}
+
+MAIN(CASE(no_exception_leaves_a_block_with_two_owners_or_none), CASE(a_local_container_frees_no_node_of_the_space),
+     CASE(an_inner_exception_is_no_reason_to_refuse_what_is_over), CASE(an_inner_section_gets_its_mode_or_is_refused))

@@ -1,0 +1,15 @@
+# typed-pointer-slips, optional-hides-pointer, unused-bytes-refused: which words are pointers (fixed)
+
+**Found by.** Models testing the C++ clients and the connectors of 0.2.0.
+
+**How it showed.** A local pointer was committed after `qsort` had moved it, after an inner exception had brought it back, as a pointer to a member function under Clang, and inside a `std::optional` or `std::variant`. And structs with no pointer were refused for stale bytes in their padding.
+
+**Cause.** The runtime kept one word for each place, and did not follow untyped copies. The passes skipped unions. And bytes were searched for pointers even where the type was known to have none.
+
+**Fix.** The runtime keeps every word that a place has had, and carries them along in copies within the space and in `qsort`. A pointer in an optional or a variant counts while the flag or the index says so. A copy of a known type is not searched.
+
+Two gaps belong to [local-pointers-in-space](bug-local-pointers-in-space.md). GCC's optimiser may take a copy of an optional apart into numbers. And Clang's code does not name a variant's alternatives, so if one function copies several variants of one size, only the pointers that they have in common are seen.
+
+**Cost.** An optional that holds a local pointer when it is copied in is refused even if the section empties it afterwards.
+
+**Test.** `plain::a_pointer_to_the_processs_own_memory_is_not_saved`.
