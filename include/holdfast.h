@@ -227,7 +227,9 @@ const void *hf_borrow_page(hf_section *section, hf_addr addr);
 const unsigned char *hf_over_flag(const hf_section *section);
 /* For the same: the live block that holds addr, with its length rounded up. That is 0 if none does. */
 hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
-/* For the same: fails the try as HF_INVALID, in these words. */
+/* For holdfast.hpp alone: a pointer's room that is this thread's own, and at first NULL. */
+void *hf_thread_slot(void);
+/* For a binding: fails the try as HF_INVALID, in these words. */
 hf_status hf_refuse(hf_section *section, const char *why);
 /* Nonzero inside a body or a procedure; another thread or fiber is outside it. A section that begins
  * there is no part of that one, so interfaces whose sections nest refuse to begin. */

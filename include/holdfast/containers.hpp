@@ -158,13 +158,13 @@ class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
 
   // Through a temporary container, the hash or comparison function would be replaced too.
   // These are templates since the elements' type may be incomplete here.
-  template <class Element = typename Base::value_type, std::enable_if_t<std::is_copy_constructible_v<Element>, int> = 0>
-  Keyed &operator=(std::initializer_list<typename Base::value_type> elements) {
+  template <class Element = typename Base::value_type>
+  std::enable_if_t<std::is_copy_constructible_v<Element>, Keyed &> operator=(std::initializer_list<typename Base::value_type> elements) {
     Base::operator=(elements);
     return *this;
   }
-  template <class Element = typename Base::value_type, std::enable_if_t<!std::is_copy_constructible_v<Element>, int> = 0>
-  Keyed &operator=(NoElements) {
+  template <class Element = typename Base::value_type>
+  std::enable_if_t<!std::is_copy_constructible_v<Element>, Keyed &> operator=(NoElements) {
     this->clear();
     return *this;
   }

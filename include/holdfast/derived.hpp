@@ -79,9 +79,10 @@ std::size_t catch_pointer(KnownClass::Throw throw_derived) {
   return KnownClass::unrelated;
 }
 
-// The priority puts them before the program's own static objects, which may run sections.
+// The priority puts them before the program's own static objects, which may run sections. Each module has its own, since two
+// plugins may give one name to different classes.
 template <class T>
-struct Kin {
+struct __attribute__((visibility("hidden"))) Kin {
   static inline Overhang overhang;
   __attribute__((init_priority(101))) static inline KnownClass as_derived{sizeof(T), throw_pointer<T>};
   __attribute__((init_priority(101))) static inline KnownClass as_base{sizeof(T), catch_pointer<T>, overhang};
@@ -94,7 +95,7 @@ void note_class() noexcept {
 }
 
 template <class T>
-const Overhang &overhang_of() noexcept {
+__attribute__((visibility("hidden"))) const Overhang &overhang_of() noexcept {
   static_cast<void>(&Kin<T>::as_base);
   return Kin<T>::overhang;
 }

@@ -34,7 +34,7 @@ LINKS_BYTES = 32
 MAX_GLOBALS_BYTES = 1 << 20
 # The upper three bytes of a word between BASE and END.
 ADDRESS_TOP = re.compile(b"[\x20\x21]\x00\x00")
-OPEN_SECTIONS = ["'holdfast::plain::Block::open_'->section_", "'holdfast::detail::current'->section_"]
+OPEN_SECTIONS = ["'holdfast::plain::Block::open_'->section_", "(*'holdfast::detail::current_slot')->section_"]
 
 
 def memory(address: int, length: int) -> bytes:

@@ -1,6 +1,8 @@
-//! What a binding that lends copies of objects needs, to keep a program within them.
+//! What a binding that lends copies of objects needs: to find them, and to keep a program within them.
 
-use std::ffi::c_char;
+use std::cell::Cell;
+use std::ffi::{c_char, c_void};
+use std::ptr::null_mut;
 
 use holdfast::{Addr, Error, Section, block_on};
 
@@ -31,4 +33,11 @@ pub unsafe extern "C" fn hf_refuse(section: *const SectionHandle, why: *const c_
     unsafe {
         with_section(section, |_| Err(Error::Invalid(String::from_utf8_lossy(string(why, "why")?).into())))
     }
+}
+
+/// A variable of the headers' own would be another in each plugin.
+#[unsafe(no_mangle)]
+pub extern "C" fn hf_thread_slot() -> *mut c_void {
+    thread_local!(static SLOT: Cell<*mut c_void> = const { Cell::new(null_mut()) });
+    SLOT.with(Cell::as_ptr).cast()
 }

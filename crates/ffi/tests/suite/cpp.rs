@@ -116,3 +116,12 @@ fn no_body_may_run_a_writing_section_a_load_or_a_call() {
     let cluster = Cluster::start(1, 2);
     run(&cluster, &compile(&cluster, "g++ -std=c++17 -O1", &program("cpp/nesting.cpp"), "holdfast"), &[]);
 }
+
+#[test]
+fn a_plugin_and_its_host_follow_pointers_through_the_same_section() {
+    let cluster = Cluster::start(1, 2);
+    let source = program("cpp/typed_plugin.cpp");
+    let plugin = compile(&cluster, "g++ -std=c++17 -DPLUGIN -fPIC -shared", &source, "holdfast");
+    fs::rename(plugin, cluster.folder().join("plugin.so")).unwrap();
+    run(&cluster, &compile(&cluster, "g++ -std=c++17", &source, "holdfast"), &[]);
+}

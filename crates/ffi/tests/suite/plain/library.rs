@@ -69,7 +69,9 @@ fn what_the_libraries_do_by_the_way_stops_no_section() {
 fn a_function_with_no_code_has_an_address_of_its_own() {
     for_each(&["-O2", "-Os"], &["-O2"], |cluster, compiler| {
         fs::write(cluster.folder().join("empty.cpp"), "void never() { __builtin_unreachable(); }").unwrap();
-        let line = format!("{compiler} -c empty.cpp $(pkg-config --cflags holdfast-plain) && nm --size-sort empty.o");
+        let line = format!(
+            "{compiler} -c empty.cpp $(pkg-config --cflags holdfast-plain) && nm --size-sort empty.o"
+        );
         assert!(shell(cluster, &line).contains(" T _Z5neverv\n"), "it has no size");
     });
 }
