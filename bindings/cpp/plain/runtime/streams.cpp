@@ -17,7 +17,10 @@
 // The constructor of std::ios_base, which is protected.
 extern "C" void _ZNSt8ios_baseC2Ev(void *place) noexcept;
 
-// Those of string streams as bases, which C++ cannot name. They take a list of virtual tables.
+// Those of streams as bases, which C++ cannot name. They take a list of virtual tables.
+extern "C" void _ZNSoC2EPSt15basic_streambufIcSt11char_traitsIcEE(void *, const long *const *, std::streambuf *);
+extern "C" void _ZNSiC2EPSt15basic_streambufIcSt11char_traitsIcEE(void *, const long *const *, std::streambuf *);
+extern "C" void _ZNSdC2EPSt15basic_streambufIcSt11char_traitsIcEE(void *, const long *const *, std::streambuf *);
 extern "C" void _ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(void *, const long *const *, std::ios::openmode);
 extern "C" void _ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(void *, const long *const *, std::ios::openmode);
 
@@ -124,6 +127,18 @@ struct Swapper : Stream {
     }
     uninstrumented([&] { (one.*&Swapper::swap)(other); });
   }
+};
+
+template <class Stream, auto constructor>
+struct AsBase {
+  template <class Argument>
+  static void construct(void *place, const long *const *tables, Argument argument) {
+    before_changing(place, sizeof(Stream) - sizeof(ios));
+    // The first table says where its `ios` lies.
+    before_changing(static_cast<char *>(place) + tables[0][-3], sizeof(ios));
+    uninstrumented([&] { constructor(place, tables, argument); });
+  }
+  static void construct_unbuffered(void *place, const long *const *tables) { construct(place, tables, nullptr); }
 };
 
 template <class File>
@@ -306,12 +321,9 @@ struct StringStream {
   static constexpr bool reads = std::is_base_of_v<std::istream, Stream>;
 
   static void construct_base(Stream &stream, const long *const *tables, ios::openmode mode) {
-    before_changing(&stream, own_bytes);
-    before_changing(reinterpret_cast<char *>(&stream) + tables[0][-3], sizeof(ios));
-    uninstrumented([&] {
-      if (reads) _ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(&stream, tables, mode);
-      else _ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode(&stream, tables, mode);
-    });
+    constexpr auto constructor = reads ? _ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode
+                                       : _ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEEC2ESt13_Ios_Openmode;
+    AsBase<Stream, constructor>::construct(&stream, tables, mode);
   }
   static void construct_empty_base(Stream &stream, const long *const *tables) { construct_base(stream, tables, reads ? ios::in | ios::out : ios::out); }
   static void construct_base_with(Stream &stream, const long *const *tables, const std::string &text, ios::openmode mode) {

@@ -107,6 +107,7 @@ static const Use uses[] = {
     USE(out << out.eof() << out.exceptions() << out.widen('a') << out.narrow('b', '?') << !out.tie(), out.exceptions(ios::badbit), out.tie(nullptr)),
     USE(if (const ostream::sentry ready(out); ready) out.put('a')),
     USE(std::stringbuf buffer; ostream own(&buffer); own << text << number; out << buffer.str()),
+    USE(std::stringbuf buffer; LogLine<ostream> own(&buffer); own << text << number; out << buffer.str()),
     USE(out << file.is_open() << file.rdbuf()->sputc('a') << file.rdbuf()->sputn(text, 3) << (file << std::bitset<3>(5) << std::ends).good()),
     USE(move_about<ostringstream>(out)),
     USE(move_about<std::stringstream>(out)),
