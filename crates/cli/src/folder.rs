@@ -2,8 +2,9 @@
 //!
 //! For as long as either runs it holds a lock on `up.pid` there, and it stops when `holdfast down` empties that file.
 
-use std::fs::File;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,9 +26,35 @@ pub fn record_path(dir: &Path) -> PathBuf {
     dir.join("run.json")
 }
 
-/// Keeps the folder until this process ends, and sets `stop` at `holdfast down`.
-pub fn hold(dir: &Path, stop: &Arc<AtomicBool>) -> anyhow::Result<()> {
+/// Replaces a file in one step, and durably.
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
+    let folder = crate::destination::folder_of(path);
+    let write = || -> io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(&serde_json::to_vec_pretty(value)?)?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// An empty file, whose name says that the lock was made in this very folder.
+fn lock_tag(dir: &Path) -> io::Result<PathBuf> {
+    Ok(dir.join(format!(".lock-of-{}", fs::metadata(dir)?.ino())))
+}
+
+/// Whether the lock is a hard link to another folder's, as after `cp -al`.
+pub fn has_borrowed_lock(dir: &Path) -> bool {
+    fs::metadata(lock_path(dir)).is_ok_and(|it| it.nlink() > 1) && lock_tag(dir).is_ok_and(|it| !it.exists())
+}
+
+/// Keeps the folder until this process ends. `holdfast down` sets the flag that is returned, and then `stop`.
+pub fn hold(dir: &Path, stop: &Arc<AtomicBool>) -> anyhow::Result<Arc<AtomicBool>> {
     let path = lock_path(dir);
+    if has_borrowed_lock(dir) {
+        fs::remove_file(&path).with_context(|| format!("cannot replace {}", path.display()))?;
+    }
     let file = File::options().create(true).append(true).open(&path);
     let mut file = file.with_context(|| format!("cannot write {}", path.display()))?;
     match flock(&file, FlockOperation::NonBlockingLockExclusive) {
@@ -36,14 +63,18 @@ pub fn hold(dir: &Path, stop: &Arc<AtomicBool>) -> anyhow::Result<()> {
         }
         locked => locked.with_context(|| format!("cannot lock {}", path.display()))?,
     }
+    let _ = File::create(lock_tag(dir)?);
     file.set_len(0)?;
     file.write_all(format!("{}\n", process::id()).as_bytes())?;
     let (lock, stop): (&File, _) = (Box::leak(Box::new(file)), stop.clone());
+    let is_down = Arc::new(AtomicBool::new(false));
+    let down = is_down.clone();
     thread::spawn(move || {
         while !lock.metadata().is_ok_and(|it| it.len() == 0) {
             thread::sleep(TICK);
         }
-        stop.store(true, Ordering::Relaxed);
+        down.store(true, Ordering::SeqCst);
+        stop.store(true, Ordering::SeqCst);
     });
-    Ok(())
+    Ok(is_down)
 }

@@ -14,12 +14,15 @@ use holdfast_node::Ending;
 use holdfast_wire::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::floors::Floors;
 use crate::last_resort;
 use crate::options::{ClusterOption, parse_size};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// As in the systemd unit.
 const RESTART_AFTER: Duration = Duration::from_secs(1);
+/// A node that ends with an error of its own within this time has refused to start.
+const START_TIME: Duration = Duration::from_secs(5);
 /// Within the 10 s that Docker allows. A node that takes longer is killed, which is safe.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// With less, a node would pass for healthy and refuse every write.
@@ -85,6 +88,12 @@ pub struct Args {
     /// The node runs, and is to restart: only say whether this program could take over
     #[arg(long, hide = true, requires = "id")]
     rehearse: bool,
+    /// From `holdfast run`: while this file exists, refuse a directory that is behind the positions in it
+    #[arg(long, hide = true)]
+    floors: Option<PathBuf>,
+    /// From `holdfast run`: also start a node again that somebody else has stopped
+    #[arg(long, hide = true)]
+    keep_running: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -117,6 +126,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         true => last_resort::give_up(),
     }
     let mut server = holdfast_node::Server::start(options)?;
+    if let Some(path) = &args.floors {
+        Floors::check(path, &server.status())?;
+    }
     server.rehearse_restarts(program.clone(), std::env::args_os().skip(1).collect());
     if let Some(address) = args.metrics {
         let address =
@@ -136,17 +148,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// One of this machine's nodes, as its parent sees it.
 enum Ward {
-    Running(Child),
-    /// It has failed, and is started again then.
+    /// Since then.
+    Running(Child, Instant),
+    /// It has died, and is started again then.
     Due(Instant),
+    /// It has refused to start. While the machine has other nodes to run, it is tried again then.
+    Refusing(Instant),
     /// It was told to stop.
     Stopped,
     /// Another process has its place. Started again, it would take that back with an old disk.
     Replaced,
 }
 
-/// The nodes end with this process. One that fails is started again while the others run on. Once none runs this process exits,
-/// so a machine whose nodes cannot start says so.
+/// The nodes end with this process. One that dies is started again. If all refuse to start this process exits, so that such a
+/// machine says so.
 fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
     let nodes = file.nodes();
@@ -166,25 +181,30 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
         child.with_context(|| format!("cannot start node {id}"))
     };
     let stop = stop_flag(&STOPS)?;
-    let wards = ours.into_iter().map(|(id, _)| Ok((id, Ward::Running(start(id)?))));
+    let wards = ours.into_iter().map(|(id, _)| Ok((id, Ward::Running(start(id)?, Instant::now()))));
     let mut wards = wards.collect::<anyhow::Result<Vec<_>>>()?;
-    while wards.iter().any(|(_, ward)| matches!(ward, Ward::Running(_))) {
+    while wards.iter().any(|(_, ward)| matches!(ward, Ward::Running(..) | Ward::Due(_))) {
         std::thread::sleep(LOOK_INTERVAL);
         if stop.load(Ordering::Relaxed) {
             return stop_all(wards);
         }
+        // The run has a backup to fall back on, and is waiting to hear whether it must.
+        let is_on_trial = || args.floors.as_ref().is_some_and(|it| it.exists());
+        if wards.iter().any(|(_, ward)| !matches!(ward, Ward::Running(..))) && is_on_trial() {
+            anyhow::bail!("not all of this machine's nodes have started");
+        }
         for (id, ward) in &mut wards {
             match ward {
-                Ward::Running(child) => {
+                Ward::Running(child, since) => {
                     if let Some(status) = child.try_wait()? {
-                        *ward = after_exit(*id, status);
+                        *ward = after_exit(*id, status, since.elapsed(), args.keep_running);
                     }
                 }
-                Ward::Due(at) if Instant::now() >= *at => match start(*id) {
-                    Ok(child) => *ward = Ward::Running(child),
+                Ward::Due(at) | Ward::Refusing(at) if Instant::now() >= *at => match start(*id) {
+                    Ok(child) => *ward = Ward::Running(child, Instant::now()),
                     Err(error) => {
                         tracing::error!("{error:#}");
-                        *at = Instant::now() + RESTART_AFTER;
+                        *ward = Ward::Refusing(Instant::now() + RESTART_AFTER);
                     }
                 },
                 _ => {}
@@ -194,7 +214,7 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
     if let Some(&(id, _)) = wards.iter().find(|(_, ward)| matches!(ward, Ward::Replaced)) {
         return Err(holdfast_node::Error::Replaced(id).into());
     }
-    let failed = wards.iter().filter(|(_, ward)| matches!(ward, Ward::Due(_))).count();
+    let failed = wards.iter().filter(|(_, ward)| matches!(ward, Ward::Refusing(_))).count();
     ensure!(failed == 0, "{failed} of this machine's nodes failed");
     Ok(())
 }
@@ -208,7 +228,7 @@ fn stop_all(mut wards: Vec<(NodeId, Ward)>) -> anyhow::Result<()> {
         );
         // Each time, since a node that restarts itself forgets the signal.
         wards.retain_mut(|(_, ward)| {
-            let Ward::Running(child) = ward else { return false };
+            let Ward::Running(child, _) = ward else { return false };
             matches!(child.try_wait(), Ok(None)) && kill_process(Pid::from_child(child), Signal::TERM).is_ok()
         });
         std::thread::sleep(LOOK_INTERVAL);
@@ -216,13 +236,14 @@ fn stop_all(mut wards: Vec<(NodeId, Ward)>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn after_exit(id: NodeId, status: ExitStatus) -> Ward {
-    match status.code() {
-        Some(0) => Ward::Stopped,
-        Some(code) if code == i32::from(crate::REPLACED) => Ward::Replaced,
-        _ => {
-            tracing::warn!("node {id} has ended ({status}), and will be started again");
-            Ward::Due(Instant::now() + RESTART_AFTER)
-        }
-    }
+fn after_exit(id: NodeId, status: ExitStatus, uptime: Duration, keep_running: bool) -> Ward {
+    let due = Instant::now() + RESTART_AFTER;
+    let ward = match status.code() {
+        Some(0) if !keep_running => return Ward::Stopped,
+        Some(code) if code == i32::from(crate::REPLACED) => return Ward::Replaced,
+        Some(1..) if uptime < START_TIME => Ward::Refusing(due),
+        _ => Ward::Due(due),
+    };
+    tracing::warn!("node {id} has ended ({status}), and will be started again");
+    ward
 }

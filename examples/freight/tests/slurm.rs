@@ -152,7 +152,7 @@ fn the_solver_loses_one_of_four_machines_and_goes_on_in_a_second_job_on_others()
         lab.wait_for_workers(first, 4);
 
         lab.shell("holdfast down --dir state");
-        lab.assert_ends(first, 75, "asked to stop");
+        lab.assert_ends(first, 76, "asked to stop");
 
         let second = lab.submit("m5,m6,m7,m8", "", &format!("{WORK} --seconds 2"));
         lab.assert_ends(second, 0, "run-1.backup");

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{Read, Seek};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,17 +13,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
-use holdfast_admin::{GroupState, Status, Survey, Surveyor};
+use holdfast_admin::{Answer, GroupState, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::keys::KeyId;
 use holdfast_wire::role::Role;
-use holdfast_wire::{Epoch, Peer, Term};
 use rustix::process::Signal;
 
 use super::disks::Marks;
 use super::record::Location;
-use super::site::{self, Site, Task};
-use crate::folder::TICK;
+use super::site::{self, Site, Task, nodes_kind};
+use super::{closing, keys};
+use crate::floors::Floors;
+use crate::folder::{TICK, write_json};
 use crate::options::own_path;
 
 /// Each start is a step, and Slurm allows a job only so many. So the wait doubles, up to the longest.
@@ -32,19 +34,24 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// For this long the nodes must agree that they lack disks, since at first they may only not have met.
 const VERDICT_TIME: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
-/// Ample for the root to fence a program that was killed, even across an election.
-const FENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Ample for an election.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Well within the time for which `rotate --finish` waits.
 const ROTATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const MOST_MISSED_LOOKS: u32 = 4;
 const LOG_LINES_SHOWN: usize = 5;
-const NODES_FILE: &str = "nodes.toml";
-const PROGRAM_FILE: &str = "program.toml";
+const FLOORS_FILE: &str = "floors.json";
+/// Each link begins with the list of these, which only grows. So the next run founds a new cluster.
+const MOST_REVOKED_KEYS: usize = 4_096;
 
 pub struct Cluster<'a> {
     site: &'a Site,
     pub location: Location,
-    folder: PathBuf,
-    data: PathBuf,
+    /// The run's folder, under its present name.
+    pub dir: PathBuf,
+    dir_handle: File,
+    nodes_key: KeyId,
+    revoked_keys: usize,
     marks: Marks,
     file: ClusterFile,
     file_read_at: Instant,
@@ -59,14 +66,14 @@ struct Machine {
     /// When they last started or ended.
     since: Instant,
     restart_after: Duration,
+    /// How many looks in a row have found neither their step nor any of them.
+    missed_looks: u32,
 }
 
-/// The programs that may write just now, and the traces of those that have gone.
-struct Writers {
-    names: BTreeSet<String>,
-    next_epoch: Epoch,
-    /// Each home's, which it counts afresh in each term.
-    commits: Vec<(Term, u64)>,
+impl Machine {
+    fn new(nodes: Option<Task>, restart_after: Duration) -> Machine {
+        Machine { nodes, since: Instant::now(), restart_after, missed_looks: 0 }
+    }
 }
 
 /// What has come of starting the nodes.
@@ -77,25 +84,33 @@ pub enum Start {
 }
 
 impl<'a> Cluster<'a> {
+    /// A node whose directory is behind the `floors` does not start.
     pub fn start(
         site: &'a Site,
         dir: &Path,
         location: &Location,
         marks: &Marks,
+        floors: Option<&Floors>,
     ) -> anyhow::Result<Cluster<'a>> {
         let folder = location.folder(dir);
         let file = ClusterFile::load(cluster_file_in(&folder))?;
         let surveyor = Surveyor::new(&file)?;
         let roles = Vec::from_iter((0..).take(file.nodes().len()).map(Role::Node));
-        file.grant(&roles)?.save(folder.join(NODES_FILE))?;
+        let granted = file.grant(&roles)?;
+        granted.save(folder.join(keys::NODES_FILE))?;
+        match floors {
+            Some(floors) => write_json(&folder.join(FLOORS_FILE), floors)?,
+            None => _ = fs::remove_file(folder.join(FLOORS_FILE)),
+        }
         let names = BTreeSet::from_iter(file.nodes().iter().map(|node| node.machine().to_owned()));
-        let (location, data) = (location.clone(), location.data(dir));
         let (marks, machines) = (marks.clone(), BTreeMap::new());
         let mut cluster = Cluster {
             site,
-            location,
-            folder,
-            data,
+            location: location.clone(),
+            dir: dir.into(),
+            dir_handle: File::open(dir)?,
+            nodes_key: granted.keys()[0].id,
+            revoked_keys: 0,
             marks,
             file,
             file_read_at: Instant::now(),
@@ -105,9 +120,7 @@ impl<'a> Cluster<'a> {
         };
         for name in names.into_iter().filter(|name| site.has(name)) {
             let nodes = Some(cluster.start_nodes(&name)?);
-            cluster
-                .machines
-                .insert(name, Machine { nodes, since: Instant::now(), restart_after: RESTART_AFTER });
+            cluster.machines.insert(name, Machine::new(nodes, RESTART_AFTER));
         }
         Ok(cluster)
     }
@@ -116,31 +129,81 @@ impl<'a> Cluster<'a> {
         let path = self.log(machine);
         let log = File::options().create(true).append(true).open(&path);
         let log = log.with_context(|| format!("cannot write {}", path.display()))?;
+        let data = self.location.data(&self.dir);
         let mut command = match self.location.disks {
-            Some(_) => self.marks.claim(self.site, machine, &self.data, own_path()?),
-            None => self.site.command(machine, "nodes", own_path()?),
+            Some(_) => self.marks.claim(self.site, machine, &data, own_path()?),
+            None => self.site.command(machine, &nodes_kind(machine), own_path()?),
         };
-        command.arg("node").arg("--cluster").arg(self.folder.join(NODES_FILE)).arg("--dir").arg(&self.data);
+        command
+            .arg("node")
+            .arg("--cluster")
+            .arg(self.folder().join(keys::NODES_FILE))
+            .arg("--dir")
+            .arg(&data);
+        command.arg("--keep-running").arg("--floors").arg(self.folder().join(FLOORS_FILE));
         // The markers are in the cluster's folder, and none is to outlast that in the user's home.
         command.env("XDG_STATE_HOME", "/dev/null");
         self.site.spawn(command.stdout(log.try_clone()?).stderr(log))
     }
 
     fn log(&self, machine: &str) -> PathBuf {
-        self.folder.join(format!("{machine}.log"))
+        self.folder().join(format!("{machine}.log"))
     }
 
-    /// The file that the copies attach to.
-    pub fn program_file(&self) -> PathBuf {
-        self.folder.join(PROGRAM_FILE)
+    pub fn folder(&self) -> PathBuf {
+        self.location.folder(&self.dir)
     }
 
-    /// Grants this run's programs their key. The last run's may live on, on a machine that was cut off.
-    pub fn admit_programs(&mut self) -> anyhow::Result<()> {
-        if self.program_file().exists() {
-            self.revoke_programs()?;
+    /// Shuts out the last run's copies, which may live on on a machine that was cut off, and then lets programs in.
+    pub fn open(&mut self) -> anyhow::Result<()> {
+        let _ = fs::remove_file(self.folder().join(FLOORS_FILE));
+        self.await_root()?;
+        let earlier = keys::copies_files(&self.folder())?;
+        if !earlier.is_empty() {
+            self.revoked_keys = keys::revoke(&mut self.surveyor, &earlier)?;
         }
-        Ok(self.file.grant(&[Role::Program])?.save(self.program_file())?)
+        closing::open(&self.file)
+    }
+
+    /// Grants a key for one start of one copy. Returns the name of its file in the cluster's folder.
+    pub fn admit(&self, rank: usize, restarts: u32) -> anyhow::Result<String> {
+        let name = format!("{}{rank}-{restarts}-{}.toml", keys::COPY_PREFIX, self.marks.own);
+        self.file.grant(&[Role::Program])?.save(self.folder().join(&name))?;
+        Ok(name)
+    }
+
+    /// Revokes what [`Cluster::admit`] has granted.
+    pub fn shut_out(&mut self, names: &[String]) -> anyhow::Result<()> {
+        let files = Vec::from_iter(names.iter().map(|name| self.folder().join(name)));
+        self.revoked_keys = keys::revoke(&mut self.surveyor, &files)?;
+        Ok(())
+    }
+
+    /// Only the nodes that this run has started have its key. The operator may have added others, on other machines.
+    fn check_nodes_are_ours(&mut self) -> anyhow::Result<()> {
+        let nodes = self.file.nodes();
+        for (node, report) in self.surveyor.survey_keys()?.reports {
+            let is_here = nodes.get(node as usize).is_some_and(|it| self.site.has(it.machine()));
+            ensure!(!is_here || report.own.id == self.nodes_key, running_already(&self.dir));
+        }
+        Ok(())
+    }
+
+    /// The nodes know their files by path, so they are started again under the folder's new name.
+    fn follow_rename(&mut self) {
+        let now = fs::read_link(format!("/proc/self/fd/{}", self.dir_handle.as_raw_fd()));
+        let Some(now) = now.ok().filter(|it| *it != self.dir && it.exists()) else { return };
+        tracing::warn!("{} was renamed to {}", self.dir.display(), now.display());
+        self.dir = now;
+        if self.location.disks.is_none() {
+            self.stop_nodes();
+        }
+    }
+
+    fn stop_nodes(&mut self) {
+        let tasks = Vec::from_iter(self.machines.values_mut().filter_map(|it| it.nodes.take()));
+        tasks.iter().for_each(|task| task.signal(Signal::TERM));
+        site::finish(tasks, STOP_TIMEOUT, || {});
     }
 
     /// Once a rotation has begun, gives the nodes, the programs and this process new keys.
@@ -149,32 +212,13 @@ impl<'a> Cluster<'a> {
             return Ok(());
         }
         self.file_read_at = Instant::now();
-        let file = ClusterFile::load(cluster_file_in(&self.folder))?;
+        let file = ClusterFile::load(cluster_file_in(&self.folder()))?;
         if file.keys()[0].authority == self.file.keys()[0].authority {
             return Ok(());
         }
-        for path in [self.folder.join(NODES_FILE), self.program_file()].into_iter().filter(|it| it.exists()) {
-            file.renew(&ClusterFile::load(&path)?)?.save(&path)?;
-        }
+        keys::renew(&file, &self.folder())?;
         (self.surveyor, self.file) = (Surveyor::new(&file)?, file);
         tracing::info!("granted the nodes and the program new keys");
-        Ok(())
-    }
-
-    fn revoke_programs(&mut self) -> anyhow::Result<()> {
-        let ids = self.program_keys()?;
-        crate::keys::withdraw(&mut self.surveyor, &ids)
-    }
-
-    fn program_keys(&self) -> anyhow::Result<BTreeSet<KeyId>> {
-        Ok(ClusterFile::load(self.program_file())?.keys().iter().map(|key| key.id).collect())
-    }
-
-    /// Fails if the disks are older than the last run's backup. That run revoked its programs' key first, so current disks say so.
-    pub fn check_not_put_back(&mut self) -> anyhow::Result<()> {
-        let ids = self.program_keys()?;
-        let is_known = self.surveyor.survey_keys()?.reports.values().any(|it| it.saved.is_superset(&ids));
-        ensure!(is_known, "they are older than its backup");
         Ok(())
     }
 
@@ -193,8 +237,9 @@ impl<'a> Cluster<'a> {
         ended
     }
 
-    /// Starts again the nodes that have ended, on the machines that the site still has. Also follows a rotation.
+    /// Starts again the nodes that have ended, on the machines that the site still has. Also follows a rename and a rotation.
     pub fn tend(&mut self) {
+        self.follow_rename();
         if let Err(error) = self.follow_rotation() {
             tracing::warn!("keeping the keys in use: {error:#}");
         }
@@ -213,7 +258,7 @@ impl<'a> Cluster<'a> {
         tracing::info!("starting the nodes on {name} again");
         let nodes = self.start_nodes(&name).inspect_err(|error| tracing::error!("{error:#}")).ok();
         let restart_after = LONGEST_RESTART_AFTER.min(2 * waited);
-        self.machines.insert(name, Machine { nodes, since: Instant::now(), restart_after });
+        self.machines.insert(name, Machine::new(nodes, restart_after));
     }
 
     /// Waits until every group has a leader, and if the cluster `is_new`, until it is healthy, as a restore demands.
@@ -233,6 +278,7 @@ impl<'a> Cluster<'a> {
             let status = Status::new(&self.file.layout, &survey);
             let serves = status.groups().all(|(_, group)| group.state >= GroupState::Degraded);
             if status.healthy || serves && !is_new {
+                self.check_nodes_are_ours()?;
                 return Ok(Start::Serving);
             }
             let runs = |name: &String| self.machines.get(name).is_some_and(|it| it.nodes.is_some());
@@ -249,11 +295,32 @@ impl<'a> Cluster<'a> {
                 return Ok(Start::Lacking(status.into()));
             }
             if Instant::now() >= complain_at {
-                tracing::info!("waiting for the nodes, whose logs are in {}", self.folder.display());
+                tracing::info!("waiting for the nodes, whose logs are in {}", self.folder().display());
                 complain_at += COMPLAINT_INTERVAL;
             }
             thread::sleep(TICK);
         }
+    }
+
+    /// Ends each `srun` that has outlasted its nodes and its place among the `steps`, so that they are started again.
+    /// Returns the machines from which nothing comes, not even a refusal.
+    pub fn look_at_machines(&mut self, steps: &[String]) -> BTreeSet<String> {
+        let survey = self.surveyor.survey();
+        let mut unreachable = BTreeSet::new();
+        for (name, machine) in &mut self.machines {
+            let nodes = survey.view.nodes.iter().zip(&survey.answers);
+            let answers = Vec::from_iter(nodes.filter(|(node, _)| node.machine() == name).map(|(_, it)| it));
+            let is_missed = !steps.contains(&nodes_kind(name))
+                && !answers.iter().any(|it| matches!(it, Answer::Status(_)));
+            machine.missed_looks = if is_missed { machine.missed_looks + 1 } else { 0 };
+            if let Some(task) = machine.nodes.as_ref().filter(|_| machine.missed_looks > MOST_MISSED_LOOKS) {
+                task.signal(Signal::KILL);
+            }
+            if answers.iter().all(|it| matches!(it, Answer::Silent | Answer::Unresolved(_))) {
+                unreachable.insert(name.clone());
+            }
+        }
+        unreachable
     }
 
     /// The machines on which some node does not answer.
@@ -268,20 +335,14 @@ impl<'a> Cluster<'a> {
         self.most_used_bytes
     }
 
-    /// Shuts the programs out, and takes a backup. Returns the names of any that may have written since, with other keys.
-    pub fn back_up(&mut self, path: &Path) -> anyhow::Result<BTreeSet<String>> {
-        self.revive();
-        self.revoke_programs()?;
-        let before = self.writers_after(FENCE_TIMEOUT)?;
-        // With a node's key it only reads, and so is not taken for one of them.
-        let words = ["backup".as_ref(), "--out".as_ref(), path.as_ref()];
-        self.command_with(&self.folder.join(NODES_FILE), &words, &AtomicBool::new(false))?;
-        let after = self.writers_after(Duration::ZERO)?;
-        let names = &before.names | &after.names;
-        // The backup took one epoch itself.
-        let has_missed_one = after.next_epoch > before.next_epoch + 1 && after.commits != before.commits;
-        ensure!(!has_missed_one || !names.is_empty(), "another program has committed meanwhile");
-        Ok(names)
+    /// Closes the cluster to writers, and takes a backup. Returns what the disks must hold if the next run is to use them.
+    pub fn back_up(&mut self, path: &Path) -> anyhow::Result<Option<Floors>> {
+        self.await_root()?;
+        closing::close(&self.file)?;
+        self.command(&["backup".as_ref(), "--out".as_ref(), path.as_ref()], &AtomicBool::new(false))?;
+        let survey = self.surveyor.survey();
+        let floors = Floors::of(&survey, &Status::new(&self.file.layout, &survey));
+        Ok(floors.filter(|_| self.revoked_keys <= MOST_REVOKED_KEYS))
     }
 
     /// Starts the nodes that have ended, with no further wait.
@@ -292,35 +353,25 @@ impl<'a> Cluster<'a> {
         self.machines.values_mut().for_each(|it| it.restart_after = RESTART_AFTER);
     }
 
-    /// The programs that may write, and have not gone within the `patience`.
-    fn writers_after(&mut self, patience: Duration) -> anyhow::Result<Writers> {
+    fn await_root(&mut self) -> anyhow::Result<()> {
+        self.revive();
         let began = Instant::now();
         loop {
-            self.tend();
-            let survey = self.surveyor.survey();
-            let status = Status::new(&self.file.layout, &survey);
-            let writers =
-                survey.view.computes.values().filter(|it| Peer::Compute(it.peer).role() != Role::ReadOnly);
-            let names = BTreeSet::from_iter(writers.map(|it| it.name.clone()));
-            if status.root.leader.is_none() {
-                ensure!(began.elapsed() < FENCE_TIMEOUT, "{}", status.verdict());
-            } else if names.is_empty() || began.elapsed() >= patience {
-                let commits = status.homes.iter().map(|it| (it.term, it.commits)).collect();
-                return Ok(Writers { names, next_epoch: survey.view.next_epoch, commits });
+            let status = Status::new(&self.file.layout, &self.surveyor.survey());
+            if status.root.leader.is_some() {
+                return Ok(());
             }
+            ensure!(began.elapsed() < LEADER_TIMEOUT, "{}", status.verdict());
             thread::sleep(TICK);
+            self.tend();
         }
     }
 
     /// Runs `holdfast WORDS` as this cluster's operator, and tends the nodes meanwhile.
     pub fn command(&mut self, words: &[&OsStr], stop: &AtomicBool) -> anyhow::Result<()> {
-        self.command_with(&cluster_file_in(&self.folder), words, stop)
-    }
-
-    fn command_with(&mut self, file: &Path, words: &[&OsStr], stop: &AtomicBool) -> anyhow::Result<()> {
-        let mut errors = tempfile::tempfile_in(&self.folder)?;
+        let mut errors = tempfile::tempfile_in(self.folder())?;
         let mut command = Command::new(own_path()?);
-        command.args(words).arg("--cluster").arg(file);
+        command.args(words).arg("--cluster").arg(cluster_file_in(&self.folder()));
         let mut task =
             Task::spawn(tie_to_starter(&mut command).stdout(Stdio::null()).stderr(errors.try_clone()?))?;
         let name = words[0].display();
@@ -343,10 +394,15 @@ impl<'a> Cluster<'a> {
 
 impl Drop for Cluster<'_> {
     fn drop(&mut self) {
-        let tasks = Vec::from_iter(self.machines.values_mut().filter_map(|it| it.nodes.take()));
-        tasks.iter().for_each(|task| task.signal(Signal::TERM));
-        site::finish(tasks, STOP_TIMEOUT, || {});
+        self.stop_nodes();
     }
+}
+
+pub fn running_already(dir: &Path) -> String {
+    format!(
+        "the nodes of {} are running already, in another job or from a copy of the folder. Stop them first",
+        dir.display()
+    )
 }
 
 fn silent_machines(survey: &Survey) -> BTreeSet<String> {

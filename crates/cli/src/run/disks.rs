@@ -7,13 +7,13 @@ use std::ffi::OsStr;
 use std::path::Path;
 use std::process::Command;
 
-use super::site::Site;
+use super::site::{Site, nodes_kind};
 
 /// Machines may share the folder, and then any of them renames the file.
 const CLAIM: &str = r#"data=$1 own=$2 known=$3; shift 3
 mkdir -p -m 700 "$data"
 for last in "$data"/run-*; do
-  [ -e "$last" ] || continue
+  [ "$last" != "$data/run-*" ] || continue
   case " $known " in
     *" ${last##*/run-} "*) mv "$last" "$data/run-$own" 2>/dev/null || [ -e "$data/run-$own" ] ;;
     *) echo "another copy of --dir has used $data since, so the newest state is that copy's" >&2; exit 1 ;;
@@ -23,7 +23,7 @@ touch "$data/run-$own"
 sync "$data" "$data/.."
 exec "$@""#;
 
-const DELETE: &str = r#"if [ -e "$1/run-$2" ] || [ -e "$1/run-$3" ]; then rm -rf "$1"; fi"#;
+const DELETE: &str = r#"data=$1; shift; for mark; do [ ! -e "$data/run-$mark" ] || rm -rf "$data"; done"#;
 
 /// The marks that this run may find on disks of its own.
 #[derive(Clone)]
@@ -43,7 +43,7 @@ impl Marks {
 
     /// Runs `program` on `machine` once `data` has this run's mark, or fails if it has a stranger's.
     pub fn claim(&self, site: &Site, machine: &str, data: &Path, program: impl AsRef<OsStr>) -> Command {
-        let mut command = site.command(machine, "nodes", "sh");
+        let mut command = site.command(machine, &nodes_kind(machine), "sh");
         command
             .args(["-ec", CLAIM, "holdfast"])
             .arg(data)
@@ -56,7 +56,9 @@ impl Marks {
     /// Deletes `data`, if the last run's backup has all its commits.
     pub fn delete(&self, site: &Site, machine: &str, data: &Path) -> Command {
         let mut command = site.command(machine, "delete", "sh");
-        command.args(["-ec", DELETE, "holdfast"]).arg(data).args([&self.own, &self.last]);
+        // The marks after the last are of starts that were cut short.
+        let since = self.known.iter().skip_while(|it| **it != self.last);
+        command.args(["-ec", DELETE, "holdfast"]).arg(data).arg(&self.own).args(since);
         command
     }
 }

@@ -1,14 +1,19 @@
 //! `holdfast run`: runs a program on a cluster that it brings up, here or on the machines of a Slurm job.
 //!
-//! One thread does it all, and every process that it starts dies with it.
+//! One thread starts every process, and they die with it.
 
+mod closing;
 mod cluster;
 mod copies;
 mod disks;
+mod input;
+mod keys;
+mod launch;
 mod record;
 mod site;
 mod slurm;
 mod start;
+pub mod witness;
 
 use std::ffi::OsString;
 use std::num::{NonZeroU16, NonZeroU32};
@@ -21,14 +26,17 @@ use anyhow::{Context, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::cluster::Cluster;
-use self::copies::Copies;
+use self::copies::{Copies, Progress};
 use self::record::Record;
+pub use self::record::check_saved;
 use self::site::Site;
 use crate::folder::{self, TICK};
 use crate::options::parse_size;
 
 /// `EX_TEMPFAIL`: the program was stopped early, and the next run goes on.
 const STOPPED_EARLY: u8 = 75;
+/// The same after `holdfast down`, which a job's script must not answer with another job.
+const STOPPED_BY_DOWN: u8 = 76;
 /// How often Slurm is asked for the time limit, which may change, and the cluster for its size.
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
 /// For the copies to stop and be fenced, and for a small backup.
@@ -36,16 +44,16 @@ const LEAST_MARGIN: Duration = Duration::from_secs(90);
 /// A seventh of what a backup to a local disk has made, since shared file systems are often busy.
 const BACKUP_BYTES_PER_S: u64 = 100_000_000;
 /// Without a backup the next job needs these very machines, so a stall or a restart is waited out. The pause grows.
-const MOST_SAVE_ATTEMPTS: u32 = 5;
-const SAVE_PAUSE: Duration = Duration::from_secs(2);
+const MOST_ATTEMPTS: u32 = 5;
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const EXAMPLES: &str = "\
 Examples:
   holdfast run --dir state -- ./solver
   sbatch --nodes 8 --no-kill --wrap 'holdfast run --dir state --disks /scratch -- ./solver'
 
 Each copy gets HOLDFAST_CLUSTER (the file to attach to), HOLDFAST_RANK (from 0) and HOLDFAST_COPIES.
-Exits 0 if every copy did, 75 if they were stopped early and the space is saved, and otherwise as the first
-copy that failed. See docs/operations/jobs.md.";
+Exits 0 if every copy did, 75 if they were stopped early, 76 if that was by `holdfast down`, and otherwise as
+the first copy that failed. It exits 1 if the space was not saved. See docs/operations/jobs.md.";
 
 /// Run a program on a cluster of its own: on this machine, or on the machines of a Slurm job
 ///
@@ -117,32 +125,34 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     args.dir = fs::canonicalize(&args.dir)?;
     args.disks = args.disks.map(std::path::absolute).transpose()?;
     let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
-    folder::hold(&args.dir, &stop)?;
+    let is_down = folder::hold(&args.dir, &stop)?;
 
     let (mut cluster, mut record) = start::bring_up(&args, &site, &stop)?;
-    cluster.admit_programs()?;
+    retry(&site, "opening the cluster", || cluster.open())?;
     let outcome = supervise(&args, &site, &mut cluster, &mut copies, &stop);
     copies.stop(&mut cluster);
     save(&site, cluster, &mut record).context(
         "the space was not saved. The nodes' disks have every commit, so the next run needs these machines",
     )?;
-    let code = outcome?;
+    let code =
+        outcome?.unwrap_or(if is_down.load(Ordering::SeqCst) { STOPPED_BY_DOWN } else { STOPPED_EARLY });
     holdfast_transport::log::flush();
     std::process::exit(code.into())
 }
 
-/// Returns the exit status, once the copies have ended or have to be stopped.
+/// Returns the copies' exit status, or None if they have to be stopped and none has failed.
 fn supervise(
     args: &Args,
     site: &Site,
     cluster: &mut Cluster,
     copies: &mut Copies,
     stop: &AtomicBool,
-) -> anyhow::Result<u8> {
+) -> anyhow::Result<Option<u8>> {
     let mut look_at = Instant::now();
     let mut stop_at = None;
     while !stop.load(Ordering::Relaxed) {
         if Instant::now() >= look_at {
+            site.refresh();
             stop_at = time_to_stop(args, site, cluster);
             look_at = Instant::now() + LOOK_INTERVAL;
         }
@@ -152,17 +162,26 @@ fn supervise(
         }
         cluster.tend();
         ensure!(!site.machines().is_empty(), "the job has ended");
-        if let Some(code) = copies.tend(cluster)? {
-            return Ok(code);
+        if copies.tend(cluster)? && site.refresh() {
+            // Whatever has ended a copy may be meant to stop the run: a preemption moves the limit, and a signal may reach us all.
+            let silent = cluster.silent_machines();
+            stop_at = time_to_stop(args, site, cluster);
+            if stop.load(Ordering::Relaxed) {
+                break;
+            }
+            match copies.judge(&silent, stop_at.is_some_and(|it| SystemTime::now() >= it)) {
+                Progress::Working => {}
+                Progress::Done(code) => return Ok(Some(code)),
+                Progress::Stopped => break,
+            }
         }
         thread::sleep(TICK);
     }
     tracing::info!("stopping the program");
-    Ok(copies.failure().unwrap_or(STOPPED_EARLY))
+    Ok(copies.failure())
 }
 
 fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<SystemTime> {
-    site.refresh();
     let term = site.term()?;
     let margin = match args.margin {
         Some(seconds) => Duration::from_secs(seconds.into()),
@@ -175,28 +194,27 @@ fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<Syste
 }
 
 fn save(site: &Site, mut cluster: Cluster, record: &mut Record) -> anyhow::Result<()> {
+    let (floors, draft) = retry(site, "the backup", || {
+        cluster.tend();
+        record.follow(&cluster.dir);
+        let draft = record.prepare_draft()?;
+        Ok((cluster.back_up(&draft)?, draft))
+    })?;
+    let path = record.take_backup(&draft, floors)?;
+    tracing::info!("saved the space in {}", path.display());
+    Ok(())
+}
+
+fn retry<T>(site: &Site, what: &str, mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let mut attempts = 0;
-    let (strangers, draft) = loop {
+    loop {
         site.refresh();
         ensure!(!site.machines().is_empty(), "the job has ended");
         attempts += 1;
-        match record.prepare_draft().and_then(|draft| Ok((cluster.back_up(&draft)?, draft))) {
-            Err(error) if attempts < MOST_SAVE_ATTEMPTS => {
-                tracing::warn!("trying the backup again: {error:#}")
-            }
-            outcome => break outcome?,
+        match attempt() {
+            Err(error) if attempts < MOST_ATTEMPTS => tracing::warn!("trying {what} again: {error:#}"),
+            outcome => return outcome,
         }
-        thread::sleep(SAVE_PAUSE * attempts);
-    };
-    // At once, since a program that attached now would go unnoticed.
-    drop(cluster);
-    let path = record.take_backup(&draft, strangers.is_empty())?;
-    ensure!(
-        strangers.is_empty(),
-        "{} may lack the last commits of {}, which had not stopped",
-        path.display(),
-        Vec::from_iter(strangers).join(", ")
-    );
-    tracing::info!("saved the space in {}", path.display());
-    Ok(())
+        thread::sleep(RETRY_PAUSE * attempts);
+    }
 }

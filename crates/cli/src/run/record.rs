@@ -1,11 +1,11 @@
 //! `run.json`: where the newest state of a folder's space is.
 //!
 //! Invariant: the cluster that it names has every commit on its disks, and if `is_saved`, so has the backup. So a cluster is named
-//! only once its restore has ended, `is_saved` is cleared before any program starts, and it is set only by a backup that began
-//! after the last had gone.
+//! only once its restore has ended, `is_saved` is cleared before the cluster is opened to writers, and it is set only by a backup
+//! of the closed cluster.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -13,9 +13,11 @@ use holdfast_admin::local::cluster_file_in;
 use serde::{Deserialize, Serialize};
 
 use super::disks::Marks;
-use crate::folder::record_path;
+use crate::floors::Floors;
+use crate::folder::{record_path, write_json};
+use crate::owner::{Owner, Relation};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 pub const CLUSTER_PREFIX: &str = "cluster-";
 /// A machine that has missed more runs than this counts as absent.
 const MARKS_KEPT: usize = 100;
@@ -28,13 +30,18 @@ pub struct Location {
     /// As `--disks` gave it.
     pub disks: Option<PathBuf>,
     /// The run's folder when it last used them. A copy of that folder names the same disks.
-    pub owner: PathBuf,
+    #[serde(flatten)]
+    pub owner: Owner,
 }
 
 impl Location {
-    /// If not, another folder may have written to the disks since, or may still need them.
-    pub fn belongs_to(&self, dir: &Path) -> bool {
-        self.disks.is_none() || self.owner == dir
+    /// Unless `dir` is the owner, another folder may have written to the disks since, or may still need them.
+    pub fn relation(&self, dir: &Path) -> anyhow::Result<Relation> {
+        let has_it = |other: &Path| match Record::load(other) {
+            Ok(record) => record.is_some_and(|it| it.cluster.name == self.name),
+            Err(_) => self.folder(other).try_exists().unwrap_or(other.is_dir()),
+        };
+        Ok(self.owner.relation(dir, has_it)?)
     }
 
     pub fn folder(&self, dir: &Path) -> PathBuf {
@@ -67,6 +74,9 @@ pub struct Record {
     /// Those of all runs that may have started nodes.
     #[serde(default)]
     marks: Vec<String>,
+    /// What the disks held at the save. Without these, a saved run goes on from its backup.
+    #[serde(default)]
+    pub floors: Option<Floors>,
 }
 
 impl Record {
@@ -79,7 +89,7 @@ impl Record {
             read => read.with_context(unreadable)?,
         };
         let record: Record = serde_json::from_slice(&bytes).with_context(unreadable)?;
-        ensure!(record.version == VERSION, "{} is from a later release of Holdfast", path.display());
+        ensure!(record.version <= VERSION, "{} is from a later release of Holdfast", path.display());
         // That folder is deleted in the end.
         let suffix = record.cluster.name.strip_prefix(CLUSTER_PREFIX);
         ensure!(
@@ -90,10 +100,13 @@ impl Record {
         Ok(Some(Record { dir: dir.into(), ..record }))
     }
 
-    /// A saved folder disowns the marks of later starts. It may be a copy from just then, and it has its backup.
     pub fn draw_mark(&self) -> Marks {
-        let last = self.marks.iter().position(|it| self.is_saved && *it == self.mark);
-        Marks::draw(&self.mark, last.map_or(&self.marks, |last| &self.marks[..=last]))
+        Marks::draw(&self.mark, &self.marks)
+    }
+
+    /// The folder may have been renamed during the run.
+    pub fn follow(&mut self, dir: &Path) {
+        self.dir = dir.into();
     }
 
     /// Must come before the last run's disks get the new mark.
@@ -121,9 +134,10 @@ impl Record {
             dir: dir.into(),
             version: VERSION,
             run: last.map_or(0, |it| it.run) + 1,
-            cluster: Location { owner: dir.into(), ..cluster.clone() },
+            cluster: Location { owner: Owner::of(dir)?, ..cluster.clone() },
             backup: last.filter(|_| continues).and_then(|it| it.backup),
             is_saved: false,
+            floors: None,
             mark: marks.own.clone(),
             marks: marks.known[marks.known.len().saturating_sub(MARKS_KEPT)..].to_vec(),
         };
@@ -151,32 +165,29 @@ impl Record {
     }
 
     /// Takes the `draft` in place of the last backup, and returns its new path.
-    pub fn take_backup(&mut self, draft: &Path, has_every_commit: bool) -> anyhow::Result<PathBuf> {
+    pub fn take_backup(&mut self, draft: &Path, floors: Option<Floors>) -> anyhow::Result<PathBuf> {
         let is_ours = Record::load(&self.dir)?.as_ref() == Some(self);
         ensure!(is_ours, "another run has taken {} over", self.dir.display());
+        // Such a file is the user's, as after --from.
+        while self.backup_of(self.run).symlink_metadata().is_ok() {
+            self.run += 1;
+        }
         let path = self.backup_of(self.run);
         fs::rename(draft, &path)?;
         File::open(&self.dir)?.sync_all()?;
         let former = self.backup();
         self.backup = Some(self.run);
-        self.is_saved = has_every_commit;
+        self.is_saved = true;
+        self.floors = floors;
         self.write()?;
-        if let Some(former) = former {
+        if let Some(former) = former.filter(|it| *it != path) {
             let _ = fs::remove_file(former);
         }
         Ok(path)
     }
 
     fn write(&self) -> anyhow::Result<()> {
-        let path = record_path(&self.dir);
-        let write = || -> io::Result<()> {
-            let mut draft = tempfile::NamedTempFile::new_in(&self.dir)?;
-            serde_json::to_writer_pretty(&mut draft, self)?;
-            draft.as_file().sync_all()?;
-            draft.persist(&path)?;
-            File::open(&self.dir)?.sync_all()
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        write_json(&record_path(&self.dir), self)
     }
 }
 
@@ -193,5 +204,18 @@ pub fn check_unused(dir: &Path) -> anyhow::Result<()> {
             dir.display()
         );
     }
+    Ok(())
+}
+
+/// Fails if the folder is a run's, and its backup may lack commits.
+pub fn check_saved(dir: &Path) -> anyhow::Result<()> {
+    let Some(record) = Record::load(dir)? else { return Ok(()) };
+    ensure!(
+        record.is_saved,
+        "the space was not saved, so only the nodes' directories in {} have every commit. Keep them. To save it, run \
+         `holdfast run --dir {} -- true` on the last run's machines",
+        record.cluster.data(dir).display(),
+        dir.display()
+    );
     Ok(())
 }

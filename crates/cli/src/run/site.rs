@@ -78,7 +78,13 @@ impl Site {
         Ok(task)
     }
 
-    /// Sends SIGTERM to `tasks`, which are all of their `kind`. Keep the result while they stop: it may be waiting for a dead
+    /// The kinds of this run's steps. None outside a job, or if Slurm does not answer.
+    pub fn steps(&self) -> Option<Vec<String>> {
+        let job = self.job.as_ref()?;
+        Some(job.steps(&step_name(job, "")).ok()?.into_iter().map(|(_, kind)| kind).collect())
+    }
+
+    /// Sends SIGTERM to `tasks`: all whose kinds begin with `kind`. Keep the result while they stop: it may be waiting for a dead
     /// machine.
     pub fn ask_to_stop(&self, kind: &str, tasks: &[Task]) -> anyhow::Result<Option<Task>> {
         let Some(job) = &self.job else {
@@ -89,9 +95,13 @@ impl Site {
     }
 }
 
+pub fn nodes_kind(machine: &str) -> String {
+    format!("nodes-{machine}")
+}
+
 /// A job, or an array of jobs, may hold several runs.
 fn step_name(job: &Job, kind: &str) -> String {
-    format!("holdfast-{kind}-{}-{}", job.id, process::id())
+    format!("holdfast-{}-{}-{kind}", job.id, process::id())
 }
 
 /// A process, or the `srun` that stands for it. It is killed when this is dropped.

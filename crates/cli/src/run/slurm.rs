@@ -71,13 +71,18 @@ impl Job {
         command
     }
 
-    /// The command that sends SIGTERM to the steps of this name, if there are any. `srun` would turn that signal into a SIGKILL.
-    pub fn ask_to_stop(&self, name: &str) -> anyhow::Result<Option<Command>> {
+    /// The steps whose names begin so: each one's id, and the rest of its name.
+    pub fn steps(&self, prefix: &str) -> anyhow::Result<Vec<(String, String)>> {
         let listing = self.list(&["--steps", "--format=%i %j"])?;
-        let steps = Vec::from_iter(listing.lines().filter_map(|line| {
-            let step = line.strip_suffix(name)?.trim().rsplit_once('.')?.1;
-            Some(format!("{}.{step}", self.id))
-        }));
+        Ok(Vec::from_iter(listing.lines().filter_map(|line| {
+            let (id, name) = line.trim().split_once(' ')?;
+            Some((format!("{}.{}", self.id, id.rsplit_once('.')?.1), name.strip_prefix(prefix)?.into()))
+        })))
+    }
+
+    /// The command that sends SIGTERM to those steps, if there are any. `srun` would turn that signal into a SIGKILL.
+    pub fn ask_to_stop(&self, prefix: &str) -> anyhow::Result<Option<Command>> {
+        let steps = Vec::from_iter(self.steps(prefix)?.into_iter().map(|(id, _)| id));
         let mut command = Command::new("scancel");
         // It complains of a step that obeys at once.
         command.arg("--signal=TERM").args(&steps).stderr(Stdio::null());

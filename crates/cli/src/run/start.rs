@@ -16,11 +16,11 @@ use holdfast_wire::Layout;
 use holdfast_wire::layout::NodeInfo;
 
 use super::Args;
-use super::cluster::{Cluster, Start};
+use super::cluster::{Cluster, Start, running_already};
 use super::disks::Marks;
 use super::record::{self, CLUSTER_PREFIX, Location, Record};
 use super::site::{self, HERE, Site};
-use crate::folder::record_path;
+use crate::owner::{Owner, Relation, break_hard_links};
 use crate::sizing;
 
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,48 +42,72 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
         let record = Record::begin(dir, None, &cluster.location, &marks, false)?;
         return Ok((cluster, record));
     };
-    let file = ClusterFile::load(cluster_file_in(&last.cluster.folder(dir)))?;
+    let mut file = ClusterFile::load(cluster_file_in(&last.cluster.folder(dir)))?;
     let marks = last.draw_mark();
+    let relation = last.cluster.relation(dir)?;
     let cluster = match (&args.from, last.backup().filter(|_| last.is_saved)) {
         (Some(chosen), _) => found(args, site, &marks, Some(&file.layout), Some(chosen), stop)?,
-        (None, Some(backup)) => {
-            let resumed = match suits(args, site, &last.cluster, &file) {
-                true => {
-                    resume(args, site, &marks, &mut last, &file, false, stop)?.ok().and_then(unless_put_back)
-                }
+        (None, Some(backup)) if backup.exists() || !args.accept_loss => {
+            // Disks that cannot be checked will do only if nothing else is left.
+            let may_resume = relation == Relation::Same
+                && suits(args, site, &last.cluster, &file)
+                && (last.floors.is_some() || !backup.exists());
+            let resumed = match may_resume {
+                true => resume(args, site, &marks, &mut last, &file, false, stop)?.ok(),
                 false => None,
             };
-            resumed.map_or_else(|| found(args, site, &marks, Some(&file.layout), Some(&backup), stop), Ok)?
+            match resumed {
+                Some(cluster) => cluster,
+                None if backup.exists() => {
+                    found(args, site, &marks, Some(&file.layout), Some(&backup), stop)?
+                }
+                None => bail!(
+                    "cannot read the backup {}. Put it back, or add --accept-loss to go on from whatever the last run's disks hold",
+                    backup.display()
+                ),
+            }
         }
-        (None, None) if !last.cluster.belongs_to(dir) && is_another_run(&last.cluster.owner, dir) => bail!(
-            "this folder was copied from {} before that had saved its space, and the nodes' disks are that one's. Let a \
-             run there end, and copy it again",
-            last.cluster.owner.display()
-        ),
-        (None, None) => match resume(args, site, &marks, &mut last, &file, args.accept_loss, stop)? {
-            Ok(cluster) => cluster,
-            Err(lack) => bail!(refusal(site, &last, &file, &lack)),
-        },
+        (None, _) => {
+            take_over(args, &last, relation, &mut file)?;
+            match resume(args, site, &marks, &mut last, &file, args.accept_loss, stop)? {
+                Ok(cluster) => cluster,
+                Err(lack) => bail!(refusal(site, &last, &file, &lack)),
+            }
+        }
     };
     let continues = args.from.is_none();
     let record = Record::begin(dir, Some(&last), &cluster.location, &marks, continues)?;
-    if continues && cluster.location != last.cluster {
-        delete(site, dir, &marks, &last.cluster, &machines_of(&file));
+    if continues && cluster.location.name != last.cluster.name {
+        let machines = if relation == Relation::Same { machines_of(&file) } else { BTreeSet::new() };
+        delete(site, dir, &marks, &last.cluster, &machines);
     }
     Ok((cluster, record))
 }
 
-fn unless_put_back(mut cluster: Cluster<'_>) -> Option<Cluster<'_>> {
-    let checked = cluster.check_not_put_back();
-    checked
-        .inspect_err(|error| tracing::warn!("the last run's disks are not used after all: {error:#}"))
-        .ok()?;
-    Some(cluster)
-}
-
-/// False if the folder was only moved, with or without a link in its place.
-fn is_another_run(owner: &Path, dir: &Path) -> bool {
-    fs::canonicalize(owner).is_ok_and(|owner| owner != dir && record_path(&owner).exists())
+/// Decides whether a folder with no backup of its newest state may go on from the disks that it names.
+fn take_over(args: &Args, last: &Record, relation: Relation, file: &mut ClusterFile) -> anyhow::Result<()> {
+    let owner = last.cluster.owner.path.display();
+    if last.cluster.disks.is_some() {
+        // Those were not copied, so they are whole. Their marks let only one folder have them.
+        ensure!(
+            relation != Relation::Copy,
+            "this folder was copied from {owner} before that had saved its space, and the nodes' disks are that one's. Let a \
+             run there end, and copy it again"
+        );
+        return Ok(());
+    }
+    ensure!(
+        relation == Relation::Same || args.accept_loss,
+        "this folder was copied from {owner}, or moved from another file system, before its space was saved. If nodes ran \
+         meanwhile, it lacks commits and holds parts of sections.\n  To lose nothing, let a run there end, and copy it again.\n  \
+         If no node ran meanwhile, add --accept-loss, which then loses nothing.{}",
+        other_choices(last)
+    );
+    if relation == Relation::Copy {
+        file.draw_own_secret();
+        file.save(cluster_file_in(&last.cluster.folder(&args.dir)))?;
+    }
+    Ok(())
 }
 
 fn machines_of(file: &ClusterFile) -> BTreeSet<String> {
@@ -95,7 +119,6 @@ fn suits(args: &Args, site: &Site, location: &Location, file: &ClusterFile) -> b
     let (shape, layout, machines) = (&args.shape, &file.layout, machines_of(file));
     machines == BTreeSet::from_iter(site.machines())
         && location.disks == args.disks
-        && location.belongs_to(&args.dir)
         && shape.space.is_none_or(|it| it == layout.space_bytes)
         && shape.replicas.is_none_or(|it| it.get() == layout.replicas)
         && shape
@@ -121,13 +144,11 @@ fn resume<'a>(
     accept_loss: bool,
     stop: &AtomicBool,
 ) -> anyhow::Result<Result<Cluster<'a>, Lack>> {
-    ensure!(
-        Surveyor::new(file)?.survey().statuses().next().is_none(),
-        "the nodes of {} are running already, in another job or from a copy of the folder. Stop them first",
-        args.dir.display()
-    );
+    ensure!(Surveyor::new(file)?.survey().statuses().next().is_none(), running_already(&args.dir));
     last.note(marks)?;
-    let mut cluster = Cluster::start(site, &args.dir, &last.cluster, marks)?;
+    break_hard_links(&last.cluster.folder(&args.dir))?;
+    let floors = last.floors.as_ref().filter(|_| !accept_loss);
+    let mut cluster = Cluster::start(site, &args.dir, &last.cluster, marks, floors)?;
     let mut given_up = BTreeSet::new();
     while let Start::Lacking(status) = cluster.wait(false, REPLAY_TIMEOUT, stop)? {
         let is_majority = !status.emptied && status.missing.is_empty() && !status.awaited.is_empty();
@@ -164,6 +185,11 @@ fn refusal(site: &Site, last: &Record, file: &ClusterFile, lack: &Lack) -> Strin
     if lack.is_majority {
         text += "\n  To go on from the disks that are here, add --accept-loss. That loses commits only if one is an old copy.";
     }
+    text + &other_choices(last)
+}
+
+fn other_choices(last: &Record) -> String {
+    let mut text = String::new();
     if let Some(backup) = last.backup() {
         text += &format!("\n  To go back to an earlier run's end, add --from {}", backup.display());
     }
@@ -191,8 +217,8 @@ fn found<'a>(
             tempfile::Builder::new().prefix(CLUSTER_PREFIX).permissions(private).tempdir_in(&args.dir)?;
         file.save(cluster_file_in(folder.path()))?;
         let name = folder.keep().file_name().expect("it has a prefix").display().to_string();
-        let location = Location { name, disks: args.disks.clone(), owner: args.dir.clone() };
-        let mut cluster = Cluster::start(site, &args.dir, &location, marks)?;
+        let location = Location { name, disks: args.disks.clone(), owner: Owner::of(&args.dir)? };
+        let mut cluster = Cluster::start(site, &args.dir, &location, marks, None)?;
         let Err(error) = fill(&mut cluster, backup, args.accept_loss, stop) else { return Ok(cluster) };
         let failed = cluster.silent_machines();
         drop(cluster);
@@ -251,8 +277,7 @@ fn lay_out(args: &Args, site: &Site, machines: &[String], last: Option<&Layout>)
 
 /// Deletes a cluster that nothing needs any more, as far as the site has its machines.
 fn delete(site: &Site, dir: &Path, marks: &Marks, location: &Location, machines: &BTreeSet<String>) {
-    let has_own_disks = location.disks.is_some() && location.belongs_to(dir);
-    let with_data = machines.iter().filter(|it| has_own_disks && site.has(it));
+    let with_data = machines.iter().filter(|it| location.disks.is_some() && site.has(it));
     let tasks = with_data
         .filter_map(|machine| site.spawn(&mut marks.delete(site, machine, &location.data(dir))).ok());
     site::finish(tasks.collect(), DELETE_TIMEOUT, || {});

@@ -98,6 +98,12 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Those that its first thread has started.
+fn children_of(parent: rustix::process::Pid) -> Vec<rustix::process::Pid> {
+    let list = std::fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap_or_default();
+    list.split_whitespace().filter_map(|it| rustix::process::Pid::from_raw(it.parse().ok()?)).collect()
+}
+
 /// A command that runs until it is dropped.
 struct Background(Child);
 

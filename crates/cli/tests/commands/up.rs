@@ -92,3 +92,38 @@ fn nothing_is_left_running_however_it_ends() {
         eventually("the nodes are gone", || !pids.iter().any(is_running));
     }
 }
+
+#[test]
+fn a_copy_of_a_stopped_cluster_gets_keys_of_its_own_and_one_of_a_running_cluster_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let address = holdfast_admin::local::free_addresses(1).unwrap().remove(0).address;
+    let line = format!("up --dir original --nodes 1 --port {}", address.rsplit_once(':').unwrap().1);
+    let (_up, _) = Background::start(folder, &line, "Ctrl-C");
+    count(&attach(&folder.join("original")), 1);
+    // Files may come and go under it.
+    crate::run::shell(folder, "cp -a original live || true");
+    succeeds(folder, "down --dir original");
+    fails(folder, "up --dir live", "parts of sections");
+
+    crate::run::shell(folder, "cp -a original copy");
+    let (_up, _) = Background::start(folder, "up --dir copy", "Ctrl-C");
+    assert!(holdfast::Space::attach(folder.join("original/program.toml")).is_err());
+    assert_eq!(count(&holdfast::Space::attach(folder.join("copy/program.toml")).unwrap(), 1), 2);
+}
+
+#[test]
+fn a_machines_only_node_is_started_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let address = holdfast_admin::local::free_addresses(1).unwrap().remove(0).address;
+    succeeds(folder, &format!("init --nodes {address} --replicas 1 --space 1GiB --out cluster.toml"));
+    let mut line = command(folder, "node --cluster cluster.toml --dir data");
+    let parent = Background(line.env("XDG_STATE_HOME", "/dev/null").spawn().unwrap());
+    succeeds(folder, "status --cluster cluster.toml --wait 60");
+    let nodes = || crate::children_of(Pid::from_child(&parent.0));
+    let victim = nodes()[0];
+    kill_process(victim, Signal::KILL).unwrap();
+    eventually("it has a successor", || nodes().iter().any(|&it| it != victim));
+    succeeds(folder, "status --cluster cluster.toml --wait 60");
+}

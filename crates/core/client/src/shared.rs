@@ -38,6 +38,7 @@ pub struct Shared {
     latest: CachePadded<AtomicU64>,
     tries: CachePadded<AtomicU64>,
     shut_out: AtomicBool,
+    finds_closed: AtomicBool,
     full_of_records: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
@@ -117,6 +118,7 @@ impl Shared {
             latest: CachePadded::default(),
             tries: CachePadded::default(),
             shut_out: AtomicBool::new(false),
+            finds_closed: AtomicBool::new(false),
             full_of_records: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             root_heard_at: Mutex::new(Now::ZERO),
@@ -155,6 +157,15 @@ impl Shared {
 
     pub(super) fn set_full_of_records(&self, is_full: bool) {
         self.full_of_records.store(is_full, Relaxed);
+    }
+
+    /// Whether the root gives it no epoch because the cluster is closed to writers.
+    pub fn finds_closed(&self) -> bool {
+        self.finds_closed.load(Relaxed)
+    }
+
+    pub(super) fn set_finds_closed(&self, is_closed: bool) {
+        self.finds_closed.store(is_closed, Relaxed);
     }
 
     pub(super) fn set_shut_out(&self, shut_out: bool) {

@@ -445,6 +445,11 @@ impl Attachment {
                     .into(),
             );
         }
+        if self.lanes().any(|lane| lane.shared.finds_closed()) {
+            return Error::Unavailable(
+                "`holdfast run` has closed this cluster to writers, to save the space".into(),
+            );
+        }
         let mut why = format!(
             "{group} did not answer within the timeout; `holdfast status` shows which nodes are down or full"
         );

@@ -183,6 +183,12 @@ impl ClusterFile {
         format!("{:016x}", xxh3_64(&bytes))
     }
 
+    /// For the operator's file of a copied cluster, so that no key of the original opens the copy.
+    pub fn draw_own_secret(&mut self) {
+        self.secret = Some(Secret::random());
+        self.former_secret = None;
+    }
+
     /// The file for a new salvage of this cluster. It has a secret of its own, so none of its processes ever meets one of
     /// the cluster, or of another salvage.
     pub fn for_salvage(&self) -> ClusterFile {

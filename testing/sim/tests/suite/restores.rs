@@ -12,19 +12,19 @@ use crate::stage::*;
 
 const BACKUP: u64 = 7;
 
-fn empty_cluster() -> World {
+pub fn empty_cluster() -> World {
     let mut world = World::new(Setup::new(5, 2, 3), 1);
     await_whole(&mut world);
     world
 }
 
-fn join(world: &mut World, peer: Peer) -> Result<Epoch, Failure> {
+pub fn join(world: &mut World, peer: Peer) -> Result<Epoch, Failure> {
     world.perform(peer, async |mut program| {
         client::joined(&mut program).await.map(|()| program.epoch().expect("it has joined"))
     })
 }
 
-fn order(world: &mut World, step: Step) {
+pub fn order(world: &mut World, step: Step) {
     let view = world.view().unwrap().clone();
     world.order(&view, vec![step]);
     world.run_for(SECOND);

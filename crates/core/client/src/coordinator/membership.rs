@@ -383,6 +383,7 @@ impl Membership {
         if !std::mem::replace(&mut self.knows_time, true) {
             clock.sweep_now();
         }
+        self.shared.set_finds_closed(self.purpose == Purpose::Program && view.closed_at.is_some());
         // Waiting for an epoch is of no use to a program until a restore has ended, nor to a restore once it is refused.
         self.shared.set_shut_out(match self.purpose {
             Purpose::Program | Purpose::Backup => view.restoring.is_some(),

@@ -312,6 +312,7 @@ impl Leader {
         }
         self.members.fence_leavers(&mut self.log, cx);
         if tick && self.issuer.is_serving() && !leadership.handing_over {
+            self.members.dismiss_writers(state, cx);
             self.members.fence_the_silent(&mut self.issuer, &mut self.log, state, cx);
             self.members.sum_up_readers(self.issuer.latest());
             self.members.sum_up_delays();

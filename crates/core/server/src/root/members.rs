@@ -103,6 +103,13 @@ impl Members {
         }
     }
 
+    /// Once the cluster is closed, its writers are fenced as if they had left.
+    pub fn dismiss_writers(&mut self, state: &State, cx: &Host) {
+        for epoch in state.view.closing_epochs() {
+            self.leavers.add(epoch, cx.clock.now + cx.shared.config.fence_notice);
+        }
+    }
+
     pub fn is_ending(&self, epoch: Epoch) -> bool {
         self.leavers.has(epoch)
     }

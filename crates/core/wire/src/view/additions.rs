@@ -10,6 +10,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::View;
+use crate::ids::Epoch;
 use crate::levels::InForce;
 
 /// No version is so high.
@@ -19,18 +20,20 @@ const HAS_ADDITIONS: u64 = u64::MAX;
 #[derive(Serialize, Deserialize)]
 enum Addition {
     Level(InForce),
+    ClosedAt(Epoch),
 }
 
 impl View {
     /// Each is left out while it has its default value.
     fn additions(&self) -> Vec<Addition> {
         let level = (self.level != InForce::default()).then_some(Addition::Level(self.level));
-        [level].into_iter().flatten().collect()
+        [level, self.closed_at.map(Addition::ClosedAt)].into_iter().flatten().collect()
     }
 
     fn take_addition(&mut self, addition: Addition) {
         match addition {
             Addition::Level(level) => self.level = level,
+            Addition::ClosedAt(epoch) => self.closed_at = Some(epoch),
         }
     }
 }

@@ -6,6 +6,7 @@
 pub mod absentees;
 mod additions;
 pub mod census;
+mod closing;
 pub mod forcing;
 pub mod orders;
 pub mod restores;
@@ -164,6 +165,9 @@ pub struct View {
     /// The cluster's [level](crate::levels).
     #[serde(skip)]
     pub level: InForce,
+    /// Set while the cluster is closed to writers: what `next_epoch` was at the [order](orders::Step::Close).
+    #[serde(skip)]
+    pub closed_at: Option<Epoch>,
 }
 
 /// One step of the root's log. Applying it raises the view's version by one, even if it changes nothing else.
@@ -335,6 +339,7 @@ impl View {
             computes: BTreeMap::new(),
             next_epoch: 1,
             level: InForce::default(),
+            closed_at: None,
         }
     }
 

@@ -92,6 +92,10 @@ pub enum Step {
     TrustDisks(bool),
     /// Finishes an upgrade: the releases that do not speak this [level](crate::levels) are refused for good.
     Require(Level),
+    /// Keeps out the programs that may write, and has those fenced that are in. It takes level 2.
+    Close,
+    /// Lets them in again.
+    Open,
 }
 
 impl Order {
@@ -206,6 +210,8 @@ impl View {
                 Step::Force(home, survivor) => (home as usize) < self.homes.len() && survivor.node < nodes,
                 Step::BeginRestore { .. } | Step::EndRestore { .. } | Step::TrustDisks(_) => true,
                 Step::Require(_) => true,
+                // It need not be written yet, which would take every node. An older release is refused from then on.
+                Step::Close | Step::Open => self.level.required >= Level::SECOND,
             })
     }
 
@@ -247,6 +253,8 @@ impl View {
                     }
                 }
                 Step::Require(level) => self.level.required = self.level.required.max(level),
+                Step::Close => self.closed_at = self.closed_at.or(Some(self.next_epoch)),
+                Step::Open => self.closed_at = None,
                 Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
                     self.set_restoring(None);

@@ -23,7 +23,7 @@ use crate::note::RestoreMark;
 /// What a compute node joins for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// To run sections alongside others. Refused while a restore is under way.
+    /// To run sections alongside others. Refused while a restore is under way, or the cluster is closed.
     #[default]
     Program,
     /// `after` is [`View::restorer`], as the restore saw it before it first joined.
@@ -64,6 +64,7 @@ impl View {
     /// Whether an epoch may begin now.
     pub fn admits(&self, purpose: Purpose) -> bool {
         match purpose {
+            Purpose::Program if self.closed_at.is_some() => false,
             Purpose::Program | Purpose::Backup => {
                 self.restoring.is_none() && !self.computes.contains_key(&self.restorer)
             }

@@ -3,6 +3,8 @@
 //! This process is the nodes' parent, and they die with it. With `--detach` it runs
 //! itself again in a session of its own, and returns when that one says that the cluster is up.
 
+mod copied;
+
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -82,18 +84,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "{0} belongs to `holdfast run`. To look at its space, use `holdfast run --dir {0} -- bash`",
         args.dir.display()
     );
-    let file = load_or_create(&args)?;
+    let mut file = load_or_create(&args)?;
+    let turn = copied::take_turn(&file)?;
     // Their health would pass for that of ours, which would take over with older data once those have stopped.
     ensure!(
-        Surveyor::new(&file)?.reach().is_err(),
+        turn.is_some() && Surveyor::new(&file)?.reach().is_err(),
         "this cluster's nodes are already running from another folder, or were started by hand. Stop them first"
     );
+    copied::take_over(&args.dir, &mut file)?;
+    copied::note_in_use(&args.dir);
     let for_programs = local::grant_program_in(&args.dir, &file)?;
     let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
     for node in 0..file.nodes().len() as NodeId {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
     }
     let verdict = wait_healthy(&file, &mut nodes, &stop)?;
+    // The first start has only now made the directories.
+    copied::note_in_use(&args.dir);
     let dir = args.dir.display();
     let path = local::cluster_file_in(&args.dir);
     let how = if args.detached { "" } else { "Ctrl-C or " };
@@ -103,7 +110,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         path.display(),
         for_programs.display()
     ));
-    supervise(&mut nodes, !args.no_restart, &stop)
+    supervise(&mut nodes, !args.no_restart, &stop)?;
+    nodes.kill_all();
+    copied::note_stopped(&args.dir);
+    Ok(())
 }
 
 fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {

@@ -1,5 +1,9 @@
 //! `holdfast run` on one machine. The freight solver's tests have it under Slurm.
 
+mod copies;
+mod folders;
+mod saving;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 
@@ -15,7 +19,11 @@ fn run(folder: &Path, options: &str, script: &str) -> Command {
 
 /// A run whose program waits for the end of its input, and the file that the program was given.
 fn start(folder: &Path, options: &str) -> (Background, String) {
-    let mut command = run(folder, options, "echo $HOLDFAST_CLUSTER; exec cat");
+    start_script(folder, options, "echo $HOLDFAST_CLUSTER; exec cat")
+}
+
+fn start_script(folder: &Path, options: &str, script: &str) -> (Background, String) {
+    let mut command = run(folder, options, script);
     let mut run = Background(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
     let file = BufReader::new(run.0.stdout.as_mut().unwrap()).lines().next().expect("it starts").unwrap();
     (run, file)
@@ -33,14 +41,22 @@ fn count_in_run(folder: &Path, options: &str, more: u64) -> u64 {
 fn count_and_kill(folder: &Path, more: u64) -> u64 {
     let (run, file) = start(folder, "--disks disks");
     let total = count(&Space::attach(file).unwrap(), more);
+    kill(run, folder);
+    total
+}
+
+fn kill(run: Background, folder: &Path) {
     drop(run);
     let answers =
         || command(folder, "status --cluster state/cluster.toml").output().unwrap().status.success();
     eventually("the nodes are gone", || !answers());
-    total
 }
 
-fn shell(folder: &Path, line: &str) {
+fn cluster_of(folder: &Path) -> std::path::PathBuf {
+    fs::canonicalize(folder.join("state/cluster.toml")).unwrap()
+}
+
+pub fn shell(folder: &Path, line: &str) {
     assert!(Command::new("sh").args(["-ec", line]).current_dir(folder).status().unwrap().success());
 }
 
@@ -142,9 +158,7 @@ fn a_start_that_was_cut_short_leaves_no_disks_behind() {
     shell(folder, "cd disks/*; mv run-* run-cut");
 
     assert_eq!(count_in_run(folder, "--disks disks", 1), 2);
-    holdfast_known::known_issue("cut-start-leaves-disks", "the old disks are left", || {
-        assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the old disks are left");
-    });
+    assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the old disks are left");
 }
 
 #[test]
@@ -183,10 +197,11 @@ fn only_a_killed_copy_is_started_again_and_only_so_often() {
 fn a_program_of_an_earlier_run_cannot_write_and_none_can_give_orders() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    count_and_kill(folder, 1);
-    let granted = fs::canonicalize(folder.join("state/cluster.toml")).unwrap().with_file_name("program.toml");
-    fs::copy(granted, folder.join("old.toml")).unwrap();
+    let (first, granted) = start(folder, "");
+    kill(first, folder);
+    fs::copy(&granted, folder.join("old.toml")).unwrap();
     let (_run, file) = start(folder, "");
+    assert!(Space::attach(granted).is_err(), "it would find a good key where its own was");
     assert_contains(&Space::attach(folder.join("old.toml")).err().unwrap().to_string(), "revoked");
     fails(folder, &format!("trust-disks on --cluster {file}"), "operator");
 }
@@ -212,18 +227,6 @@ fn a_run_follows_a_rotation_by_itself() {
 }
 
 #[test]
-fn a_backup_beside_a_program_that_has_not_stopped_is_never_taken_for_the_newest_state() {
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
-    let (mut run, _) = start(folder, "--disks disks");
-    let stranger = attach(&folder.join("state"));
-    count(&stranger, 1);
-    assert_eq!(run.0.wait().unwrap().code(), Some(1));
-    fs::remove_dir_all(folder.join("disks")).unwrap();
-    assert_refused(folder, "", "state/run-1.backup");
-}
-
-#[test]
 fn a_backup_that_fails_is_tried_again() {
     let folder = tempfile::tempdir().unwrap();
     let mut command = run(folder.path(), "", "touch ${HOLDFAST_CLUSTER%/*}/saving");
@@ -233,32 +236,6 @@ fn a_backup_that_fails_is_tried_again() {
     let file = fs::canonicalize(folder.path().join("state/cluster.toml")).unwrap();
     fs::remove_file(file.with_file_name("saving")).unwrap();
     assert_eq!(run.exit_code(), Some(0));
-}
-
-#[test]
-fn so_is_one_during_which_another_program_came_and_committed_and_went() {
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
-    let mut command = run(folder, "", "echo $HOLDFAST_CLUSTER; exec cat");
-    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    let mut run = Background(command.spawn().unwrap());
-    let file = BufReader::new(run.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
-    // The backup stands still until it gets its cluster file through this pipe.
-    let pipe = Path::new(&file).with_file_name("nodes.toml");
-    let (keys, text) = (pipe.parent().unwrap(), fs::read(&pipe).unwrap());
-    shell(keys, "mv nodes.toml kept; mkfifo -m 600 nodes.toml");
-    drop(run.0.stdin.take());
-    let mut writer = fs::File::options().write(true).open(&pipe).unwrap();
-    shell(keys, "mv kept nodes.toml");
-    count(&attach(&folder.join("state")), 1);
-    let status = || succeeds(folder, "status --cluster state/cluster.toml --json");
-    eventually("it has gone", || status().contains(r#""computes":[]"#));
-    std::io::Write::write_all(&mut writer, &text).unwrap();
-    drop(writer);
-    let said = std::io::read_to_string(run.0.stderr.take().unwrap()).unwrap();
-    assert_contains(&said, "trying the backup again: another program has committed");
-    assert_eq!(run.exit_code(), Some(0));
-    assert_eq!(count_in_run(folder, "--disks others", 0), 1);
 }
 
 #[test]

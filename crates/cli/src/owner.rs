@@ -1,0 +1,77 @@
+//! Tells the folder of `holdfast up` or `holdfast run` from a copy of it.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+/// The folder that last ran a cluster's nodes.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Owner {
+    #[serde(rename = "owner")]
+    pub path: PathBuf,
+    /// A rename keeps these two, and no copy does. Release 0.2 recorded neither, and some file systems have no time of birth.
+    #[serde(default)]
+    inode: Option<u64>,
+    #[serde(default)]
+    born: Option<SystemTime>,
+}
+
+/// What a folder is to an [`Owner`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum Relation {
+    /// That very folder, under any name.
+    Same,
+    /// The owner is still there, and has the same cluster.
+    Copy,
+    /// It was moved from another file system, or the owner is out of sight.
+    CopyOrMoved,
+}
+
+impl Owner {
+    pub fn of(dir: &Path) -> io::Result<Owner> {
+        let found = fs::metadata(dir)?;
+        Ok(Owner { path: fs::canonicalize(dir)?, inode: Some(found.ino()), born: found.created().ok() })
+    }
+
+    pub fn relation(&self, dir: &Path, has_the_cluster: impl Fn(&Path) -> bool) -> io::Result<Relation> {
+        let here = Owner::of(dir)?;
+        let is_same = self.inode.zip(here.inode).is_none_or(|(then, now)| then == now)
+            && self.born.zip(here.born).is_none_or(|(then, now)| then == now);
+        let ours = fs::metadata(dir)?;
+        let other =
+            fs::metadata(&self.path).ok().filter(|it| (it.dev(), it.ino()) != (ours.dev(), ours.ino()));
+        Ok(match other.filter(|_| has_the_cluster(&self.path)) {
+            // The copy has taken our name. On another device, this could be a snapshot of it.
+            Some(other) if is_same && self.inode.is_some() && other.dev() == ours.dev() => Relation::Same,
+            Some(_) => Relation::Copy,
+            None if is_same => Relation::Same,
+            None => Relation::CopyOrMoved,
+        })
+    }
+}
+
+/// Gives the nodes in `folder` files of their own. After `cp -al` they would write into the other folder's logs too.
+pub fn break_hard_links(folder: &Path) -> io::Result<()> {
+    for node in node_directories(folder)? {
+        for entry in fs::read_dir(&node)? {
+            let entry = entry?;
+            if entry.metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1) {
+                let draft = tempfile::NamedTempFile::new_in(&node)?;
+                fs::copy(entry.path(), &draft)?;
+                draft.as_file().sync_all()?;
+                draft.persist(entry.path())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn node_directories(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_of_node = |name: &str| name.strip_prefix("node").is_some_and(|id| id.parse::<u32>().is_ok());
+    let mut entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|it| it.file_name().to_str().is_some_and(is_of_node) && it.path().is_dir());
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
+}

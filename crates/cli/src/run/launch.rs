@@ -1,0 +1,108 @@
+//! One start of one copy, and how it has ended.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+
+use anyhow::Context;
+
+use super::site::{Site, Task};
+use super::witness::{Report, report_path};
+use crate::options::own_path;
+
+/// What the names of all copies' steps begin with.
+pub const KIND: &str = "program";
+/// After its step has gone, `srun` has this many looks to pass on the last output.
+const LOOKS_WITHOUT_STEP: u32 = 4;
+/// Slurm may go on listing a step of a machine that has rebooted.
+const LOOKS_WITHOUT_BEAT: u32 = 24;
+
+pub struct Launch {
+    pub task: Task,
+    /// The name of its key's file.
+    key: String,
+    /// What its [witness](super::witness) said last. Outside a job there is none, since the run is the copy's parent.
+    report: Option<Report>,
+    /// How many looks in a row have found no sign of life where there should be one.
+    idle_looks: u32,
+    was_listed: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct End {
+    /// None if the copy's own exit was never seen.
+    pub exit: Option<ExitStatus>,
+    /// By Slurm.
+    pub was_stopped: bool,
+}
+
+fn kind(key: &str) -> String {
+    let numbers = key.trim_start_matches(super::keys::COPY_PREFIX).split('-').take(2);
+    format!("{KIND}-{}", Vec::from_iter(numbers).join("-"))
+}
+
+impl Launch {
+    pub fn start(
+        site: &Site,
+        machine: &str,
+        program: &[OsString],
+        folder: &Path,
+        key: &str,
+        prepare: impl FnOnce(&mut Command) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Launch> {
+        let report = site.job.as_ref().map(|_| Report::default());
+        let mut command;
+        if let Some(report) = report {
+            let path = report_path(&folder.join(key));
+            let written = File::create(&path).and_then(|file| report.write(&file));
+            written.with_context(|| format!("cannot write {}", path.display()))?;
+            command = site.command(machine, &kind(key), own_path()?);
+            command.arg("witness").arg(path).arg("--").args(program);
+        } else {
+            command = site.command(machine, &kind(key), &program[0]);
+            command.args(&program[1..]);
+        }
+        prepare(command.env("HOLDFAST_CLUSTER", folder.join(key)))?;
+        Ok(Launch {
+            task: site.spawn(&mut command)?,
+            key: key.into(),
+            report,
+            idle_looks: 0,
+            was_listed: false,
+        })
+    }
+
+    fn report_path(&self, folder: &Path) -> PathBuf {
+        report_path(&folder.join(&self.key))
+    }
+
+    /// Call now and then with the kinds of `steps` that Slurm lists, since `srun` may outlast its step for good.
+    pub fn look(&mut self, folder: &Path, steps: &[String], is_reachable: bool) {
+        let Some(report) = Report::read(&self.report_path(folder)) else { return };
+        let is_listed = steps.contains(&kind(&self.key));
+        self.was_listed |= is_listed;
+        let has_started = self.was_listed || report != Report::default();
+        self.idle_looks = if self.report != Some(report) {
+            0
+        } else if has_started && !is_listed {
+            self.idle_looks.max(LOOKS_WITHOUT_BEAT - LOOKS_WITHOUT_STEP) + 1
+        } else if is_listed && is_reachable && report.exit().is_none() {
+            self.idle_looks + 1
+        } else {
+            0
+        };
+        self.report = Some(report);
+    }
+
+    /// None while it runs.
+    pub fn end(&mut self, folder: &Path) -> Option<End> {
+        let exit = self.task.exit();
+        if exit.is_none() && self.idle_looks < LOOKS_WITHOUT_BEAT {
+            return None;
+        }
+        let Some(earlier) = self.report else { return Some(End { exit, was_stopped: false }) };
+        let report = Report::read(&self.report_path(folder)).unwrap_or(earlier);
+        Some(End { exit: report.exit(), was_stopped: report.was_stopped })
+    }
+}

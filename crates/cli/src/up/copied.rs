@@ -1,0 +1,77 @@
+//! Keeps a copy of the folder of `holdfast up` apart from its original.
+
+use std::fs::{self, File};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::{Path, PathBuf};
+use std::{io, thread};
+
+use anyhow::ensure;
+use holdfast_admin::local::cluster_file_in;
+use holdfast_transport::ClusterFile;
+
+use crate::folder::{TICK, write_json};
+use crate::owner::{Owner, Relation, break_hard_links, node_directories};
+
+const OWNER_FILE: &str = "up.json";
+/// Each node's directory has this file unless the cluster was stopped in order, so a copy shows whether any was in use.
+const IN_USE_FILE: &str = "in-use";
+/// An `up` that has just let go of its folder may have yet to let go of the name.
+const TRIES_FOR_NAME: u32 = 20;
+
+/// Of all folders with this cluster, only one on the machine gets this at a time.
+pub fn take_turn(file: &ClusterFile) -> io::Result<Option<UnixDatagram>> {
+    let name = SocketAddr::from_abstract_name(format!("holdfast-up-{}", file.id))?;
+    for _ in 0..TRIES_FOR_NAME {
+        match UnixDatagram::bind_addr(&name) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => thread::sleep(TICK),
+            bound => return bound.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+/// Refuses a copy that may be torn, and gives a whole one a secret of its own.
+pub fn take_over(dir: &Path, file: &mut ClusterFile) -> anyhow::Result<()> {
+    let path = dir.join(OWNER_FILE);
+    let owner: Option<Owner> = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
+    if let Some(owner) = &owner {
+        let has_it =
+            |other: &Path| ClusterFile::load(cluster_file_in(other)).is_ok_and(|it| it.id == file.id);
+        let relation = owner.relation(dir, has_it)?;
+        ensure!(
+            relation == Relation::Same || !in_use_files(dir).any(|it| it.exists()),
+            "this folder was copied from {}, or moved from another file system, before its cluster had been stopped. If nodes \
+             ran meanwhile, it lacks commits and holds parts of sections. Copy it again after `holdfast down`. If no node ran \
+             meanwhile, delete {}/node*/{IN_USE_FILE} and run this again",
+            owner.path.display(),
+            dir.display()
+        );
+        if relation == Relation::Copy {
+            tracing::warn!("this is a copy of {}, whose keys do not open it", owner.path.display());
+            file.draw_own_secret();
+            file.save(cluster_file_in(dir))?;
+        }
+    }
+    break_hard_links(dir)?;
+    let here = Owner::of(dir)?;
+    // A cluster starts on a full disk too.
+    if owner.as_ref() != Some(&here)
+        && let Err(error) = write_json(&path, &here)
+    {
+        tracing::warn!("{error:#}");
+    }
+    Ok(())
+}
+
+fn in_use_files(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    node_directories(dir).unwrap_or_default().into_iter().map(|it| it.join(IN_USE_FILE))
+}
+
+pub fn note_in_use(dir: &Path) {
+    in_use_files(dir).for_each(|path| _ = File::create(path));
+}
+
+pub fn note_stopped(dir: &Path) {
+    in_use_files(dir).for_each(|path| _ = fs::remove_file(path));
+}

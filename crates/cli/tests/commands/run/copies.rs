@@ -1,0 +1,62 @@
+//! The copies of the program: their input, their keys and their ends.
+
+use std::io::Write;
+
+use super::*;
+
+const KILLED_ONCE: &str = "if mkdir once; then head -c $BYTES >/dev/null; kill -9 $$; fi; cksum";
+
+/// Runs the line in a shell, with `RUN` for a run of the script.
+fn in_shell(folder: &Path, line: &str, script: &str) -> Output {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &line.replace("RUN", r#""$0" run --dir state -- sh -c "$1""#)]);
+    tie_to_starter(shell.arg(holdfast_testbed::binary()).arg(script));
+    shell.current_dir(folder).env_remove("SLURM_JOB_ID").output().unwrap()
+}
+
+#[test]
+fn a_restarted_copy_gets_its_whole_input_again() {
+    for line in ["BYTES=100000 RUN <input", "cat input | BYTES=10 RUN", "cat input | BYTES=3000000 RUN"] {
+        let folder = tempfile::tempdir().unwrap();
+        shell(folder.path(), "seq 1000000 >input; cksum <input >sum");
+        let output = in_shell(folder.path(), line, KILLED_ONCE);
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(output.stdout, fs::read(folder.path().join("sum")).unwrap(), "{line}");
+    }
+}
+
+#[test]
+fn a_long_pipe_is_passed_on_whole_and_never_in_part_to_a_restarted_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let line = "head -c 100000000 /dev/zero | BYTES=90000000 RUN";
+    assert_eq!(in_shell(folder.path(), line, "wc -c").stdout, b"100000000\n");
+    let output = in_shell(folder.path(), line, KILLED_ONCE);
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "cannot be read again");
+    assert_eq!((output.status.code(), &output.stdout[..]), (Some(137), &b""[..]));
+}
+
+#[test]
+fn what_a_copy_leaves_in_a_short_pipe_stays_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = in_shell(folder.path(), "seq 3 | { RUN; cat; }", "read line; echo got $line");
+    assert_eq!(output.stdout, b"got 1\n2\n3\n");
+}
+
+#[test]
+fn a_high_status_is_the_programs_own_unless_a_shell_gives_it_for_a_kill() {
+    let folder = tempfile::tempdir().unwrap();
+    for (code, starts) in [(150, 1), (130, 1), (137, 2)] {
+        let output = run(folder.path(), "--restarts 1", &format!("echo; exit {code}")).output().unwrap();
+        assert_eq!((output.status.code(), output.stdout.len()), (Some(code), starts));
+    }
+}
+
+#[test]
+fn a_copys_predecessor_is_shut_out_before_it_starts() {
+    let folder = tempfile::tempdir().unwrap();
+    let script =
+        "[ -e old.toml ] || { cp $HOLDFAST_CLUSTER old.toml; kill -9 $$; }; echo $HOLDFAST_CLUSTER; exec cat";
+    let (_run, file) = start_script(folder.path(), "", script);
+    assert_contains(&Space::attach(folder.path().join("old.toml")).err().unwrap().to_string(), "revoked");
+    assert_eq!(count(&Space::attach(file).unwrap(), 1), 1);
+}

@@ -1,0 +1,71 @@
+//! Folders that were copied, moved or renamed.
+
+use holdfast_transport::ClusterFile;
+
+use super::*;
+
+#[test]
+fn copies_of_a_saved_folder_run_beside_it_and_each_keeps_its_own_commits() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_in_run(folder, "", 1);
+    shell(folder, "mkdir plain linked; cp -a state plain; cp -al state linked");
+    let folders = [(folder.into(), 10), (folder.join("plain"), 100), (folder.join("linked"), 1000)];
+    let mut runs = folders.each_ref().map(|(folder, _)| start(folder, ""));
+    let ids = runs.each_ref().map(|(_, file)| ClusterFile::load(file).unwrap().id);
+    assert!(ids[0] != ids[1] && ids[0] != ids[2] && ids[1] != ids[2]);
+    for ((_, file), (_, more)) in runs.iter().zip(&folders) {
+        assert_eq!(count(&Space::attach(file).unwrap(), *more), 1 + more);
+    }
+    runs.iter_mut().for_each(|(run, _)| assert!(run.0.wait().unwrap().success()));
+    for (folder, more) in &folders {
+        assert_eq!(count_in_run(folder, "", 0), 1 + more);
+    }
+}
+
+#[test]
+fn a_copy_that_was_made_during_a_run_is_refused_even_once_the_original_is_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (run, file) = start(folder, "");
+    count(&Space::attach(file).unwrap(), 1);
+    // It cannot know that this copy is whole.
+    kill(run, folder);
+    shell(folder, "mkdir copy; cp -a state copy");
+    let copy = folder.join("copy");
+    assert_refused(&copy, "", "parts of sections");
+    shell(folder, "rm -r state");
+    assert_refused(&copy, "", "add --accept-loss");
+    assert_eq!(count_in_run(&copy, "--accept-loss", 0), 1);
+}
+
+#[test]
+fn an_unsaved_folder_goes_on_although_another_has_taken_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_and_kill(folder, 1);
+    shell(folder, "mkdir renamed; mv state renamed");
+    assert_eq!(count_in_run(folder, "--disks disks", 10), 10);
+    assert_eq!(count_in_run(&folder.join("renamed"), "", 0), 1);
+}
+
+#[test]
+fn a_folder_that_is_renamed_during_its_run_is_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, file) = start(folder, "");
+    count(&Space::attach(file).unwrap(), 1);
+    shell(folder, "mkdir renamed; mv state renamed");
+    assert!(run.0.wait().unwrap().success());
+    assert_eq!(count_in_run(&folder.join("renamed"), "--disks others", 0), 1);
+}
+
+#[test]
+fn down_in_a_hard_linked_copy_leaves_the_original_running() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, _) = start(folder, "");
+    shell(folder, "mkdir copy; cp -al state/up.pid state/.lock-* copy");
+    assert_contains(&succeeds(folder, "down --dir copy"), "No cluster is up");
+    assert!(run.0.wait().unwrap().success());
+}

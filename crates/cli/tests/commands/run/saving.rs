@@ -1,0 +1,109 @@
+//! The end of a run, and the start of the next.
+
+use std::thread;
+
+use super::*;
+
+/// Writes ever higher numbers with the operator's key, until that is refused. Returns the last that was confirmed.
+fn write_until_refused(space: &Space, at: Addr) -> u64 {
+    let write = |number: &u64| space.run(|section| section.write(at, &number.to_le_bytes()));
+    let is_confirmed = |number: &u64| loop {
+        match write(number) {
+            Err(Error::Fenced) => {}
+            outcome => break outcome.is_ok(),
+        }
+    };
+    (1..).take_while(is_confirmed).last().unwrap_or(0)
+}
+
+#[test]
+fn the_backup_has_every_commit_of_a_program_with_another_key_that_never_stops() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, _) = start(folder, "--disks disks");
+    let stranger = attach(&folder.join("state"));
+    count(&stranger, 0);
+    let at = stranger.run(|section| section.root_get("counter")).unwrap();
+    let writer = thread::spawn(move || write_until_refused(&stranger, at));
+    assert!(run.0.wait().unwrap().success());
+    fs::remove_dir_all(folder.join("disks")).unwrap();
+    let saved = count_in_run(folder, "", 0);
+    let confirmed = writer.join().unwrap();
+    assert!((confirmed..=confirmed + 1).contains(&saved), "{saved} of {confirmed}");
+}
+
+#[test]
+fn saved_disks_serve_readers_and_no_writer_until_a_run_has_accepted_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_in_run(folder, "--disks disks", 1);
+    let data = fs::read_dir(folder.join("disks")).unwrap().next().unwrap().unwrap().path();
+    let mut nodes = command(folder, "node --cluster state/cluster.toml --dir");
+    let _nodes = Background(nodes.arg(data).env("XDG_STATE_HOME", "/dev/null").spawn().unwrap());
+    let backs_up =
+        || command(folder, "backup --cluster state/cluster.toml --out by-hand").status().unwrap().success();
+    eventually("a backup is made", backs_up);
+    assert_contains(&Space::attach(folder.join("state/cluster.toml")).err().unwrap().to_string(), "closed");
+}
+
+#[test]
+fn disks_of_which_most_were_put_back_give_way_to_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, options) = (folder.path(), "--disks disks --nodes-per-machine 4");
+    count_in_run(folder, options, 1);
+    let first = cluster_of(folder);
+    shell(folder, "cp -a disks/* old");
+    count_in_run(folder, options, 10);
+    shell(folder, "cd disks/*; for it in node1 node2 node3; do rm -r $it/*; cp -a ../../old/$it .; done");
+    assert_eq!(count_in_run(folder, options, 0), 11);
+    assert_ne!(cluster_of(folder), first);
+}
+
+#[test]
+fn a_run_saves_after_node_0_was_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, file) = start(folder, "--nodes-per-machine 4");
+    count(&Space::attach(file).unwrap(), 1);
+    succeeds(folder, "remove --cluster state/cluster.toml --id 0");
+    assert!(run.0.wait().unwrap().success());
+    assert_eq!(count_in_run(folder, "", 1), 2);
+}
+
+#[test]
+fn a_backup_that_has_the_next_ones_name_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_in_run(folder, "", 1);
+    shell(folder, "cp state/run-1.backup state/run-2.backup");
+    assert_eq!(count_in_run(folder, "--from state/run-2.backup", 1), 2);
+    shell(folder, "cmp state/run-1.backup state/run-2.backup");
+    assert_eq!(count_in_run(folder, "--disks others", 0), 2);
+}
+
+#[test]
+fn down_has_a_status_of_its_own_and_fails_unless_the_space_is_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, _) = start(folder, "");
+    succeeds(folder, "down --dir state");
+    assert_eq!(run.exit_code(), Some(76));
+    let (run, _) = start(folder, "");
+    kill_process(Pid::from_child(&run.0), Signal::STOP).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| fails(folder, "down --dir state", "was not saved"));
+        eventually("it has asked", || fs::read(folder.join("state/up.pid")).unwrap().is_empty());
+        drop(run);
+    });
+    fails(folder, "down --dir state", "was not saved");
+}
+
+#[test]
+fn a_node_that_somebody_else_has_stopped_is_started_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (run, _) = start(folder.path(), "");
+    let nodes = || Vec::from_iter(children_of(Pid::from_child(&run.0)).into_iter().flat_map(children_of));
+    let before = nodes();
+    kill_process(before[0], Signal::TERM).unwrap();
+    eventually("it has a successor", || nodes().iter().any(|it| !before.contains(it)));
+}
