@@ -24,7 +24,7 @@ Seen on 22.05, in `scripts/slurm-lab`, before the design was fixed:
 A copy on a cut-off machine cannot be killed, and would rejoin if the cut healed during the backup. So each run's programs have a key of their own, which is revoked first.
 
 A program with another key could come, commit and go during the backup. So the backup is repeated if an epoch besides its own began meanwhile, and a home's count of commits has changed. Epochs alone would let a dashboard keep a run from ever saving.
-The moment between that look and the nodes' end stays open. Closing it needs an order that keeps programs out and lets a backup in.
+The moment between that look and the nodes' end stayed open, and [an order that closes the cluster](bug-commit-after-last-backup.md) has since replaced all this.
 
 **The disks are inside `--dir` unless `--disks` is given.** A local `$TMPDIR` is quicker, but many sites empty it after each job, and a cancelled job would lose every commit since its start.
 

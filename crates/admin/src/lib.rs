@@ -10,6 +10,7 @@ mod keys;
 pub mod local;
 mod operator;
 mod peek;
+mod port_book;
 mod status;
 mod survey;
 mod surveyor;
@@ -19,6 +20,7 @@ mod text;
 
 pub use keys::KeySurvey;
 pub use operator::{Operator, OrderError};
+pub use port_book::PortBook;
 pub use status::{Behind, Compute, Digest, Group, GroupState, Holdup, Home, Node, NodeState, Status};
 pub use survey::{Answer, Survey};
 pub use surveyor::{SurveyError, Surveyor};

@@ -22,19 +22,23 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, getpid, getppid, kill_process, set_parent_process_death_signal};
 
+use crate::PortBook;
+
 /// A node may use its port and the next three.
 pub const PORTS_PER_NODE: u16 = 4;
 /// Below the ports that the kernel hands out by itself.
 const PORT_RANGE: std::ops::Range<u16> = 10_000..30_000;
 
 /// Loopback addresses for `count` nodes, at ports that are free just now. While this process lives, no other call
-/// in any process gets them, so they are still free for a node that starts late or is restarted.
+/// in any process gets them, so they are still free for a node that starts late or is restarted. Those in the
+/// [`PortBook`] come last.
 pub fn free_addresses(count: usize) -> io::Result<Vec<NodeInfo>> {
     let blocks = PORT_RANGE.len() / usize::from(PORTS_PER_NODE);
     let ports = rand::seq::index::sample(&mut rand::rng(), blocks, blocks).into_iter();
-    let ports = ports.map(|block| PORT_RANGE.start + block as u16 * PORTS_PER_NODE);
+    let mut ports = Vec::from_iter(ports.map(|block| PORT_RANGE.start + block as u16 * PORTS_PER_NODE));
+    PortBook::of_user().put_unused_first(&mut ports);
     let nodes: Vec<NodeInfo> =
-        ports.filter(|&first| reserve(first).is_ok()).take(count).map(loopback).collect();
+        ports.into_iter().filter(|&first| reserve(first).is_ok()).take(count).map(loopback).collect();
     if nodes.len() < count {
         return Err(io::Error::other(format!("there are not enough free ports for {count} nodes")));
     }

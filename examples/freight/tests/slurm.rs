@@ -64,8 +64,11 @@ impl Lab {
 
     fn submit(&self, machines: &str, options: &str, script: &str) -> u32 {
         let run = format!("holdfast run --dir state --disks /mnt {options} -- sh -ec '{script}'");
-        fs::write(self.folder.join("job.sh"), format!("#!/bin/sh\n{run}\necho $? >$SLURM_JOB_ID.exit\n"))
-            .unwrap();
+        fs::write(
+            self.folder.join("job.sh"),
+            format!("#!/bin/sh\nPATH=$PWD/bin:$PATH\n{run}\necho $? >$SLURM_JOB_ID.exit\n"),
+        )
+        .unwrap();
         let count = machines.split(',').count();
         let line = format!("sbatch --parsable --no-kill -t 600 -N {count} -w {machines} -o %j.out job.sh");
         self.shell(&line).parse().unwrap()
@@ -178,5 +181,26 @@ fn after_a_job_that_was_killed_only_its_disks_will_do() {
         lab.assert_ends(lab.submit("m2,m3,m4,m5", "", "true"), 1, "add --accept-loss");
         lab.assert_ends(lab.submit("m2,m3,m4,m5", "--accept-loss", "true"), 0, "the last run's disks");
         lab.assert_nothing_lost(&[killed, killed_again]);
+    });
+}
+
+#[test]
+fn a_copy_has_finished_only_by_an_exit_of_its_own_that_slurm_did_not_ask_for() {
+    in_lab(|lab| {
+        let obeys = r#"trap "exit 0" TERM; echo >>begun; while :; do sleep 0.2 || true; done"#;
+        let stopped = lab.submit("m1,m2,m3", "", obeys);
+        lab.wait("the copies run", || lab.read("begun").len() == 3);
+        // As at a preemption: the steps get it, and the run does not.
+        lab.shell(&format!("scancel --signal=TERM {stopped} || true"));
+        lab.assert_ends(stopped, 75, "Slurm has stopped copy");
+
+        let ends_its_group = r#"trap "" TERM; kill -TERM $PPID $$"#;
+        lab.assert_ends(lab.submit("m1,m2,m3", "", ends_its_group), 0, "saved the space");
+
+        // This `srun` reports success for whatever becomes of a step, as the real one does after a reboot.
+        lab.shell(r#"mkdir bin; printf '#!/bin/sh\ncase "$*" in *witness*) %s "$@"; exit 0; esac\nexec %s "$@"\n' $(which srun srun) >bin/srun"#);
+        lab.shell("chmod +x bin/srun");
+        let vanishes = "if mkdir once; then kill -9 $PPID; sleep 600; fi; echo finished";
+        lab.assert_ends(lab.submit("m1,m2,m3", "--copies 1", vanishes), 0, "finished");
     });
 }

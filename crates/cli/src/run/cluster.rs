@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
-use holdfast_admin::{Answer, GroupState, Status, Survey, Surveyor};
+use holdfast_admin::{Answer, GroupState, PortBook, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::keys::KeyId;
 use holdfast_wire::role::Role;
@@ -94,6 +94,7 @@ impl<'a> Cluster<'a> {
     ) -> anyhow::Result<Cluster<'a>> {
         let folder = location.folder(dir);
         let file = ClusterFile::load(cluster_file_in(&folder))?;
+        PortBook::of_user().note(&file.nodes());
         let surveyor = Surveyor::new(&file)?;
         let roles = Vec::from_iter((0..).take(file.nodes().len()).map(Role::Node));
         let granted = file.grant(&roles)?;

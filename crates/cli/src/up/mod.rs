@@ -15,7 +15,7 @@ use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
 use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
-use holdfast_admin::{NodeState, SurveyError, Surveyor};
+use holdfast_admin::{NodeState, PortBook, SurveyError, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::{Layout, NodeId};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -91,6 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         turn.is_some() && Surveyor::new(&file)?.reach().is_err(),
         "this cluster's nodes are already running from another folder, or were started by hand. Stop them first"
     );
+    PortBook::of_user().note(&file.nodes());
     copied::take_over(&args.dir, &mut file)?;
     copied::note_in_use(&args.dir);
     let for_programs = local::grant_program_in(&args.dir, &file)?;

@@ -1,7 +1,5 @@
 //! The copies of the program: their input, their keys and their ends.
 
-use std::io::Write;
-
 use super::*;
 
 const KILLED_ONCE: &str = "if mkdir once; then head -c $BYTES >/dev/null; kill -9 $$; fi; cksum";

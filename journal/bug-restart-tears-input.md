@@ -1,0 +1,13 @@
+# restart-tears-input: a restarted copy got the rest of its input
+
+**Found by** a model that followed public reports of other launchers' bugs.
+
+**How it showed.** A loader was killed once. Its successor began in the middle of a line, and the run exited 0 with orders missing and one invented.
+
+**Cause.** Every start inherited the same open input.
+
+**Fix.** [A file](../crates/cli/src/run/input.rs) is opened again where it first stood. The first 64 MiB of a pipe are kept and given again; beyond that the bytes are spliced, and a restart is refused. At first the pipe is only shown to the copy, with `tee`, so a program that reads nothing takes nothing from a loop around the run.
+
+**Cost.** Up to 64 MiB of memory. A copy that reads all that a pipe held at first makes the run read up to 2 MiB ahead.
+
+**Tests.** The first three in `run::copies::`.
