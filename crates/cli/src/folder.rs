@@ -26,6 +26,14 @@ pub fn record_path(dir: &Path) -> PathBuf {
     dir.join("run.json")
 }
 
+/// Makes the folder if need be. A script may just have made it, and its name must last in either case.
+pub fn make(dir: &Path) -> anyhow::Result<()> {
+    holdfast_storage::disk::make_directory(dir, 0o777)
+        .with_context(|| format!("cannot create {}", dir.display()))?;
+    let _ = File::open(dir.join("..")).and_then(|parent| parent.sync_all());
+    Ok(())
+}
+
 /// Replaces a file in one step, and durably.
 pub fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
     let folder = crate::destination::folder_of(path);

@@ -11,6 +11,8 @@ use super::site::{Site, nodes_kind};
 
 /// Machines may share the folder, and then any of them renames the file.
 const CLAIM: &str = r#"data=$1 own=$2 known=$3; shift 3
+make_above() { [ -e "$1" ] || { make_above "$(dirname "$1")"; mkdir -p "$1"; sync "$1/.."; }; }
+make_above "$(dirname "$data")"
 mkdir -p -m 700 "$data"
 for last in "$data"/run-*; do
   [ "$last" != "$data/run-*" ] || continue

@@ -121,7 +121,7 @@ struct Shape {
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     let site = Site::find()?;
     let mut copies = Copies::new(&site, &args.program, args.copies, args.restarts)?;
-    fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
+    folder::make(&args.dir)?;
     args.dir = fs::canonicalize(&args.dir)?;
     args.disks = args.disks.map(std::path::absolute).transpose()?;
     let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;

@@ -71,7 +71,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
+    folder::make(&args.dir)?;
     if args.detached {
         rustix::process::setsid()?;
     } else if args.detach {

@@ -33,16 +33,14 @@ fn a_closed_cluster_admits_a_backup_and_no_program_until_it_is_opened() {
 
 #[test]
 fn a_commit_that_was_in_flight_does_not_land_after_the_closing() {
-    let mut world = empty_cluster();
-    let writer = world.attach();
+    let (mut world, writer, reader) = stage();
     let mut attempt = write_both(&mut world, writer);
     world.intercept(|envelope| is_prepare(envelope, 0) || is_prepare(envelope, 1));
     world.spawn(writer, async move |_| attempt.commit().await);
     assert!(world.run_until(SECOND, |world| world.intercepted().len() >= 2));
     close(&mut world);
-    world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
-    world.run_for(5 * SECOND);
+    let prepares = world.stop_intercepting();
+    assert_refused(&mut world, &prepares);
     order(&mut world, Step::Open);
-    let reader = world.attach();
-    assert_eq!(read(&mut world, reader, [X]), Ok([0]));
+    assert_eq!(read(&mut world, reader, [X, Y]), Ok([0, 0]));
 }
