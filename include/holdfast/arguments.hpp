@@ -4,11 +4,12 @@
 #define HOLDFAST_ARGUMENTS_HPP
 
 #include "fields.hpp"
+#include "spelling.hpp"
 
 namespace holdfast::detail {
 
-// A hash of what stands in a type's angle brackets. It is stored, so it must not change. It leaves out what compilers
-// spell differently: scopes, casts, numbers' suffixes, the word `int`, and the order of the words within one argument.
+// A hash of what stands in a type's angle brackets. Roots of release 0.2.0 have only this, so it must not change. It leaves
+// out scopes, casts, numbers' suffixes, the word `int`, and the order of the words within one argument.
 constexpr std::uint64_t hash_arguments(std::string_view name) {
   constexpr std::uint64_t prime = 0x100000001b3;
   std::uint64_t hash = 1;
@@ -40,30 +41,55 @@ constexpr std::uint64_t hash_arguments(std::string_view name) {
 template <class Function>
 inline constexpr std::uint64_t function_arguments = hash_arguments(is_of_standard_library<Function> ? "" : full_name<Function>());
 
-// 0 for a type that has none. Call this with 0, as `order_of`.
+// The types that decide, and the key whose name does not. Call this with 0, as `order_of`.
+template <class Key, class... Functions>
+struct Ordered {};
+template <class T>
+struct Random {};
+
 template <class T, class Less = typename T::key_compare>
-constexpr std::uint64_t deciding_arguments(int) {
-  return function_arguments<Less>;
-}
+Ordered<typename T::key_type, Less> deciding_types(int);
 template <class T, class Less = typename T::value_compare>
-constexpr std::uint64_t deciding_arguments(long) {
-  return function_arguments<Less>;
-}
+Ordered<typename T::value_type, Less> deciding_types(long);
 template <class T, class Hash = typename T::hasher, class Equal = typename T::key_equal>
-constexpr std::uint64_t deciding_arguments(int) {
-  return function_arguments<Hash> * 3 + function_arguments<Equal>;
-}
+Ordered<typename T::key_type, Hash, Equal> deciding_types(int);
 template <class Engine>
-constexpr auto deciding_arguments(int) -> decltype(std::declval<Engine &>().seed(), std::uint64_t{}) {
-  return hash_arguments(full_name<Engine>());
-}
+auto deciding_types(int) -> decltype(std::declval<Engine &>().seed(), Random<Engine>{});
 template <class Distribution, typename Distribution::param_type * = nullptr>
-constexpr std::uint64_t deciding_arguments(int) {
-  return hash_arguments(full_name<Distribution>());
+Random<Distribution> deciding_types(int);
+template <class T>
+Ordered<void> deciding_types(...);
+
+template <class T>
+using Deciding = decltype(deciding_types<T>(0));
+
+template <class Key, class... Functions>
+constexpr std::uint64_t hash_of(Ordered<Key, Functions...>) {
+  std::uint64_t hash = 0;
+  ((hash = hash * 3 + function_arguments<Functions>), ...);
+  return hash;
 }
 template <class T>
-constexpr std::uint64_t deciding_arguments(...) {
-  return 0;
+constexpr std::uint64_t hash_of(Random<T>) {
+  return hash_arguments(full_name<T>());
+}
+
+template <class Key, class... Functions>
+Spelling spelling_of(Ordered<Key, Functions...>) {
+  Spelling key, functions;
+  if constexpr (sizeof...(Functions) > 0) {
+    key.add<Key>();
+    (functions.add<Functions>(), ...);
+    // `std::less<>` orders as `std::less<Key>` does.
+    functions.replace(key.types(), "void");
+  }
+  return functions;
+}
+template <class T>
+Spelling spelling_of(Random<T>) {
+  Spelling spelling;
+  spelling.add<T>();
+  return spelling;
 }
 
 }  // namespace holdfast::detail

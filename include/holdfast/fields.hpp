@@ -22,16 +22,19 @@
 #include <variant>
 
 #include "derived.hpp"
+#include "errors.hpp"
 #include "own_heap.hpp"
 #include "procedures.hpp"
 
 // Put this after the fields of a class whose layout the compiler does not show: one with constructors, private fields, a
 // base that has fields, or an anonymous union, or a union itself. List every field, the inherited ones too.
-#define HOLDFAST_FIELDS(Class, ...)                                                              \
-  auto holdfast_fields(const ::holdfast::detail::FieldVisitor<Class> &holdfast_visitor) const { \
-    return holdfast_visitor(#__VA_ARGS__, __VA_ARGS__);                                          \
-  }                                                                                              \
+#define HOLDFAST_FIELDS(Class, ...)                                                                                    \
+  auto holdfast_references() const volatile { return decltype(::holdfast::detail::References<>{}, __VA_ARGS__){}; }   \
+  auto holdfast_fields(const ::holdfast::detail::FieldVisitor<Class> &holdfast_visitor) const {                       \
+    return holdfast_visitor({#__VA_ARGS__, HOLDFAST_QUOTE(__VA_ARGS__)}, __VA_ARGS__);                                 \
+  }                                                                                                                    \
   friend struct ::holdfast::detail::ListedFields
+#define HOLDFAST_QUOTE(...) #__VA_ARGS__
 
 namespace holdfast {
 
@@ -45,7 +48,34 @@ namespace detail {
 template <class...>
 struct Types {};
 
+// ---- References ----
+
+// For each field, whether it is a reference. Passed to a function, one looks like the object that it refers to.
+//
+// A list of names is too long, and has too many commas, to put each in a `decltype`. But all fields of a volatile object are
+// volatile except its references, so the commas of the list can sort them.
+template <bool... Known>
+struct References {
+  struct Other {
+    Other(...);
+  };
+  template <class Target, std::enable_if_t<!std::is_volatile_v<Target>, int> = 0>
+  References<Known..., true> operator,(Target &) const;
+  References<Known..., false> operator,(Other) const;
+};
+
+template <class... Fields, bool... IsReference>
+Types<std::conditional_t<IsReference, Fields &, Fields>...> as_declared(Types<Fields...>, References<IsReference...>) {
+  return {};
+}
+
 // ---- Visiting fields ----
+
+// A list of names with commas between them, as it was written and with its macros expanded.
+struct NameList {
+  constexpr NameList(const char *as_written, const char *as_expanded = "") : written(as_written), expanded(as_expanded) {}
+  const char *written, *expanded;
+};
 
 // One field of an object, as a visit found it.
 struct FieldSighting {
@@ -60,14 +90,19 @@ struct FieldSighting {
 struct Visit {
   const unsigned char *object;
   std::size_t size;
-  // With commas between them. Empty unless the class lists them.
-  std::string_view names{};
+  const bool *is_reference;
+  // Empty unless the class lists them.
+  NameList names{""};
   OwnVector<FieldSighting> fields{};
 
   bool is_copy(const FieldSighting &field) const { return field.addr - reinterpret_cast<std::uintptr_t>(object) > size; }
 
   void add(const volatile void *at, std::size_t len, bool may_be_bit_field) {
-    FieldSighting field{reinterpret_cast<std::uintptr_t>(at), len, may_be_bit_field, false};
+    // The compiler must not assume that a reference is never null.
+    const volatile std::uintptr_t addr = reinterpret_cast<std::uintptr_t>(at);
+    if (is_reference[fields.size()]) return fields.push_back({0, sizeof(void *), false, addr == 0});
+    if (addr == 0) throw Invalid("HOLDFAST_FIELDS cannot list a reference to a volatile object; use a pointer");
+    FieldSighting field{addr, len, may_be_bit_field, false};
     const auto *const bytes = static_cast<const unsigned char *>(const_cast<const void *>(at));
     field.is_zero = is_copy(field) && std::all_of(bytes, bytes + len, [](unsigned char byte) { return byte == 0; });
     fields.push_back(field);
@@ -86,7 +121,7 @@ struct FieldVisitor {
   Visit &visit;
 
   template <class... Fields>
-  Types<std::remove_cv_t<Fields>...> operator()(const char *names, const Fields &...fields) const {
+  Types<std::remove_cv_t<Fields>...> operator()(NameList names, const Fields &...fields) const {
     note_class<Class>();
     visit.names = names;
     (visit.add(std::addressof(fields), size_of<Fields>, std::is_integral_v<Fields> || std::is_enum_v<Fields>), ...);
@@ -103,6 +138,11 @@ struct ListedFields {
   static auto visit(const std::pair<First, Second> &pair, const FieldVisitor<std::pair<First, Second>> &visitor) {
     return visitor("first, second", pair.first, pair.second);
   }
+
+  template <class T>
+  static auto references(const T &object) -> decltype(object.holdfast_references());
+  template <class First, class Second>
+  static References<std::is_reference_v<First>, std::is_reference_v<Second>> references(const std::pair<First, Second> &);
 };
 
 template <class T, class = void>
@@ -112,6 +152,12 @@ inline constexpr bool lists_fields<T, std::void_t<decltype(ListedFields::visit(s
 
 // ---- Aggregates ----
 
+// That of a copy, if no reference can bind to the field.
+template <class Field>
+constexpr const volatile void *address_of(const Field &field) {
+  return std::addressof(field);
+}
+
 // What has to be written out for each number of fields.
 template <std::size_t Count>
 struct Aggregate {
@@ -119,6 +165,8 @@ struct Aggregate {
   static auto initialise() -> std::enable_if_t<Count == 0, std::void_t<decltype(T{std::declval<More>()...})>>;
   template <class T, class Visitor>
   static constexpr auto use_HOLDFAST_FIELDS_if_this_fails(const T &, const Visitor &visitor) { return visitor(""); }
+  template <class T>
+  static References<> references(const T &);
 };
 
 #define HOLDFAST_1(each, row) each(row##1)
@@ -143,6 +191,8 @@ struct Aggregate {
 #define HOLDFAST_AFTER_90(each) HOLDFAST_AFTER_80(each) HOLDFAST_10(each, i),
 #define HOLDFAST_NAME(name) field_##name
 #define HOLDFAST_BRACES(name) {}
+#define HOLDFAST_IS_REFERENCE(name) std::is_reference_v<decltype(field_##name)>
+#define HOLDFAST_PICK(name) (nth-- == 0 ? picked = address_of(field_##name) : picked)
 #define HOLDFAST_LIST(each, tens, ones) HOLDFAST_AFTER_##tens(each) HOLDFAST_##ones(each, z)
 #define HOLDFAST_AGGREGATE(tens, ones)                                                                                      \
   template <>                                                                                                               \
@@ -153,6 +203,17 @@ struct Aggregate {
     static constexpr auto use_HOLDFAST_FIELDS_if_this_fails(const T &object, const Visitor &visitor) {                      \
       const auto &[HOLDFAST_LIST(HOLDFAST_NAME, tens, ones)] = object;                                                      \
       return visitor("", HOLDFAST_LIST(HOLDFAST_NAME, tens, ones));                                                         \
+    }                                                                                                                       \
+    template <class T>                                                                                                      \
+    static auto references(const T &object) {                                                                               \
+      [[maybe_unused]] const auto &[HOLDFAST_LIST(HOLDFAST_NAME, tens, ones)] = object;                                     \
+      return References<HOLDFAST_LIST(HOLDFAST_IS_REFERENCE, tens, ones)>{};                                                \
+    }                                                                                                                       \
+    template <class T>                                                                                                      \
+    static constexpr const volatile void *address(const T &object, std::size_t nth) {                                       \
+      const auto &[HOLDFAST_LIST(HOLDFAST_NAME, tens, ones)] = object;                                                      \
+      const volatile void *picked = nullptr;                                                                                \
+      return HOLDFAST_LIST(HOLDFAST_PICK, tens, ones);                                                                      \
     }                                                                                                                       \
   };
 #define HOLDFAST_AGGREGATES(tens)                                                                                 \
@@ -218,7 +279,13 @@ auto visit_fields(Visit &visit) {
 }
 
 template <class T>
-using FieldTypes = decltype(visit_fields<T>(std::declval<Visit &>()));
+auto references_among_fields() {
+  if constexpr (lists_fields<T>) return decltype(ListedFields::references(std::declval<const T &>())){};
+  else return decltype(Aggregate<count_fields<T>()>::references(std::declval<const T &>())){};
+}
+
+template <class T>
+using FieldTypes = decltype(as_declared(visit_fields<T>(std::declval<Visit &>()), references_among_fields<T>()));
 
 // ---- Names ----
 
@@ -248,10 +315,11 @@ inline OwnString short_name(std::string_view full) {
   return name.empty() ? "unnamed" : name;
 }
 
-template <class T, class = void>
-struct CompilersNames {
-  static OwnVector<OwnString> get() { return {}; }
-};
+// Empty if the language shows none. Call this with 0.
+template <class T, std::size_t Nth>
+OwnString compilers_name(...) {
+  return {};
+}
 
 // From C++20 on, the address of a field can be a template's argument, and so shows in a function's name.
 #if __cplusplus >= 202002L
@@ -275,17 +343,10 @@ struct FieldAddress {
   const volatile void *addr;
 };
 
-struct TakeAddresses {
-  template <class... Fields>
-  constexpr std::array<FieldAddress, sizeof...(Fields)> operator()(const char *, const Fields &...fields) const {
-    return {FieldAddress{std::addressof(fields)}...};
-  }
-};
-
-// No constant if one of them is a bit-field.
+// No constant for a bit-field or a reference.
 template <class T>
-constexpr auto field_addresses() {
-  return Aggregate<count_fields<T>()>::use_HOLDFAST_FIELDS_if_this_fails(unmade<T>.object, TakeAddresses{});
+constexpr FieldAddress field_address(std::size_t nth) {
+  return {Aggregate<count_fields<T>()>::address(unmade<T>.object, nth)};
 }
 
 template <class T, FieldAddress Address>
@@ -298,25 +359,34 @@ constexpr auto field_name() {
   return name;
 }
 
-template <class T>
-struct CompilersNames<T, std::enable_if_t<(field_addresses<T>().size() > 0)>> {
-  static OwnVector<OwnString> get() { return get(std::make_index_sequence<count_fields<T>()>()); }
-
-  template <std::size_t... Nth>
-  static OwnVector<OwnString> get(std::index_sequence<Nth...>) {
-    constexpr std::array<char, 128> names[] = {field_name<T, field_addresses<T>()[Nth]>()...};
-    return OwnVector<OwnString>{OwnString(names[Nth].data())...};
-  }
-};
+template <class T, std::size_t Nth>
+  requires requires { typename std::bool_constant<(field_address<T>(Nth), true)>; }
+OwnString compilers_name(int) {
+  constexpr std::array<char, 128> name = field_name<T, field_address<T>(Nth)>();
+  return name.data();
+}
 #endif
+
+template <class T, std::size_t... Nth>
+OwnVector<OwnString> compilers_names(std::index_sequence<Nth...>) {
+  return OwnVector<OwnString>{compilers_name<T, Nth>(0)...};
+}
 
 inline OwnVector<OwnString> split_names(std::string_view list) {
   OwnVector<OwnString> names(1);
+  int angles = 0;
   for (const char c : list) {
-    if (c == ',') names.emplace_back();
+    angles += (c == '<') - (c == '>');
+    if (c == ',' && angles <= 0) names.emplace_back();
     else if (c != ' ') names.back() += c;
   }
   return names;
+}
+
+// A macro that stands for one field is that field's name.
+inline OwnVector<OwnString> split_names(const NameList &list, std::size_t count) {
+  const OwnVector<OwnString> names = split_names(list.written);
+  return names.size() == count ? names : split_names(list.expanded);
 }
 
 // ---- Places ----
@@ -325,10 +395,15 @@ struct FieldPlace {
   std::size_t first_bit, bit_count;
 };
 
+template <bool... IsReference>
+constexpr std::array<bool, sizeof...(IsReference)> as_array(References<IsReference...>) {
+  return {IsReference...};
+}
+
 // A class's bytes, all zero, on which no constructor runs. They take memory only where they are touched.
 class Specimen {
  public:
-  Specimen(std::size_t size, void (*visit)(Visit &)) : size_(size), visit_(visit) {
+  Specimen(std::size_t size, void (*visit)(Visit &), const bool *is_reference) : size_(size), visit_(visit), is_reference_(is_reference) {
     void *const bytes = mmap(nullptr, size + 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (bytes == MAP_FAILED) throw std::bad_alloc();
     bytes_ = static_cast<unsigned char *>(bytes);
@@ -337,7 +412,7 @@ class Specimen {
   ~Specimen() { munmap(bytes_, size_ + 1); }
 
   Visit visit() const {
-    Visit visit{bytes_, size_};
+    Visit visit{bytes_, size_, is_reference_};
     visit_(visit);
     return visit;
   }
@@ -354,7 +429,7 @@ class Specimen {
   }
 
  private:
-  // A bit-field has no address, and with GCC nor has a packed field. Such a field lies where setting a bit changes it.
+  // A bit-field or a reference has no address, and with GCC nor has a packed field. Such a field lies where setting a bit changes it.
   FieldPlace search(std::size_t nth, const FieldSighting &field, std::size_t from) {
     for (std::size_t tried = 0; tried < size_ * 8; ++tried) {
       const std::size_t first = (from + tried) % (size_ * 8);
@@ -377,6 +452,7 @@ class Specimen {
 
   const std::size_t size_;
   void (*const visit_)(Visit &);
+  const bool *const is_reference_;
   unsigned char *bytes_;
 };
 

@@ -7,9 +7,11 @@
 #include <chrono>
 #include <cstdio>
 #include <functional>
+#include <limits>
 #include <memory>
 
 #include "arguments.hpp"
+#include "enumerators.hpp"
 #include "fields.hpp"
 
 namespace holdfast {
@@ -71,6 +73,9 @@ class LayoutWriter {
 
   static LayoutText kind(const LayoutText &name) { return R"("kind":")" + name + '"'; }
 
+  // A key to put before `kind`, or nothing if it has no value. Values are C++'s names, which JSON need not escape.
+  static LayoutText key(const char *name, const LayoutText &value) { return value.empty() ? "" : '"' + LayoutText(name) + R"(":")" + value + R"(",)"; }
+
   template <class Target>
   LayoutText pointer() {
     if constexpr (std::is_void_v<Target> || std::is_function_v<Target>) return kind("pointer");
@@ -102,10 +107,11 @@ class LayoutWriter {
 
   template <class T>
   LayoutText fields() {
-    detail::Specimen specimen(sizeof(T), [](detail::Visit &visit) { detail::visit_fields<T>(visit); });
+    constexpr auto is_reference = detail::as_array(decltype(detail::references_among_fields<T>()){});
+    detail::Specimen specimen(sizeof(T), [](detail::Visit &visit) { detail::visit_fields<T>(visit); }, is_reference.data());
     detail::OwnVector<LayoutText> names;
-    if constexpr (detail::lists_fields<T>) names = detail::split_names(specimen.visit().names);
-    else names = detail::CompilersNames<T>::get();
+    if constexpr (detail::lists_fields<T>) names = detail::split_names(specimen.visit().names, is_reference.size());
+    else names = detail::compilers_names<T>(std::make_index_sequence<is_reference.size()>());
     return fields(detail::full_name<T>(), specimen, names, indices_of(detail::FieldTypes<T>{}));
   }
 
@@ -121,7 +127,7 @@ class LayoutWriter {
     using T = std::remove_cv_t<Qualified>;
     using Bytes = std::conditional_t<std::is_reference_v<T>, void *, T>;
     Measures measures{detail::size_of<Bytes>, detail::align_of<Bytes>, detail::tag_of<T>};
-    if constexpr (detail::is_of_standard_library<T>) measures.tag = detail::deciding_arguments<T>(0);
+    if constexpr (detail::is_of_standard_library<Bytes>) measures.tag = detail::hash_of(detail::Deciding<T>{});
     return index_of(&identity<T>, Describe<T>::in, measures);
   }
 
@@ -147,7 +153,7 @@ class LayoutWriter {
     detail::OwnVector<LayoutText> fields;
     for (const auto [first_bit, bit_count] : specimen.places()) {
       const std::size_t nth = fields.size();
-      LayoutText field = "{" + (names.empty() ? "" : named(names[nth]));
+      LayoutText field = "{" + (names.size() != types.size() ? "" : named(names[nth]));
       field += R"("offset":)" + detail::decimal(first_bit / 8) + R"(,"type":)" + types[nth];
       if (first_bit % 8 != 0 || bit_count != visit.fields[nth].size * 8) {
         field += R"(,"bits":{"first":)" + detail::decimal(first_bit % 8) + R"(,"count":)" + detail::decimal(bit_count) + "}";
@@ -164,8 +170,7 @@ class LayoutWriter {
     return json + "}";
   }
 
-  // Names are C++'s, so none has a character that JSON would escape.
-  static LayoutText named(const LayoutText &name) { return R"("name":")" + name + R"(",)"; }
+  static LayoutText named(const LayoutText &name) { return key("name", name); }
 
   static LayoutText list(const detail::OwnVector<LayoutText> &items) {
     LayoutText json = "[";
@@ -215,6 +220,13 @@ struct ContentsOf<std::reference_wrapper<T>> {
   using type = Types<T *>;
 };
 
+// Not `__float128` or `bfloat16_t`, which have the size of another type but not its format.
+template <class T>
+constexpr bool is_usual_float() {
+  if constexpr (std::is_floating_point_v<T>) return sizeof(T) <= 8 && std::numeric_limits<T>::digits != 8;
+  else return false;
+}
+
 template <class T>
 LayoutText name_of() {
   return short_name(full_name<std::remove_cv_t<T>>());
@@ -252,8 +264,9 @@ struct Describe {
     else if constexpr (std::is_same_v<T, __int128_t>) return Writer::kind("signed");
     else if constexpr (std::is_same_v<T, __uint128_t>) return Writer::kind("unsigned");
     else if constexpr (std::is_integral_v<T>) return Writer::kind(std::is_signed_v<T> ? "signed" : "unsigned");
-    else if constexpr (std::is_floating_point_v<T>) return Writer::kind("float");
-    else if constexpr (std::is_enum_v<T>) return Describe<std::underlying_type_t<T>>::in(layout);
+    else if constexpr (std::is_same_v<T, long double>) return Writer::key("name", "long double") + Writer::kind("float");
+    else if constexpr (detail::is_usual_float<T>()) return Writer::kind("float");
+    else if constexpr (std::is_enum_v<T>) return Writer::key("enumerators", detail::enumerators_of<T>()) + Describe<std::underlying_type_t<T>>::in(layout);
     else if constexpr (std::is_pointer_v<T>) return layout.pointer<std::remove_pointer_t<T>>();
     else if constexpr (std::is_reference_v<T>) return layout.pointer<std::remove_reference_t<T>>();
     else if constexpr (std::is_array_v<T>) return layout.array<std::remove_extent_t<T>>(std::extent_v<T>);
@@ -265,7 +278,9 @@ struct Describe {
   static LayoutText of_class(LayoutWriter &layout) {
     static_assert(detail::size_of<T> != 0, "a root leads to this type, so include its definition where the root is used");
     if constexpr (detail::is_of_standard_library<T> && !detail::lists_fields<T>) {
-      return layout.opaque("std::" + detail::name_of<T>() + detail::order_of<T>(0), typename detail::ContentsOf<T>::type{});
+      const detail::Spelling deciding = detail::spelling_of(detail::Deciding<T>{});
+      return LayoutWriter::key("arguments", deciding.types()) + LayoutWriter::key("lambdas", deciding.lambdas()) +
+             layout.opaque("std::" + detail::name_of<T>() + detail::order_of<T>(0), typename detail::ContentsOf<T>::type{});
     } else if constexpr (detail::shows_fields<T>()) {
       return layout.fields<T>();
     } else {

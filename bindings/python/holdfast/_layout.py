@@ -65,6 +65,8 @@ class Type:
     holds: list[Type] = field(default_factory=list)
     #: A layout gives it only where it is over 8.
     align: int = 1
+    #: What else C++ shows of it, which only the library reads.
+    marks: dict[str, str] = field(default_factory=dict)
     #: The class of a struct that Python declared.
     declared_by: type[Any] | None = None
 
@@ -192,7 +194,7 @@ class Type:
 
 
 def _entry(of: Type, indices: dict[Type, int]) -> dict[str, object]:
-    entry: dict[str, object] = {"kind": of.kind, "size": of.size}
+    entry: dict[str, object] = {"kind": of.kind, "size": of.size, **of.marks}
     if of.name:
         entry["name"] = of.name
     if of.tag is not None:
@@ -232,6 +234,7 @@ def parse(layout: bytes) -> Type:
         each.key = by_index.get(entry.get("key"))
         each.count = entry.get("count", 0)
         each.align = entry.get("align", 1)
+        each.marks = {key: entry[key] for key in ("arguments", "lambdas", "enumerators") if key in entry}
         each.holds = [types[index] for index in entry.get("holds", [])]
         for nth, member in enumerate(entry.get("fields", [])):
             bits = member.get("bits")

@@ -80,6 +80,16 @@ fn a_root_of_the_last_release_gets_a_layout_only_when_asked_and_can_lose_it() ->
 }
 
 #[test]
+fn a_root_that_has_no_layout_refuses_another_type() {
+    let (_cluster, space, shop) = start();
+    space.run(|section| section.root_set("shop", shop.addr())).unwrap();
+    assert_eq!(open(&space), Ok(Some(shop)));
+    assert_refused(open::<[Job; 2]>(&space), "32 bytes in this program, but its block only 16");
+    let opens = open::<Job>(&space).is_ok();
+    holdfast_known::known_issue("old-roots-unchecked", "it opens", || assert!(!opens, "it opens as a Job"));
+}
+
+#[test]
 fn a_program_that_has_no_tag_leaves_a_roots_tag_as_it_is() -> Result<()> {
     let (_cluster, space, shop) = start();
     space.run(|section| section.forget_layout("shop"))?;
@@ -107,6 +117,8 @@ fn a_layout_costs_no_round_trip_and_another_languages_only_once() {
     };
     let same = Layout::of::<old::Shop>().to_json();
     let unnamed = same.replace(r#""name":"amount","#, "");
+    // The first opening of a root with no layout also measures its block.
+    lines_read("bare", &same);
     let bare = lines_read("bare", &same);
     assert_eq!(lines_read("shop", &same), bare);
     assert!(lines_read("shop", &unnamed) > bare);

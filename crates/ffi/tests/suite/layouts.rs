@@ -24,7 +24,7 @@ Marked 8: count? 0 i32; nothing? 4 Marker
 Marker 1:
 pair 16: first 0 char; second 8 i64
 Packed 17: 0 char; 1 i64; 9 f64
-Flags 24: 0.0+1 u32; 0.3+7 u32; 1.2+1 bool; 8 i64; 16.0+40 i64
+Flags 24: 0.0+1 u32; 0.3+7 u32; 1.2+1 bool; id? 8 i64; 16.0+40 i64
 pair 24: first 0 i32; second 8 Either
 Either 16: which 0 i32; real 8 f32; whole 8 i64
 Collections 128: array? 0 Array<Marked>; map? 32 Map<i32, Ptr<Arrays>>; queue? 64 Queue<Ptr<Price>>; \
@@ -88,6 +88,41 @@ fn a_changed_template_argument_is_refused_and_another_compiler_is_not() {
     for compiler in ["g++ -std=c++17", "clang++ -std=c++20"] {
         let binary = compile(&cluster, compiler, &program("cpp/layouts/arguments.cpp"), "holdfast");
         assert_eq!(run(&cluster, &binary, &[]), "opens refused;".repeat(11), "{compiler}");
+    }
+}
+
+/// Builds marks.cpp, and runs it with each of these commands.
+#[cfg(target_arch = "x86_64")]
+fn run_marks(cluster: &Cluster, compiler: &str, runs: &[&[&str]]) {
+    let binary = compile(cluster, compiler, &program("cpp/layouts/marks.cpp"), "holdfast-plain");
+    for words in runs {
+        assert_eq!(run(cluster, &binary, words), "", "{compiler} {words:?}");
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn every_change_that_cpp_shows_is_refused_whichever_compiler_stored_the_root() {
+    let cluster = Cluster::start(1, 1);
+    run_marks(&cluster, "g++ -std=gnu++20", &[&["store"], &["open"], &["change"]]);
+    run_marks(&cluster, "clang++ -std=c++20 -fno-rtti", &[&["open"], &["change"]]);
+    let said = run(&cluster, &cluster.folder().join("marks"), &["unseen"]);
+    for change in ["code", "scope", "unlisted"] {
+        known_issue("unseen-layout-change", "opens", || assert!(!said.contains(change), "{said}"));
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn every_root_of_release_0_2_0_opens_for_its_own_program() {
+    let cluster = Cluster::start(1, 1);
+    for compiler in ["g++", "clang++"] {
+        let stored = program(&format!("cpp/layouts/marks-0.2.0-{compiler}.txt"));
+        run_marks(
+            &cluster,
+            &format!("{compiler} -std=gnu++20"),
+            &[&["plant", stored.to_str().unwrap()], &["open"]],
+        );
     }
 }
 
@@ -161,10 +196,11 @@ fn show_finds_every_key_of_a_standard_map() {
         let words = format!("show --cluster cluster.toml --limit 1 'keys.{path}'");
         shell(&cluster, &format!("'{}' {words} 2>&1 || true", holdfast.display()))
     };
-    assert_eq!(show("real[1.0]"), "5\n");
-    for path in ["real[1]", &format!("lengthy[{}]", "x".repeat(101))] {
-        known_issue("show-misses-keys", "there is no element", || assert_eq!(show(path), "5\n"));
+    let lengthy = format!("lengthy[{}]", "x".repeat(101));
+    for path in ["real[1.0]", "real[1]", &lengthy, "marked[a].b]", "marked[a[0]]"] {
+        assert_eq!(show(path), "5\n", "{path}");
     }
+    assert_eq!(show("latin"), "[\"caf\\xe9\"]\n");
 }
 
 /// What GCC and Clang say of a program that has these declarations, and this in the body of a section.
@@ -271,6 +307,9 @@ fn a_raw_pointer_is_not_saved_through_a_ptr_or_a_collection() {
         "class Job { const char *name; }",
         "class Job { const char *names[2]; HOLDFAST_FIELDS(Job, names); }",
         "union Job { long id; const char *name; }",
+        "struct Job { long &id; HOLDFAST_FIELDS(Job, id); }",
+        "struct Job { const long &id; }",
+        "struct Job { std::pair<const long &, const long &> range; HOLDFAST_FIELDS(Job, range); }",
     ];
     assert_eq!(count_refusals(&cluster, &hiding.map(|job| (job, SAVES[0]))), [hiding.len(); 2]);
     let harmless = [

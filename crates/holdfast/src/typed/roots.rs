@@ -10,10 +10,12 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::heap::memory::len_of;
 use crate::heap::roots::{RootValue, StoredLayout};
+use crate::heap::survey;
 use crate::layout::{Layout, MAX_LAYOUT_BYTES};
 use crate::space::OneCall;
-use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on};
+use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, SPACE_BASE, Section, block_on};
 
 /// A type as a binding for another language names it.
 #[derive(Clone, Copy, Debug)]
@@ -153,7 +155,10 @@ impl AsyncSection {
         let tags_agree = root.tag == 0 || wanted.tag == 0 || root.tag == wanted.tag;
         let difference = match section.layout_difference(name, root, wanted.layout).await? {
             Some(difference) => difference,
-            None if tags_agree => return Ok(Ok(Addr(root.addr))),
+            None if tags_agree => match section.overrun(root, wanted.layout).await? {
+                Some(overrun) => overrun,
+                None => return Ok(Ok(Addr(root.addr))),
+            },
             None => "its name, its fields or its holdfast_tag differ".into(),
         };
         Ok(Err(Error::Invalid(format!(
@@ -244,6 +249,25 @@ impl AsyncSection {
             self.agreements().insert(pair);
         }
         Ok(difference)
+    }
+
+    /// All that can be seen of a root with no layout: whether the type is larger than the block that starts there.
+    async fn overrun(&mut self, root: RootValue, json: &[u8]) -> Result<Option<String>> {
+        let offset = root.addr.wrapping_sub(SPACE_BASE);
+        if root.layout.is_some() || self.is_private(offset) {
+            return Ok(None);
+        }
+        let pair = xxh3_64_with_seed(json, root.addr);
+        if self.agreements().contains(pair) {
+            return Ok(None);
+        }
+        let size = self.parse_layout(json)?[Layout::ROOT].size;
+        let block = survey::block_from(self.books(), self, offset).await?;
+        if let Some(len) = block.as_ref().map(len_of).filter(|&len| len < size) {
+            return Ok(Some(format!("its type has {size} bytes in this program, but its block only {len}")));
+        }
+        self.agreements().insert(pair);
+        Ok(None)
     }
 
     fn parse_layout(&mut self, json: &[u8]) -> Result<Layout> {

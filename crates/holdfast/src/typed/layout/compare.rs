@@ -31,9 +31,8 @@ impl Layout {
                     stored.spell(place.types.stored),
                 ));
             }
-            if ours.tag.zip(theirs.tag).is_some_and(|(ours, theirs)| ours != theirs) {
-                let what = if ours.name.starts_with("std::") { "template argument" } else { "holdfast_tag" };
-                return Some(format!("{} has another {what} in the space", self.spell(pair.ours)));
+            if let Some(difference) = between_marks(&self.spell(pair.ours), &place.what, ours, theirs) {
+                return Some(difference);
             }
             if let (Kind::Struct { fields }, Kind::Struct { fields: stored_fields }) =
                 (&ours.kind, &theirs.kind)
@@ -102,6 +101,10 @@ impl Comparison<'_> {
         match (&ours.kind, &stored.kind) {
             // Rust has no such type, and its sign differs between machines.
             (Kind::Char, _) | (_, Kind::Char) => is_byte(ours) && is_byte(stored),
+            // With GNU extensions, release 0.2.0 called a `__float128` a float, and gave no float a name.
+            (Kind::Opaque { .. }, Kind::Float) => {
+                ours.name == "builtin" && stored.name.is_empty() && !matches!(stored.size, 4 | 8)
+            }
             (a, b) if discriminant(a) != discriminant(b) => false,
             (Kind::Signed | Kind::Unsigned | Kind::Float, _) => ours.size == stored.size,
             (Kind::Array { count, .. }, Kind::Array { count: stored_count, .. }) => count == stored_count,
@@ -145,10 +148,37 @@ impl Comparison<'_> {
             };
             format!("({})", fields.iter().map(spell).collect::<Vec<_>>().join(", "))
         };
-        (ours.len() != stored.len()).then(|| {
+        let is_renamed = ours.iter().zip(stored).any(|(ours, stored)| differ(&ours.name, &stored.name));
+        (ours.len() != stored.len() || is_renamed).then(|| {
             contrast(&format!("{owner} has the fields"), list(self.ours, ours), list(self.stored, stored))
         })
     }
+}
+
+/// What only one side knows is no difference.
+fn differ<T: PartialEq>(ours: &Option<T>, stored: &Option<T>) -> bool {
+    ours.is_some() && stored.is_some() && ours != stored
+}
+
+fn between_marks(type_name: &str, place: &str, ours: &Type, stored: &Type) -> Option<String> {
+    let (marks, stored_marks) = (&ours.marks, &stored.marks);
+    // A standard class's tag depends on the compiler, so it counts only where nothing better is stored.
+    let is_other = match (&marks.arguments, &stored_marks.arguments) {
+        (Some(one), Some(other)) => one != other || differ(&marks.lambdas, &stored_marks.lambdas),
+        _ => differ(&ours.tag, &stored.tag),
+    };
+    if is_other {
+        let what = if ours.name.starts_with("std::") { "template argument" } else { "holdfast_tag" };
+        return Some(format!("{type_name} has another {what} in the space"));
+    }
+    enumerators_of(ours).find_map(|(name, value)| {
+        let (_, was) = enumerators_of(stored).find(|&(other, was)| other == name && was != value)?;
+        Some(contrast(&format!("in {place}, `{name}` is"), value.into(), was.into()))
+    })
+}
+
+fn enumerators_of(of: &Type) -> impl Iterator<Item = (&str, &str)> {
+    of.marks.enumerators.as_deref().unwrap_or_default().split(' ').filter_map(|each| each.split_once('='))
 }
 
 fn names_of(fields: &[Field]) -> Option<Vec<&str>> {

@@ -46,7 +46,7 @@ pub struct Layout {
 /// One type of a [`Layout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Type {
-    /// Without its module, namespace or arguments. Empty for numbers, pointers and arrays.
+    /// Without its module, namespace or arguments. Empty for pointers, arrays, and numbers but `long double`.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub name: String,
     /// In bytes, with any padding.
@@ -57,9 +57,26 @@ pub struct Type {
     /// The `holdfast_tag` that a C++ type declares.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tag: Option<u64>,
+    /// What else C++ shows of it.
+    #[serde(flatten)]
+    pub marks: Marks,
     /// What its bytes mean.
     #[serde(flatten)]
     pub kind: Kind,
+}
+
+/// What decides the meaning of a C++ type's bytes, but shows in no size or offset. Release 0.2.0 stored none of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// The types of a container's comparison or hash, or a random engine's own, with all their template arguments.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub arguments: Option<String>,
+    /// The variables that the lambdas among those initialise.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lambdas: Option<String>,
+    /// An enum's small values, as in `lost=-1 done=0`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub enumerators: Option<String>,
 }
 
 /// What the bytes of a [`Type`] mean. Numbers are little-endian.
@@ -144,7 +161,14 @@ struct Document<Types> {
 impl Type {
     /// A type that has the size of `T`.
     pub fn of<T>(name: &str, kind: Kind) -> Type {
-        Type { name: name.into(), size: size_of::<T>() as u64, align: None, tag: None, kind }
+        Type {
+            name: name.into(),
+            size: size_of::<T>() as u64,
+            align: None,
+            tag: None,
+            marks: Marks::default(),
+            kind,
+        }
     }
 }
 
@@ -191,10 +215,11 @@ impl Layout {
                 "it has version {version}, and this release reads version {VERSION}"
             )));
         }
-        let Document::<Vec<Type>> { mut types, .. } =
-            serde_json_wasm::from_slice(json).map_err(|error| invalid(error.to_string()))?;
+        let Document::<Vec<Type>> { mut types, .. } = serde_json_wasm::from_slice(&without_fractions(json))
+            .map_err(|error| invalid(error.to_string()))?;
         for each in &mut types {
             if let Kind::Struct { fields } = &mut each.kind {
+                forget_shifted_names(fields);
                 fields.sort_by_key(|field| (field.offset, field.bits.map(|bits| bits.first)));
             }
         }
@@ -285,6 +310,30 @@ impl Layout {
     pub fn len_of(&self, field: &Field) -> u64 {
         let len_of_bits = |bits: Bits| (u64::from(bits.first) + u64::from(bits.count)).div_ceil(8);
         field.bits.map_or(self[field.of].size, len_of_bits)
+    }
+}
+
+/// The parser reads only integers of 64 bits, even under a key that it ignores. Other numbers become `true`, which no
+/// known key accepts.
+fn without_fractions(json: &[u8]) -> Vec<u8> {
+    let is_in_number = |byte: &u8| byte.is_ascii_digit() || b"+-.eE".contains(byte);
+    let (mut readable, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
+    for token in json.chunk_by(|one, next| is_in_number(one) && is_in_number(next)) {
+        is_in_string ^= token == b"\"" && !is_escaped;
+        is_escaped = token == b"\\" && !is_escaped;
+        let text = std::str::from_utf8(token).unwrap_or_default();
+        let is_integer = text.parse::<u64>().is_ok() || text.parse::<i64>().is_ok();
+        let is_unreadable = !is_in_string && !is_integer && text.parse::<f64>().is_ok();
+        readable.extend_from_slice(if is_unreadable { b"true" } else { token });
+    }
+    readable
+}
+
+/// Release 0.2.0 took `Base<A, B>::id` for two names, and so gave each later field the name of the one before.
+fn forget_shifted_names(fields: &mut [Field]) {
+    let is_half = |name: &String| name.matches('<').count() > name.matches('>').count();
+    for field in fields.iter_mut().skip_while(|field| !field.name.as_ref().is_some_and(is_half)) {
+        field.name = None;
     }
 }
 

@@ -113,6 +113,14 @@ fn a_large_tag_a_name_in_any_script_and_an_unknown_key_are_read() {
 }
 
 #[test]
+fn an_unknown_key_may_have_any_number_but_a_known_one_may_not() {
+    let layout =
+        parse(r"{'name': '\'1.5', 'kind': 'bool', 'size': 1, 'x': [1.5, -2e-3, 99999999999999999999]}");
+    assert_eq!(layout.unwrap().types, [Type::of::<u8>("\"1.5", Kind::Bool)]);
+    assert!(parse("{'kind': 'bool', 'size': 1, 'tag': 1.5}").is_err());
+}
+
+#[test]
 fn a_pointer_to_itself_is_compared_and_spelt_in_finite_time() {
     let once = parse("{'kind': 'pointer', 'size': 8, 'to': 0}").unwrap();
     let twice =

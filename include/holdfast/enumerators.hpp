@@ -1,0 +1,70 @@
+// The names of an enum's values, so that a layout shows when they are renumbered. Programs use nothing of this.
+//
+// C++ cannot list them. But where a value is a template's argument, a function's name has its enumerator, if there is one.
+#ifndef HOLDFAST_ENUMERATORS_HPP
+#define HOLDFAST_ENUMERATORS_HPP
+
+#include <cstdio>
+#include <limits>
+
+#include "fields.hpp"
+
+namespace holdfast::detail {
+
+inline constexpr int lowest_enumerator = -16, highest_enumerator = 255;
+
+// As the compiler writes them, with commas between them and a bracket at the end.
+template <auto... Values>
+constexpr std::string_view values_text() {
+  const std::string_view function = __PRETTY_FUNCTION__;
+  return function.substr(function.find("Values = ") + 10);
+}
+
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wpragmas"
+#pragma GCC diagnostic ignored "-Wunknown-warning-option"
+#pragma GCC diagnostic ignored "-Wenum-constexpr-conversion"
+#pragma GCC diagnostic ignored "-Wconversion"
+// An enum with no fixed type may have no such value. The number then stands for itself.
+template <class Enum, int Number, class = void>
+inline constexpr auto as_enum = Number;
+template <class Enum, int Number>
+inline constexpr auto as_enum<Enum, Number, std::void_t<std::integral_constant<Enum, static_cast<Enum>(Number)>>> = static_cast<Enum>(Number);
+#pragma GCC diagnostic pop
+
+template <class Enum, int First, int... Step>
+constexpr std::string_view values_text(std::integer_sequence<int, Step...>) {
+  return values_text<as_enum<Enum, First + Step>...>();
+}
+
+// Each value ends in its enumerator or else in its number, as in `State::late, (State)2`.
+inline OwnString list_enumerators(std::string_view values, int number) {
+  OwnString list;
+  int depth = 0;
+  for (std::size_t at = 0, word = 0; at < values.size() && depth >= 0; ++at) {
+    const char c = values[at];
+    if (is_in_identifier(c)) continue;
+    depth += (c == '<' || c == '(' || c == '{') - (c == '>' || c == ')' || c == '}');
+    if (depth < 0 || (depth == 0 && c == ',')) {
+      char value[16];
+      std::snprintf(value, sizeof value, "=%d", number++);
+      if (word < at && (values[word] < '0' || values[word] > '9')) list.append(list.empty() ? "" : " ").append(values, word, at - word).append(value);
+    }
+    word = at + 1;
+  }
+  return list;
+}
+
+// As in "lost=-1 waiting=0 done=1".
+template <class Enum>
+OwnString enumerators_of() {
+  using Limits = std::numeric_limits<std::underlying_type_t<Enum>>;
+  constexpr int first = Limits::is_signed ? lowest_enumerator : 0;
+  constexpr int last = Limits::digits < 8 ? static_cast<int>(Limits::max()) : highest_enumerator;
+  if constexpr (is_of_standard_library<Enum>) return {};
+  else return list_enumerators(values_text<Enum, first>(std::make_integer_sequence<int, last - first + 1>()), first);
+}
+
+}  // namespace holdfast::detail
+
+#endif
