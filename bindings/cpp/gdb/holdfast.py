@@ -4,9 +4,11 @@ A stopped program cannot fetch anything, so gdb attaches to the cluster itself. 
 selected thread's open try on top (crates/ffi/src/debugger.rs). None of the program's code is run.
 
 gdb has no hook for its reads of memory. So for plain pointers the pages are written into the program's reserved addresses, which a
-debugger can use and the program still cannot.
+debugger can use and the program still cannot. All other pages are closed to gdb, so that it fails there and does not read zeros.
+`print` then fetches the page, and tries again.
 """
 
+import contextlib
 import ctypes
 import os
 import re
@@ -33,7 +35,10 @@ NODES_AHEAD = 500
 LINKS_BYTES = 32
 MAX_GLOBALS_BYTES = 1 << 20
 # The upper three bytes of a word between BASE and END.
-ADDRESS_TOP = re.compile(b"[\x20\x21]\x00\x00")
+ADDRESS_TOP = re.compile(b"[\x20-\x2f]\x00\x00")
+CLOSED_ADDRESS = re.compile(r"Cannot access memory at address (0x2[0-9a-f]{11})\b")
+# An assignment, a step or a call.
+SIDE_EFFECT = re.compile(r"(?<![=!<>])=(?!=)|<<=|>>=|\+\+|(?<! )--|--(?! )|(?<!sizeof)(?<=[\w>)\]])\s*\(")
 OPEN_SECTIONS = ["'holdfast::plain::Block::open_'->section_", "(*'holdfast::detail::current_slot')->section_"]
 
 
@@ -65,6 +70,18 @@ def own_changes() -> List[Tuple[int, int, int, bytes]]:
             at = end
         return changes
     return []
+
+
+def close_all_but(pages: Iterable[int]) -> None:
+    """Makes the rest of the space write-only, by gdb's own regions of memory."""
+    ours = re.findall(r"^(\d+)\s+y\s+0x00002\w{11} ", gdb.execute("info mem", to_string=True), re.MULTILINE)
+    if ours:
+        gdb.execute(f"delete mem {' '.join(ours)}", to_string=True)
+    start = BASE
+    for page in [*sorted(pages), END]:
+        if start < page:
+            gdb.execute(f"mem {start:#x} {page:#x} wo", to_string=True)
+        start = page + PAGE
 
 
 class Cluster:
@@ -108,8 +125,12 @@ class Space:
         self.shown: Set[int] = set()
         self.thread: Optional[gdb.InferiorThread] = None
         self.scratch_used = 0
+        self.print_command: Optional[Print] = None
+        gdb.execute("set mem inaccessible-by-default off")
+        close_all_but([])
         gdb.selected_inferior().write_memory(address_of("holdfast_is_debugged"), b"\1")
         gdb.events.stop.connect(self.on_stop)
+        gdb.events.cont.connect(lambda _: self.close())
         gdb.events.exited.connect(self.on_exit)
 
     def attached(self) -> Cluster:
@@ -148,6 +169,12 @@ class Space:
 
     def show(self, addresses: Iterable[int], most: int) -> None:
         """Writes the pages at these addresses into the program, and then the nearest of those that they lead to."""
+        try:
+            self.write_pages(addresses, most)
+        finally:
+            close_all_but(self.shown)
+
+    def write_pages(self, addresses: Iterable[int], most: int) -> None:
         waiting = deque(addresses)
         while waiting and most > 0:
             page = waiting.popleft() // PAGE * PAGE
@@ -162,20 +189,39 @@ class Space:
 
     def forget(self) -> None:
         self.changes, self.thread = None, gdb.selected_thread()
-        while self.shown:
-            gdb.selected_inferior().write_memory(self.shown.pop(), bytes(PAGE))
+        self.close()
+
+    def close(self) -> None:
+        if self.shown:
+            self.shown.clear()
+            close_all_but([])
+
+    def follow_thread(self) -> None:
+        if self.thread != gdb.selected_thread():
+            self.forget()
+
+    def fetch_missing(self, complaints: str) -> bool:
+        """Fetches the pages that gdb says it could not read, and says whether there were any."""
+        missing = {int(address, 16) // PAGE * PAGE for address in CLOSED_ADDRESS.findall(complaints)} - self.shown
+        if not missing or not self.library.is_valid() or gdb.selected_thread() is None:
+            return False
+        self.show(missing, len(missing) + PAGES_AHEAD)
+        return not missing.isdisjoint(self.shown)
 
     def on_stop(self, _: gdb.StopEvent) -> None:
-        if not self.library.is_valid() or not has_plain_pointers():
+        if not self.library.is_valid():
             return
         self.forget()
+        if not has_plain_pointers():
+            return
+        self.print_command = self.print_command or Print(self)
         try:
             self.show([*addresses_at_hand(), *addresses_in_globals()], PAGES_AHEAD)
         except gdb.GdbError as error:
             print(error)
 
     def on_exit(self, _: gdb.ExitedEvent) -> None:
-        self.shown.clear()
+        self.close()
         if self.cluster is not None:
             self.cluster.close()
             self.cluster = None
@@ -183,11 +229,12 @@ class Space:
     def printer_for(self, value: gdb.Value) -> Optional["Printer"]:
         if is_ptr(value.type):
             return Printer(f"({value.type}) {int(value['addr_']):#x}")
+        if self.print_command and value.type.strip_typedefs().code == gdb.TYPE_CODE_PTR:
+            self.show_target(value)
         address = int(value.address or 0)
         if not BASE <= address < END or value.type.code in (gdb.TYPE_CODE_REF, gdb.TYPE_CODE_RVALUE_REF):
             return None
-        if self.thread != gdb.selected_thread():
-            self.forget()
+        self.follow_thread()
         pages = range(address // PAGE * PAGE, address + value.type.sizeof, PAGE)
         if self.shown.issuperset(pages):
             return None
@@ -198,6 +245,12 @@ class Space:
         # gdb has read `value` already.
         return Printer(value.address.dereference())
 
+    def show_target(self, pointer: gdb.Value) -> None:
+        """A front end that shows a pointer may follow it next, and does not use `print`."""
+        with contextlib.suppress(gdb.error, gdb.GdbError):
+            if BASE <= int(pointer) < END and int(pointer) // PAGE * PAGE not in self.shown:
+                self.show([int(pointer), int(pointer) + PAGE], 2)
+
     def show_nodes(self, first: int) -> None:
         """Depth first, which is about the order in which a container is printed."""
         waiting = [first]
@@ -206,9 +259,11 @@ class Space:
             node = waiting.pop() // 8 * 8
             if node not in seen:
                 seen.add(node)
-                self.show([node], 1)
-                self.show([node + LINKS_BYTES - 1], 1)
-                waiting.extend(reversed([*addresses_in(memory(node, LINKS_BYTES))]))
+                self.write_pages([node], 1)
+                self.write_pages([node + LINKS_BYTES - 1], 1)
+                if node + LINKS_BYTES <= self.attached().end:
+                    waiting.extend(reversed([*addresses_in(self.read(node, LINKS_BYTES))]))
+        close_all_but(self.shown)
 
     def container_printer(self, value: gdb.Value) -> object:
         """Each of holdfast/containers.hpp prints as the standard container that it derives from."""
@@ -223,10 +278,14 @@ class Space:
 
 
 def has_plain_pointers() -> bool:
+    """It leaves all of the space closed."""
+    close_all_but([BASE])
     try:
         return bool(memory(BASE, 1))
     except gdb.error:
         return False
+    finally:
+        close_all_but([])
 
 
 def addresses_at_hand() -> Iterator[int]:
@@ -265,6 +324,32 @@ class Printer:
 
     def to_string(self) -> object:
         return self._shown
+
+
+class Print(gdb.Command):
+    """Print the value of an expression, and fetch what it needs of the Holdfast space.
+    Usage: print [[OPTION]... --] [/FMT] [EXP]"""
+
+    def __init__(self, space: Space) -> None:
+        super().__init__("print", gdb.COMMAND_DATA, gdb.COMPLETE_EXPRESSION)
+        self.space = space
+
+    def invoke(self, argument: str, from_tty: bool) -> None:
+        self.space.follow_thread()
+        while True:
+            try:
+                # This is gdb's own `print` under its other name.
+                said, failure = gdb.execute(f"call {argument}", to_string=True), ""
+            except gdb.error as error:
+                said, failure = "", str(error)
+            if not self.space.fetch_missing(said + failure):
+                break
+            if SIDE_EFFECT.search(argument):
+                failure += "\nholdfast: that memory is fetched now; repeat the command, if its side effects allow"
+                break
+        gdb.write(said)
+        if failure:
+            raise gdb.GdbError(failure.strip())
 
 
 class Follow(gdb.xmethod.XMethodWorker):

@@ -21,6 +21,7 @@ int main(int, char **argv) {
   Shipment *const shipment = plain::atomically([] {
     numbers = static_cast<long *>(plain::allocate(count * sizeof(long)));
     numbers[count - 1] = 99;
+    numbers[1000000] = numbers[2000000] = numbers[3000000] = 40;
     towns = new (plain::shared) holdfast::vector<holdfast::string>{"Rye", "Troy"};
     return new (plain::shared) Shipment{7, 1200, new (plain::shared) Shipment{8, 30, nullptr}};
   });
@@ -30,6 +31,9 @@ int main(int, char **argv) {
   // gdb: print shipment->next->kilos + 1 => = 31
   // gdb: print *shipment => = {id = 7, kilos = 1200, next = 0x2
   // gdb: print numbers[4194303] => = 99
+  // gdb: p numbers[1000000] + numbers[2000000] + 1 => = 81
+  // gdb: output numbers[3000000] + 1 => Cannot access memory
+  // gdb: print/x 255 => = 0xff
   look(shipment);
 
   try {
