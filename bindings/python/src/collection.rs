@@ -51,8 +51,10 @@ impl Collection {
     /// The first element's address, and the number of elements.
     fn array_locate(&self, py: Python<'_>) -> PyResult<(u64, u64)> {
         let count = cast::<_, Array<u8>>(self.handle).len() as u64;
-        let first =
-            operate!(py, self.attempt, |_section| array::locate(&self.handle, self.value_size, 0, count))?;
+        let first = operate!(py, self.attempt, |section| {
+            let first = array::locate(&self.handle, self.value_size, 0, count)?;
+            self.handle.expect_live(section).await.map(|()| first)
+        })?;
         Ok((first.0, count))
     }
 

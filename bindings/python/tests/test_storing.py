@@ -148,3 +148,14 @@ def test_a_loop_gives_no_key_that_its_body_has_deleted(space):
         return len(seen)
 
     assert space.run(body) == 50
+
+
+@pytest.mark.parametrize("field", ["prices", "miles", "jobs"])
+def test_a_destroyed_collection_is_refused(space, name, field):
+    def destroy(section):
+        section.set_root(name, books_of(section, 1))
+        getattr(section.root(name), field).destroy()
+
+    space.run(destroy)
+    with pytest.raises(holdfast.Invalid, match=r"destroyed|freed"):
+        space.run_read_only(lambda section: bool(getattr(section.root(name), field)))

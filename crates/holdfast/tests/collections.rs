@@ -288,6 +288,49 @@ fn misuse_is_an_error_that_fails_the_try() {
 }
 
 #[test]
+fn a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty() {
+    let (_cluster, space) = start();
+    let refused = |misuse: &dyn Fn(&mut Section) -> Result<()>| {
+        for error in [space.run(misuse).unwrap_err(), space.load(misuse).unwrap_err()] {
+            let says_why = |why: &str| why.contains("destroyed") || why.contains("freed");
+            assert!(matches!(&error, Error::Invalid(why) if says_why(why)), "{error}");
+        }
+    };
+    for expected in [0, 100_000] {
+        let map = run(&space, |section| Map::<u64, u64>::create(section, expected));
+        assert_eq!(space.load(|section| map.insert(section, &1, &10)), Ok(None));
+        run(&space, |section| map.destroy(section));
+        refused(&|section| map.get(section, &1).map(drop));
+        refused(&|section| map.insert(section, &2, &20).map(drop));
+        refused(&|section| map.entries(section).map(drop));
+        refused(&|section| map.scan(section, Cursor::default(), 5).map(drop));
+    }
+    for shards in [1, 3, 4, 600] {
+        let queue = run(&space, |section| ShardedQueue::<u64>::create(section, shards));
+        let shard = queue.shard(shards / 2).unwrap();
+        assert_eq!(run(&space, |section| shard.pop(section)), None);
+        run(&space, |section| shard.push(section, 1, &10));
+        run(&space, |section| queue.destroy(section));
+        refused(&|section| queue.pop(section).map(drop));
+        refused(&|section| queue.push(section, 2, &20));
+        refused(&|section| queue.entries(section).map(drop));
+        refused(&|section| queue.remove(section, 1, &10).map(drop));
+        refused(&|section| shard.peek(section).map(drop));
+    }
+}
+
+#[test]
+fn a_destroyed_array_is_refused() {
+    let (_cluster, space) = start();
+    let array = run(&space, |section| Array::from_slice(section, &[7_u64; 1000]));
+    run(&space, |section| array.destroy(section));
+    let read = space.run(|section| array.get(section, 0));
+    holdfast_known::known_issue("freed-memory-is-read", "reads as", || {
+        assert!(read.is_err(), "it reads as {read:?}")
+    });
+}
+
+#[test]
 fn keys_that_were_chosen_to_collide_make_a_map_no_deeper() {
     /// Sixteen buckets, and then eight at each depth, by the first table's hash.
     fn collides(key: &u64) -> bool {

@@ -78,6 +78,11 @@ impl Block {
         self.entries.is_empty()
     }
 
+    /// Whether it was never written to, or has been freed.
+    pub fn is_blank(&self) -> bool {
+        self.stored.iter().all(|&byte| byte == 0)
+    }
+
     pub fn overflows(&self) -> bool {
         HEADER_BYTES + self.entries.len() > self.stored.len()
     }

@@ -86,6 +86,9 @@ pub async fn scan(
         };
         waiting.extend(read(section, table, places).await?.into_iter().rev());
     }
+    if entries.is_empty() {
+        map.expect_live(section).await?;
+    }
     let next = match waiting.last() {
         Some(next) => next.place,
         None if unread.is_empty() => Cursor::END,

@@ -99,6 +99,18 @@ impl Handle {
         Ok(())
     }
 
+    /// Fails if the collection was destroyed. Freed pages read as zeros, and so like an empty collection.
+    pub async fn expect_live(&self, section: &mut AsyncSection) -> Result<()> {
+        // Boxed, so that the rare path does not make every operation's future larger.
+        if Box::pin(section.is_allocated(self.addr())).await? {
+            return Ok(());
+        }
+        Err(invalid(format!(
+            "the collection at {} was destroyed: no copy of its handle can be used",
+            self.addr()
+        )))
+    }
+
     /// Checks the sizes that the caller has in mind against those that the collection was created with.
     #[inline]
     pub fn expect_sizes(&self, key_bytes: usize, value_bytes: usize) -> Result<()> {

@@ -169,6 +169,9 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
             }
         }
         if tables.is_empty() {
+            if contents.entries.is_empty() {
+                map.expect_live(section).await?;
+            }
             return Ok(contents);
         }
     }
@@ -196,6 +199,9 @@ async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes:
         let addr = table.bucket_of(&identity);
         section.read(addr, &mut stored).await?;
         let bucket = Block::parse(addr, stored, map.entry_bytes())?;
+        if bucket.is_blank() && table.depth == 0 {
+            map.expect_live(section).await?;
+        }
         if bucket.table == 0 {
             let index = bucket.entries().position(|entry| entry.starts_with(&identity));
             return Ok(Place { bucket, table, index });

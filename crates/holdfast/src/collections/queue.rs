@@ -162,7 +162,11 @@ async fn search(section: &mut AsyncSection, queue: &Handle, may_quieten: bool) -
             Finding::Entry(_) | Finding::Change | Finding::Failure => {}
         }
     }
-    scan(section, queue, queue.count).await
+    let found = scan(section, queue, queue.count).await?;
+    if found.is_none() {
+        Shard::of(queue, 0).expect_live(section).await?;
+    }
+    Ok(found)
 }
 
 /// Looks for an entry in so many shards in a row, from a random one on.
@@ -252,7 +256,11 @@ pub async fn destroy(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
     if queue.kind == Kind::Shard as u32 {
         return Err(invalid("a shard cannot be destroyed alone: destroy the queue that it is part of"));
     }
-    walk(section, queue).await?.free(section).await
+    let contents = walk(section, queue).await?;
+    for index in 0..queue.count {
+        Shard::of(queue, index).mark_destroyed(section)?;
+    }
+    contents.free(section).await
 }
 
 async fn most_urgent(section: &mut AsyncSection, queue: &Handle, indexes: &[u64]) -> Result<Option<u64>> {

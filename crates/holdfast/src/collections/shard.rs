@@ -8,7 +8,8 @@
 //! in which they came.
 
 use super::block::{Block, HEADER_BYTES, Header};
-use super::handle::{Contents, Handle, damaged};
+use super::handle::{Contents, Handle, Kind, damaged};
+use crate::heap::books::PAGE;
 use crate::{Addr, AsyncSection, Ptr, Result};
 
 pub(super) const PRIORITY_BYTES: usize = 8;
@@ -23,6 +24,7 @@ pub(super) struct Shard {
     pub front: Addr,
     pub block_bytes: usize,
     entry_bytes: usize,
+    queue: Handle,
 }
 
 /// The index blocks from the root down, each with the entry that was followed.
@@ -34,11 +36,33 @@ impl Shard {
         let entry_bytes = queue.entry_bytes();
         let block_bytes = (HEADER_BYTES + MIN_BLOCK_ENTRIES * entry_bytes).next_power_of_two();
         let block_bytes = block_bytes.max(MIN_BLOCK_BYTES);
-        Shard { front: queue.unit(index, 2 * block_bytes), block_bytes, entry_bytes }
+        Shard { front: queue.unit(index, 2 * block_bytes), block_bytes, entry_bytes, queue: *queue }
     }
 
     pub fn root(self) -> Addr {
         Addr(self.front.0.wrapping_add(self.block_bytes as u64))
+    }
+
+    /// Freeing a queue of less than a page leaves its bytes as they are. A larger one turns to zeros.
+    fn outlasts_free(self) -> bool {
+        self.queue.kind == Kind::Queue as u32 && self.queue.count * 2 * (self.block_bytes as u64) < PAGE
+    }
+
+    /// Leaves counts that no operation accepts.
+    pub fn mark_destroyed(self, section: &mut AsyncSection) -> Result<()> {
+        if self.outlasts_free() {
+            section.store(Ptr::at(self.front), &u32::MAX)?;
+            section.store(Ptr::at(self.root()), &u32::MAX)?;
+        }
+        Ok(())
+    }
+
+    /// For a shard that seems empty. Of the shard itself, it reads only the line that said so.
+    pub async fn expect_live(self, section: &mut AsyncSection) -> Result<()> {
+        if !self.outlasts_free() && section.load(Ptr::<[u64; 8]>::at(self.front)).await? == [0; 8] {
+            self.queue.expect_live(section).await?;
+        }
+        Ok(())
     }
 
     /// What the next entry's priority was when the front was prefetched. It can cause no conflict.
@@ -286,7 +310,11 @@ impl Shard {
     }
 
     async fn leaf(self, section: &mut AsyncSection, addr: Addr) -> Result<Block> {
-        Block::load(section, addr, self.block_bytes, self.entry_bytes).await
+        let leaf = Block::load(section, addr, self.block_bytes, self.entry_bytes).await?;
+        if leaf.is_empty() && addr == self.front {
+            self.expect_live(section).await?;
+        }
+        Ok(leaf)
     }
 
     /// Loads the root, or a block below it, which must be of the given height and not empty.

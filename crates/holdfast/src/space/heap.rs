@@ -212,6 +212,18 @@ impl AsyncSection {
         Ok(survey::block_at(section.books(), *section, offset_of(addr)).await?.map(Allocation::from))
     }
 
+    /// Whether a live block holds the byte at `addr`. At a block's start that reads one line of the books, which no
+    /// other block shares if this one has a page or more.
+    pub(crate) async fn is_allocated(&mut self, addr: Addr) -> Result<bool> {
+        let offset = offset_of(addr);
+        if self.is_private(offset) {
+            return Ok(self.private_block_at(offset).is_some());
+        }
+        let Some(header) = survey::header_of(self.books(), offset) else { return Ok(false) };
+        let has_entry = !Memory::read(self, &[header]).await?.starts_with(&[0, 0]);
+        Ok(has_entry || survey::block_at(self.books(), self, offset).await?.is_some())
+    }
+
     /// The address stored under a name of 1 to 255 bytes; null if there is none.
     pub async fn root_get(&mut self, name: impl AsRef<[u8]>) -> Result<Addr> {
         Ok(self.root_get_tagged(name).await?.0)
