@@ -1,4 +1,4 @@
-"""Each kind of C++ field: Python reads what C++ stored, and stores it back with no byte changed."""
+"""Each kind of C++ field: Python and `show` read what C++ stored, and Python stores it back with no byte changed."""
 
 import json
 from pathlib import Path
@@ -33,6 +33,24 @@ def test_python_reads_the_numbers_that_cpp_stored(space, stored):
 
     for path, number in numbers.items():
         assert space.run_read_only(read, *path.split(".")).as_integer_ratio() == number.as_integer_ratio(), path
+
+
+def test_show_reads_them_too(cluster, space, stored):
+    prefix, numbers = stored
+    command = "holdfast", "show", "--json", "--cluster", cluster.file
+    shown = {kind: json.loads(cluster.run(*command, f"{prefix}{kind}.array[0]")) for kind in KINDS}
+    assert "bytes" in shown["Numbers"]["wide"]
+    for path, number in numbers.items():
+        kind, field = path.split(".")
+        assert field == "wide" or shown[kind][field] == number, path
+    chars = space.run_read_only(lambda section: as_dict(section.root(prefix + "Chars").array[0]))
+    assert {field: as_bytes(value).rstrip(b"\0") for field, value in shown["Chars"].items()} == chars
+
+
+def as_bytes(shown):
+    if isinstance(shown, dict):
+        return shown["escaped"].encode().decode("unicode_escape").encode("latin-1")
+    return bytes([shown % 256]) if isinstance(shown, int) else shown.encode()
 
 
 def dirty_copy(records):

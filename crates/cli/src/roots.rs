@@ -1,9 +1,10 @@
 //! `holdfast roots`: the names by which programs find their data.
 
+use std::collections::HashMap;
 use std::fmt::Write;
 
 use holdfast::layout::Layout;
-use holdfast::{Addr, Error, Space};
+use holdfast::{Addr, Error, Section, Space};
 use serde_json::json;
 
 use crate::options::ClusterOption;
@@ -26,22 +27,41 @@ pub struct Root {
     pub layout: Result<Option<Layout>, String>,
 }
 
-/// Each layout is read in a section of its own, so that a damaged one hides no other root.
-pub fn list(space: &Space) -> holdfast::Result<Vec<Root>> {
-    let describe = |(name, addr): (Vec<u8>, Addr)| {
-        let (addr, layout) = match space.run_read_only(|it| Ok((it.root_get(&name)?, it.root_layout(&name)?)))
-        {
-            Ok((addr, layout)) => (addr, Ok(layout)),
-            Err(Error::Invalid(damage)) => (addr, Err(damage)),
-            Err(error) => return Err(error),
-        };
-        Ok(Root { name: String::from_utf8_lossy(&name).into(), addr, layout })
-    };
-    space.run_read_only(|section| section.roots())?.into_iter().map(describe).collect()
+/// Calls `body` with the roots, in the read-only section that listed them.
+///
+/// A damaged layout fails its section. So that it hides no other root, the next section does not read it.
+pub fn with_list<T>(
+    space: &Space,
+    mut body: impl FnMut(&mut Section, Vec<Root>) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut damaged = HashMap::<(Vec<u8>, Addr), String>::new();
+    loop {
+        let known = damaged.len();
+        let result = space.run_read_only(|section| {
+            let mut roots = Vec::new();
+            for (name, addr) in section.roots()? {
+                let layout = match damaged.get(&(name.clone(), addr)) {
+                    Some(damage) => Err(damage.clone()),
+                    None => Ok(section.root_layout(&name).inspect_err(|error| {
+                        if let Error::Invalid(damage) = error {
+                            damaged.insert((name.clone(), addr), damage.clone());
+                        }
+                    })?),
+                };
+                let name =
+                    String::from_utf8(name).unwrap_or_else(|it| it.as_bytes().escape_ascii().to_string());
+                roots.push(Root { name, addr, layout });
+            }
+            body(section, roots)
+        });
+        if result.is_ok() || damaged.len() == known {
+            return result;
+        }
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let roots = list(&Space::attach(&args.cluster.path)?)?;
+    let roots = with_list(&Space::attach(&args.cluster.path)?, |_, roots| Ok(roots))?;
     if args.json {
         let roots = roots.iter().map(to_json).collect::<Result<Vec<_>, _>>()?;
         return crate::print(&format!("{:#}\n", json!(roots)));

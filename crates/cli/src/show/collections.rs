@@ -23,6 +23,9 @@ pub fn show(
     if handle.addr().is_null() {
         return Ok(Shown::Scalar(Value::Null));
     }
+    if reader.section.allocation_at(handle.addr())?.is_none() {
+        return Ok(Shown::Dangling(handle.addr().0));
+    }
     if let Some(row) = row_of(reader, collection, value)? {
         return reader.show_row(&row, depth);
     }
@@ -40,6 +43,7 @@ pub fn row_of(reader: &mut Reader, collection: &Object, element: TypeIndex) -> R
     }
     let (handle, count) = (handle_of(reader, collection)?, reader.word(collection, 8)?);
     let first = raw::array::locate(&handle, reader.layout[element].size as usize, 0, count)?;
+    block_on(handle.expect_live(reader.section.as_async()))?;
     Ok(Some(Row { first: Object::at(first.0, element), count }))
 }
 

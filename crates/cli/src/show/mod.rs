@@ -15,6 +15,7 @@ use holdfast::layout::{Layout, TypeIndex};
 use holdfast::{Addr, Section, Space};
 
 use crate::options::ClusterOption;
+use crate::roots::{self, Root};
 use reader::{Object, Reader};
 use shown::Shown;
 
@@ -53,32 +54,37 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let space = Space::attach(&args.cluster.path)?;
-    let chosen =
-        args.as_type.as_ref().map(|name| find_type(&space, name, args.from.as_deref())).transpose()?;
-    let shown = space.run_read_only(|section| {
-        let start = path::find_start(section, &args.object)?;
-        let stored = match start.root.filter(|_| chosen.is_none()) {
-            Some(root) => section.root_layout(root)?.map(|layout| (layout, Layout::ROOT)),
-            None => None,
-        };
-        let Some((layout, of)) = chosen.as_ref().or(stored.as_ref()) else {
-            ensure!(
-                start.steps.is_empty(),
-                "no layout says what lies at {}: name its type with --as",
-                start.addr
-            );
-            return show_bytes(section, start.addr, args.limit);
-        };
-        let mut reader = Reader::new(section, layout, args.limit);
-        let object = path::follow(&mut reader, Object::at(start.addr.0, *of), start.steps)?;
-        reader.show(&object, args.depth)
-    })?;
+    let shown = match &args.as_type {
+        Some(name) => roots::with_list(&space, |section, roots| {
+            show(section, &args, Some(find_type(roots, name, args.from.as_deref())?))
+        }),
+        None => space.run_read_only(|section| show(section, &args, None)),
+    }?;
     crate::print(&if args.json { format!("{:#}\n", shown.to_json()) } else { shown.to_text() + "\n" })
 }
 
-fn find_type(space: &Space, name: &str, from: Option<&str>) -> anyhow::Result<(Layout, TypeIndex)> {
+fn show(section: &mut Section, args: &Args, chosen: Option<(Layout, TypeIndex)>) -> anyhow::Result<Shown> {
+    let start = path::find_start(section, &args.object)?;
+    let typed = match (chosen, start.root) {
+        (None, Some(root)) => section.root_layout(root)?.map(|layout| (layout, Layout::ROOT)),
+        (chosen, _) => chosen,
+    };
+    let Some((layout, of)) = typed else {
+        ensure!(
+            start.steps.is_empty(),
+            "no layout says what lies at {}: name its type with --as",
+            start.addr
+        );
+        return show_bytes(section, start.addr, args.limit);
+    };
+    let mut reader = Reader::new(section, &layout, args.limit);
+    let object = path::follow(&mut reader, Object::at(start.addr.0, of), start.steps)?;
+    reader.show(&object, args.depth)
+}
+
+fn find_type(roots: Vec<Root>, name: &str, from: Option<&str>) -> anyhow::Result<(Layout, TypeIndex)> {
     let mut found: Option<(String, Layout, TypeIndex)> = None;
-    for root in crate::roots::list(space)?.into_iter().filter(|root| from.is_none_or(|it| it == root.name)) {
+    for root in roots.into_iter().filter(|root| from.is_none_or(|it| it == root.name)) {
         let Ok(Some(layout)) = root.layout else { continue };
         for index in (0..layout.types().len()).filter(|&index| layout.spell(index) == name) {
             match &found {

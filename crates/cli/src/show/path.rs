@@ -1,6 +1,6 @@
 //! Finding the object that a path such as `world.depots[3]` names.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast::layout::{Kind, TypeIndex};
 use holdfast::{Addr, Section};
 use serde_json::Value;
@@ -39,19 +39,27 @@ pub fn find_start<'a>(section: &mut Section, path: &'a str) -> Result<Start<'a>>
     )
 }
 
-pub fn follow(reader: &mut Reader, mut object: Object, mut steps: &str) -> Result<Object> {
-    while !steps.is_empty() {
-        if let Some(rest) = steps.strip_prefix('.') {
-            let (name, rest) = rest.split_at(rest.find(STEP_STARTS).unwrap_or(rest.len()));
-            (object, steps) = (field(reader, object, name)?, rest);
-        } else {
-            let step = steps.strip_prefix('[').and_then(|rest| rest.split_once(']'));
-            let (index, rest) =
-                step.with_context(|| format!("expected `.field` or `[index]` at {steps:?}"))?;
-            (object, steps) = (element(reader, &object, index)?, rest);
+pub fn follow(reader: &mut Reader, object: Object, steps: &str) -> Result<Object> {
+    if steps.is_empty() {
+        return Ok(object);
+    }
+    if let Some(rest) = steps.strip_prefix('.') {
+        let (name, rest) = rest.split_at(rest.find(STEP_STARTS).unwrap_or(rest.len()));
+        let next = field(reader, object, name)?;
+        return follow(reader, next, rest);
+    }
+    // A key may itself have brackets, so it ends at the first that leads somewhere.
+    let inside = steps.strip_prefix('[').unwrap_or_default();
+    let mut first_error = None;
+    for (end, _) in inside.match_indices(']') {
+        match element(reader, &object, &inside[..end])
+            .and_then(|next| follow(reader, next, &inside[end + 1..]))
+        {
+            Ok(found) => return Ok(found),
+            Err(error) => first_error = first_error.or(Some(error)),
         }
     }
-    Ok(object)
+    Err(first_error.unwrap_or_else(|| anyhow!("expected `.field` or `[index]` at {steps:?}")))
 }
 
 /// Follows pointers, and opens a `std::optional`, until it has a struct.
@@ -62,7 +70,7 @@ fn field(reader: &mut Reader, mut object: Object, name: &str) -> Result<Object> 
             Kind::Struct { fields } => {
                 let names: Vec<String> =
                     fields.iter().enumerate().map(|(nth, field)| name_of(nth, field)).collect();
-                let nth = names.iter().position(|each| each == name);
+                let nth = (0..names.len()).find(|&nth| names[nth] == name || name.parse() == Ok(nth + 1));
                 let nth = nth.with_context(|| {
                     format!("{type_name} has no field {name:?}, only {}", names.join(", "))
                 })?;
@@ -116,7 +124,10 @@ fn pick(reader: &mut Reader, container: &Object, elements: Vec<Object>, index: &
 
 fn has_key(reader: &mut Reader, entry: &Object, wanted: &str) -> Result<bool> {
     let key = field(reader, entry.clone(), "first")?;
-    match reader.show(&key, 0)? {
+    // With this limit, only a longer text is cut.
+    match Reader::new(reader.section, reader.layout, wanted.len() as u64 + 1).show(&key, 0)? {
+        Shown::Text { bytes, is_cut } => Ok(!is_cut && bytes == wanted.as_bytes()),
+        Shown::Scalar(number) if number.is_f64() => Ok(wanted.parse().ok() == number.as_f64()),
         Shown::Scalar(Value::String(text)) => Ok(text == wanted),
         Shown::Scalar(value) => Ok(wanted.parse().ok() == Some(value)),
         _ => bail!("only a number or a string can be looked up, and no {}", reader.layout.spell(key.of)),

@@ -15,6 +15,8 @@ use super::{collections, standard};
 const MAX_STEPS: u64 = 10_000_000;
 /// Text is shown up to this many bytes for each element of the limit.
 const TEXT_BYTES_PER_ELEMENT: u64 = 100;
+/// So much of an array of `char` is searched for more text after zeros.
+const MAX_PADDED_TEXT_BYTES: u64 = 1 << 20;
 
 /// A value that has not been read yet.
 #[derive(Clone)]
@@ -86,12 +88,17 @@ impl<'a> Reader<'a> {
         let number = |exact: Option<Number>, text: String| scalar(exact.map_or(text.into(), Value::Number));
         match kind {
             Kind::Bool => scalar((self.unsigned(object)? != 0).into()),
-            Kind::Char => self.show_text(&Row { first: object.clone(), count: 1 }, false),
-            Kind::Text => scalar(String::from_utf8_lossy(object.copy.as_deref().unwrap_or_default()).into()),
+            Kind::Char if object.bits.is_none() && self.unsigned(object)? < 0x80 => {
+                self.show_text(&Row { first: object.clone(), count: 1 }, false)
+            }
+            Kind::Char if std::ffi::c_char::MIN == 0 => scalar((self.unsigned(object)? as u8).into()),
+            Kind::Text => {
+                Ok(Shown::Text { bytes: object.copy.as_deref().unwrap_or_default().into(), is_cut: false })
+            }
             Kind::Unsigned => {
                 self.unsigned(object).and_then(|it| number(Number::from_u128(it), it.to_string()))
             }
-            Kind::Signed => {
+            Kind::Signed | Kind::Char => {
                 let unused = 128 - self.width_of(object);
                 let value = ((self.unsigned(object)? << unused) as i128) >> unused;
                 number(Number::from_i128(value), value.to_string())
@@ -158,12 +165,24 @@ impl<'a> Reader<'a> {
         Ok(Shown::List { count: Some(count), items })
     }
 
-    fn show_text(&mut self, row: &Row, ends_at_zero: bool) -> Result<Shown> {
-        let bytes = self.read(&row.first, 0, row.count.min(self.limit * TEXT_BYTES_PER_ELEMENT))?;
-        let end = bytes.iter().position(|&byte| ends_at_zero && byte == 0);
-        let is_cut = end.is_none() && (bytes.len() as u64) < row.count;
-        let text = String::from_utf8_lossy(&bytes[..end.unwrap_or(bytes.len())]);
-        Ok(Shown::Scalar(format!("{text}{}", if is_cut { "..." } else { "" }).into()))
+    /// An array's text is all but the zeros at its end, as in Python.
+    fn show_text(&mut self, row: &Row, is_padded: bool) -> Result<Shown> {
+        let most = self.limit * TEXT_BYTES_PER_ELEMENT;
+        let searched = row.count.min(if is_padded { most.max(MAX_PADDED_TEXT_BYTES) } else { most });
+        let mut bytes = self.read(&row.first, 0, searched)?;
+        if is_padded {
+            bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        }
+        let is_cut = searched < row.count || bytes.len() as u64 > most;
+        bytes.truncate(most as usize);
+        if let Err(error) = std::str::from_utf8(&bytes)
+            && is_cut
+            && error.error_len().is_none()
+        {
+            // The cut went through a character.
+            bytes.truncate(error.valid_up_to());
+        }
+        Ok(Shown::Text { bytes, is_cut })
     }
 
     fn show_undecoded(&mut self, object: &Object) -> Result<Shown> {

@@ -7,6 +7,10 @@ const MAX_LINE: usize = 80;
 
 pub enum Shown {
     Scalar(Value),
+    Text {
+        bytes: Vec<u8>,
+        is_cut: bool,
+    },
     Struct {
         name: String,
         fields: Vec<(String, Shown)>,
@@ -40,6 +44,10 @@ impl Shown {
     pub fn to_json(&self) -> Value {
         match self {
             Shown::Scalar(value) => value.clone(),
+            Shown::Text { bytes, is_cut } => match std::str::from_utf8(bytes) {
+                Ok(text) => format!("{text}{}", ellipsis(*is_cut)).into(),
+                Err(_) => json!({"escaped": format!("{}{}", bytes.escape_ascii(), ellipsis(*is_cut))}),
+            },
             Shown::Struct { fields, .. } => fields.iter().map(|(name, it)| (name, it.to_json())).collect(),
             Shown::List { count, items } => {
                 json!({"count": count, "items": items.iter().map(Shown::to_json).collect::<Value>()})
@@ -56,6 +64,10 @@ impl Shown {
         match self {
             Shown::Scalar(Value::String(text)) => format!("{text:?}"),
             Shown::Scalar(value) => value.to_string(),
+            Shown::Text { bytes, is_cut } => match std::str::from_utf8(bytes) {
+                Ok(text) => format!("{:?}", text.to_owned() + ellipsis(*is_cut)),
+                Err(_) => format!("\"{}{}\"", bytes.escape_ascii(), ellipsis(*is_cut)),
+            },
             Shown::Struct { name, fields } => {
                 let parts =
                     fields.iter().map(|(name, it)| format!("{}: {}", name.escape_debug(), it.to_text()));
@@ -74,6 +86,10 @@ impl Shown {
             Shown::Dangling(addr) => format!("{addr:#x} (in no live block)"),
         }
     }
+}
+
+fn ellipsis(is_cut: bool) -> &'static str {
+    if is_cut { "..." } else { "" }
 }
 
 fn enclose(open: &str, parts: Vec<String>, close: &str) -> String {

@@ -53,6 +53,46 @@ fn roots_lists_names_addresses_and_types() {
 }
 
 #[test]
+fn roots_never_shows_half_a_section() {
+    let cluster = Cluster::start(1, 2);
+    let space = attach(cluster.folder());
+    let names: Vec<String> = (0..20).map(|nth| format!("root{nth}")).collect();
+    let point_all_at = |nth: u64| {
+        let addr = Addr(holdfast::SPACE_BASE + nth * 16);
+        space.run(|section| names.iter().try_for_each(|name| section.root_set(name, addr)))
+    };
+    point_all_at(1).unwrap();
+    let folder = cluster.folder();
+    std::thread::scope(|scope| {
+        let lister = scope.spawn(|| {
+            for _ in 0..10 {
+                let roots: Value = succeeds(folder, "roots --cluster cluster.toml --json").parse().unwrap();
+                assert!((0..20).all(|nth| roots[nth]["address"] == roots[0]["address"]), "{roots}");
+            }
+        });
+        for nth in (2..1000).cycle().take_while(|_| !lister.is_finished()) {
+            _ = point_all_at(nth);
+        }
+    });
+}
+
+#[test]
+fn show_says_that_a_collection_was_destroyed() {
+    let (cluster, ..) = start();
+    let destroy = |section: &mut Section| {
+        let shop = section.root::<Shop>("shop")?.unwrap();
+        let shop = section.load(shop)?;
+        shop.zones.destroy(section).and_then(|()| shop.by_id.destroy(section))
+    };
+    attach(cluster.folder()).run(destroy).unwrap();
+    for path in ["shop.zones", "shop.by_id"] {
+        let words = format!("show --cluster cluster.toml {path}");
+        assert_contains(&succeeds(cluster.folder(), &words), "in no live block");
+        fails(cluster.folder(), &format!("{words}[1]"), "was destroyed");
+    }
+}
+
+#[test]
 fn show_decodes_a_root_a_path_or_an_address() {
     let (cluster, _, job) = start();
     let text = |words: &str| succeeds(cluster.folder(), &format!("show --cluster cluster.toml {words}"));
