@@ -336,8 +336,9 @@ struct Describe<ShardedQueue<T>> {
 namespace detail {
 
 // What can be done with a root of one type, for Ptr and for plain pointers. A root of `void` has no type.
+// It is hidden, or a plugin would get the layout of an earlier plugin's type of the same name, even with RTLD_LOCAL.
 template <class T>
-struct Root {
+struct __attribute__((visibility("hidden"))) Root {
   static hf_status match(hf_section *section, const char *name, hf_addr *addr, int *differs) {
     if constexpr (std::is_void_v<T>) return hf_root_get(section, name, addr);
     else return hf_root_get_typed(section, name, tag_of<T>, layout(), addr, differs);

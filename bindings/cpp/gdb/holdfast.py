@@ -347,7 +347,8 @@ class Print(gdb.Command):
             if SIDE_EFFECT.search(argument):
                 failure += "\nholdfast: that memory is fetched now; repeat the command, if its side effects allow"
                 break
-        gdb.write(said)
+        # Unlike `print`, `call` is silent about a value of the type void.
+        gdb.write(said if said or failure else "void\n")
         if failure:
             raise gdb.GdbError(failure.strip())
 

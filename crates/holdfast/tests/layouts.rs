@@ -90,6 +90,23 @@ fn a_root_that_has_no_layout_refuses_another_type() {
 }
 
 #[test]
+fn setting_a_root_adds_the_programs_tags_and_takes_none_away() -> Result<()> {
+    let (_cluster, space, shop) = start();
+    let untagged = Layout::of::<old::Shop>().to_json();
+    let [cents, dollars] = [1, 2].map(|tag| untagged.replace(r#""Job","#, &format!(r#""Job","tag":{tag},"#)));
+    let [untagged, cents, dollars] =
+        [&untagged, &cents, &dollars].map(|json| RootType { tag: 0, layout: json.as_bytes() });
+    for to in [cents, untagged] {
+        space.run(|section| block_on(section.as_async().root_set_typed(b"shop", shop.addr(), to)))?;
+        let open_as =
+            |wanted| space.run(|section| block_on(section.as_async().root_get_typed(b"shop", wanted)));
+        assert_refused(open_as(dollars), "Job has another holdfast_tag");
+        assert_eq!((open_as(cents)?, open(&space)?), (shop.addr(), Some(shop)));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_program_that_has_no_tag_leaves_a_roots_tag_as_it_is() -> Result<()> {
     let (_cluster, space, shop) = start();
     space.run(|section| section.forget_layout("shop"))?;

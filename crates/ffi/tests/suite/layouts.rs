@@ -127,6 +127,17 @@ fn every_root_of_release_0_2_0_opens_for_its_own_program() {
 }
 
 #[test]
+fn a_plugin_has_its_own_layouts() {
+    let cluster = Cluster::start(1, 1);
+    let source = program("cpp/layouts/plugin.cpp");
+    for (name, fields) in [("first.so", "amount"), ("second.so", "customer,amount")] {
+        let plugin = compile(&cluster, &format!("g++ -shared -fPIC -DFIELDS={fields}"), &source, "holdfast");
+        fs::rename(plugin, cluster.folder().join(name)).unwrap();
+    }
+    assert_eq!(run(&cluster, &compile(&cluster, "g++", &source, "holdfast"), &[]), "opens\nrefused\n");
+}
+
+#[test]
 fn changed_types_are_refused_through_ptr() {
     run_changes("g++ -std=c++17", "holdfast");
     run_changes("clang++ -std=c++20", "holdfast");

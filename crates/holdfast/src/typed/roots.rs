@@ -198,12 +198,12 @@ impl AsyncSection {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let old = section.root_value(name).await?;
         // Nothing has checked this program against a root that has no layout, and the new address may lead to the old
-        // data. So such a root stays as it is, like one whose layout agrees.
+        // data. So such a root gets none.
         let (tag, layout) = if addr.is_null() {
             (to.tag, None)
         } else if old.addr != 0 && section.layout_difference(name, old, to.layout).await?.is_none() {
             // A program that has no tag, as Python never does, says nothing against the stored one.
-            (if to.tag == 0 { old.tag } else { to.tag }, old.layout)
+            (if to.tag == 0 { old.tag } else { to.tag }, section.add_marks(name, old, to.layout).await?)
         } else {
             (to.tag, Some(section.store_layout(name, to.layout).await?))
         };
@@ -249,6 +249,18 @@ impl AsyncSection {
             self.agreements().insert(pair);
         }
         Ok(difference)
+    }
+
+    /// The root's layout, with any tags and marks that only `json` has. The two must agree.
+    async fn add_marks(&mut self, name: &[u8], root: RootValue, json: &[u8]) -> Result<Option<StoredLayout>> {
+        let Some(stored) = root.layout.filter(|stored| stored.hash != xxh3_64(json)) else {
+            return Ok(root.layout);
+        };
+        let stored = self.require_layout(name, stored).await?;
+        match self.parse_layout(&stored)?.with_marks_of(&self.parse_layout(json)?) {
+            Some(merged) => self.store_layout(name, merged.to_json().as_bytes()).await.map(Some),
+            None => Ok(root.layout),
+        }
     }
 
     /// All that can be seen of a root with no layout: whether the type is larger than the block that starts there.

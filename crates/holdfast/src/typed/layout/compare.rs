@@ -55,8 +55,7 @@ impl Layout {
                     unchecked.push_back((types, Place { what, types }));
                 }
             } else {
-                let inner = |of: &Type| [of.kind.parts(), of.kind.targets()].concat();
-                let pairs = inner(ours).into_iter().zip(inner(theirs));
+                let pairs = ours.kind.links().into_iter().zip(theirs.kind.links());
                 unchecked.extend(pairs.map(|(ours, stored)| (Pair { ours, stored }, place.clone())));
             }
             // Where an element lies in a container's node depends on this, and no offset shows it.
@@ -177,7 +176,7 @@ fn between_marks(type_name: &str, place: &str, ours: &Type, stored: &Type) -> Op
     })
 }
 
-fn enumerators_of(of: &Type) -> impl Iterator<Item = (&str, &str)> {
+pub(super) fn enumerators_of(of: &Type) -> impl Iterator<Item = (&str, &str)> {
     of.marks.enumerators.as_deref().unwrap_or_default().split(' ').filter_map(|each| each.split_once('='))
 }
 

@@ -19,6 +19,7 @@
 
 mod builder;
 mod compare;
+mod merge;
 #[cfg(test)]
 mod tests;
 
@@ -173,6 +174,11 @@ impl Type {
 }
 
 impl Kind {
+    /// All the types that it refers to.
+    fn links(&self) -> Vec<TypeIndex> {
+        [self.parts(), self.targets()].concat()
+    }
+
     /// The types that lie within a value's own bytes.
     fn parts(&self) -> Vec<TypeIndex> {
         match self {
@@ -223,8 +229,9 @@ impl Layout {
                 fields.sort_by_key(|field| (field.offset, field.bits.map(|bits| bits.first)));
             }
         }
-        let layout = Layout { types };
+        let mut layout = Layout { types };
         layout.check().map_err(invalid)?;
+        layout.unwrap_cursors();
         Ok(layout)
     }
 
@@ -267,12 +274,25 @@ impl Layout {
         }
     }
 
+    /// C++'s `Cursor` has C's as its only field. Without that wrapping, it is Rust's.
+    fn unwrap_cursors(&mut self) {
+        for index in 0..self.types.len() {
+            if let Kind::Struct { fields } = &self[index].kind
+                && let [only] = &fields[..]
+                && (self[index].name.as_str(), self[only.of].name.as_str(), only.offset)
+                    == ("Cursor", "hf_cursor", 0)
+            {
+                self.types[index].kind = self[only.of].kind.clone();
+            }
+        }
+    }
+
     fn check(&self) -> Result<(), String> {
         if self.types.is_empty() {
             return Err("it has no types".into());
         }
         for (index, each) in self.types.iter().enumerate() {
-            if [each.kind.parts(), each.kind.targets()].concat().iter().any(|&it| it >= self.types.len()) {
+            if each.kind.links().iter().any(|&it| it >= self.types.len()) {
                 return Err(format!("type {index} refers to a type that is not listed"));
             }
             if !self.has_right_size(each) {

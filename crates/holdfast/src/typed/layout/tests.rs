@@ -121,6 +121,17 @@ fn an_unknown_key_may_have_any_number_but_a_known_one_may_not() {
 }
 
 #[test]
+fn the_cursor_of_cpp_is_that_of_rust() {
+    let wrapped = parse(
+        "{'name': 'Cursor', 'kind': 'struct', 'size': 40, 'fields': [{'name': 'place', 'offset': 0, 'type': 1}]},
+         {'name': 'hf_cursor', 'kind': 'struct', 'size': 40, 'fields': [{'offset': 0, 'type': 2}, {'offset': 8, 'type': 3}]},
+         {'kind': 'unsigned', 'size': 8}, {'kind': 'array', 'size': 32, 'of': 4, 'count': 32}, {'kind': 'unsigned', 'size': 1}",
+    );
+    let (cpp, rust) = (wrapped.unwrap(), Layout::of::<crate::collections::Cursor>());
+    assert_eq!((cpp.difference_from(&rust), rust.difference_from(&cpp)), (None, None));
+}
+
+#[test]
 fn a_pointer_to_itself_is_compared_and_spelt_in_finite_time() {
     let once = parse("{'kind': 'pointer', 'size': 8, 'to': 0}").unwrap();
     let twice =
