@@ -449,6 +449,12 @@ fn setback_in_words(&(group, setback, times): &(GroupId, Setback, u32)) -> Strin
         Setback::LacksDisk => {
             (catching_up, "the pages do not fit on its disk, so make room there or free some")
         }
+        Setback::OtherDirectory => {
+            return "it last served from another directory, which its log names, so this one counts as empty until it has caught up".into();
+        }
+        Setback::AwaitsMarker => {
+            return "it has caught up in a new directory, and counts once it can write its marker: see --marker-dir".into();
+        }
         Setback::AwaitsCheckpoint => (catching_up, "it has no room until its checkpoints have been written"),
     };
     let times = if times == 1 { "once".into() } else { format!("{times} times") };

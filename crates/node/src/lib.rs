@@ -18,12 +18,15 @@ mod memory;
 mod metrics;
 mod note;
 mod progress;
+mod records;
 mod rehearsal;
 mod replay;
 mod revoked;
 mod salvage;
+mod scribe;
 mod server;
 mod snapshots;
+mod tenure;
 
 use std::path::PathBuf;
 

@@ -3,25 +3,37 @@
 //! Nodes whose volumes did not mount look just like new ones, and would found a second, empty cluster. So once the cluster is
 //! founded, each keeps a copy of its note outside its directory. The copy also tells an old directory of later nodes and members.
 //!
+//! It has the [tenures](crate::tenure) too, which tell a directory that its node has left.
+//!
 //! A start line may change, and lose sight of the marker. So there is a [`Fallback`] in a place that no line names.
 
-use std::fs::File;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::{env, fs, io, thread};
+use std::time::Instant;
+use std::{env, fs, io};
 
-use holdfast_wire::Now;
+use holdfast_wire::identity::Kinship;
 use holdfast_wire::note::Note;
-use parking_lot::Mutex;
 
-use crate::note::{RETRY_AFTER, read, write};
+use crate::note::{Noted, read, write};
+use crate::scribe::{PATIENCE, Scribe, in_background};
+use crate::tenure::Tenures;
 
 /// All of a node's markers. An operator may name one cluster file in several ways, and it must found one cluster under them all.
 pub struct Markers {
     kept: Vec<Marker>,
-    /// Until the cluster is known to be founded.
-    fallback: Option<Fallback>,
+    fallback: Fallback,
+    /// None where the node does without one.
+    fallback_scribe: Option<Scribe<Noted>>,
+    /// The tenures that any of them knows, and their history. That is all that the fallback holds.
+    shared: Noted,
+}
+
+/// How far the markers are with what they were last told. One that cannot be written is neither written nor pending.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    pub is_any_written: bool,
+    pub is_any_pending: bool,
 }
 
 impl Markers {
@@ -54,11 +66,23 @@ impl Markers {
         let is_wanted = |it: &Marker| it.exists() || chosen.is_none() && it.check_writable().is_ok();
         markers.extend(others.into_iter().filter(is_wanted));
         let fallback = Fallback { dir: dir.into(), name: name.into(), state_folder };
-        Markers { kept: markers, fallback: Some(fallback) }
+        let reader = fallback.clone();
+        let found = in_background(move || reader.lasting_path().map(|path| read_unless_empty(&path)));
+        let found = found.recv_timeout(PATIENCE).unwrap_or(Some(None));
+        let mut shared = Noted::default();
+        for known in markers.iter().map(|it| &it.kept).chain(found.iter().flatten()) {
+            if note.history.kinship(&known.note.history) != Kinship::Unrelated {
+                add_tenures(&mut shared, &known.tenures, &known.last_path);
+            }
+        }
+        let writer = fallback.clone();
+        let fallback_scribe =
+            found.map(|it| Scribe::new("the state folder's marker", it, move |it| writer.write(it)));
+        Markers { kept: markers, fallback, fallback_scribe, shared }
     }
 
     pub fn exist(&self) -> bool {
-        self.kept.iter().any(Marker::exists) || self.fallback.as_ref().is_some_and(Fallback::forbids_founding)
+        self.kept.iter().any(Marker::exists) || self.fallback.forbids_founding()
     }
 
     /// Whether a founding could be recorded in one of them.
@@ -66,15 +90,56 @@ impl Markers {
         self.kept.iter().map(Marker::check_writable).reduce(Result::or).expect("the first is always kept")
     }
 
-    pub fn follow(&mut self, note: &Note, now: Now) {
-        self.kept.iter_mut().for_each(|marker| marker.follow(note, now));
-        if let Some(fallback) = self.fallback.take_if(|_| note.history.is_founded()) {
-            fallback.write_soon();
+    pub fn tenures(&self) -> &Tenures {
+        &self.shared.tenures
+    }
+
+    pub fn last_path(&self) -> &str {
+        &self.shared.last_path
+    }
+
+    /// Adds the tenures of the directory at `path`, for the next [`Markers::follow`] to write.
+    pub fn record(&mut self, tenures: &Tenures, path: &str) {
+        add_tenures(&mut self.shared, tenures, path);
+    }
+
+    /// Has them written once the cluster is founded. It never waits.
+    pub fn follow(&mut self, note: &Note) -> Progress {
+        let mut progress = Progress::default();
+        if !note.history.is_founded() {
+            return progress;
         }
+        self.shared.note.history.clone_from(&note.history);
+        self.kept.iter_mut().for_each(|marker| marker.learn(note, &self.shared));
+        for (scribe, wanted) in self.scribes() {
+            let is_written = scribe.follow(wanted);
+            progress.is_any_written |= is_written;
+            progress.is_any_pending |= !is_written && !scribe.has_failed();
+        }
+        progress
+    }
+
+    pub fn finish(&mut self, deadline: Instant) {
+        if self.shared.note.history.is_founded() {
+            self.scribes().for_each(|(scribe, wanted)| _ = scribe.finish(wanted, deadline));
+        }
+    }
+
+    fn scribes(&mut self) -> impl Iterator<Item = (&mut Scribe<Noted>, &Noted)> {
+        let fallback = self.fallback_scribe.as_mut().map(|scribe| (scribe, &self.shared));
+        self.kept.iter_mut().map(|it| (&mut it.scribe, &it.kept)).chain(fallback)
     }
 }
 
-/// An empty file in the user's state folder, which says only that the cluster was founded. A node that cannot have one does without.
+fn add_tenures(to: &mut Noted, tenures: &Tenures, path: &str) {
+    if tenures.values().max() > to.tenures.values().max() {
+        to.last_path = path.into();
+    }
+    to.tenures = to.tenures.zip(tenures, Option::max);
+}
+
+/// A marker in the user's state folder, which has only the history and the tenures. A node that cannot have one does without.
+#[derive(Clone)]
 struct Fallback {
     /// The node's.
     dir: PathBuf,
@@ -103,24 +168,25 @@ impl Fallback {
         true
     }
 
-    /// On a thread of its own. If it fails, the next start tries again.
-    fn write_soon(self) {
-        let _ = thread::Builder::new().name("marker".into()).spawn(move || {
-            // Data among the temporary files is not meant to last, and its marker would.
-            if let Some(path) = self.path().filter(|_| !is_temporary(&self.dir))
-                && let Err(error) = write_empty(&path)
-            {
-                tracing::info!(%error, marker = %path.display(), "going without a second marker");
-            }
-        });
+    /// None if it cannot be kept. Data among the temporary files is not meant to last, and its marker would.
+    fn lasting_path(&self) -> Option<PathBuf> {
+        let path = self.path().filter(|_| !is_temporary(&self.dir))?;
+        let folder = path.parent().expect("it was joined to one");
+        if let Err(error) = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder) {
+            tracing::info!(%error, marker = %path.display(), "going without a second marker");
+            return None;
+        }
+        Some(path)
+    }
+
+    fn write(&self, noted: &Noted) -> io::Result<()> {
+        write(&self.lasting_path().ok_or(io::ErrorKind::NotFound)?, noted)
     }
 }
 
-fn write_empty(path: &Path) -> io::Result<()> {
-    let folder = path.parent().expect("it was joined to one");
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    File::create(path)?.sync_all()?;
-    File::open(folder)?.sync_all()
+/// Releases before 0.3 leave an empty file.
+fn read_unless_empty(path: &Path) -> Option<Noted> {
+    fs::metadata(path).ok().filter(|it| it.len() > 0).and_then(|_| read(path))
 }
 
 /// The directory need not exist yet.
@@ -133,54 +199,19 @@ fn is_temporary(dir: &Path) -> bool {
 struct Marker {
     path: PathBuf,
     /// What the file holds, or is to.
-    kept: Note,
-    /// Set while the last attempt to write it has failed.
-    retry_at: Option<Now>,
-    writer: Arc<Writer>,
-}
-
-/// Lets a thread of its own write the file, so that no round waits for the disk whenever a peer restarts.
-#[derive(Default)]
-struct Writer {
-    due: Mutex<Option<Note>>,
-    turn: Mutex<()>,
-}
-
-impl Writer {
-    fn write_what_is_due(&self, path: &Path) -> io::Result<()> {
-        let _turn = self.turn.lock();
-        let due = self.due.lock().take();
-        due.map_or(Ok(()), |note| write(path, &note))
-    }
-
-    fn write_now(&self, path: &Path, note: &Note) -> io::Result<()> {
-        let _turn = self.turn.lock();
-        *self.due.lock() = None;
-        write(path, note)
-    }
-
-    /// If it fails, the marker only knows less.
-    fn write_soon(self: &Arc<Writer>, path: &Path, note: &Note) {
-        if self.due.lock().replace(note.clone()).is_none() {
-            let (writer, path) = (self.clone(), path.to_owned());
-            if thread::Builder::new()
-                .name("marker".into())
-                .spawn(move || writer.write_what_is_due(&path))
-                .is_err()
-            {
-                *self.due.lock() = None;
-            }
-        }
-    }
+    kept: Noted,
+    scribe: Scribe<Noted>,
 }
 
 impl Marker {
     fn recall(path: PathBuf, note: &mut Note) -> Marker {
         let kept = read(&path).unwrap_or_default();
-        if note.learn_from(&kept) {
+        if note.learn_from(&kept.note) {
             tracing::warn!(marker = %path.display(), "the directory is empty, or older than the marker");
         }
-        Marker { path, kept, retry_at: None, writer: Arc::default() }
+        let target = path.clone();
+        let scribe = Scribe::new(path.display(), Some(kept.clone()), move |it| write(&target, it));
+        Marker { path, kept, scribe }
     }
 
     /// A marker that is damaged still shows that the cluster was founded.
@@ -194,25 +225,15 @@ impl Marker {
         fs::remove_file(trial)
     }
 
-    /// Waits for the disk, but only when the nodes or the root's members have changed. The node goes on if it fails.
-    fn follow(&mut self, note: &Note, now: Now) {
-        let last_start = self.kept.last_start;
-        let has_news = note.history.is_founded() && self.kept.learn_from(note);
-        if note.history.is_founded() && note.history == self.kept.history {
-            self.kept.last_start = note.last_start;
-        }
-        if !self.retry_at.map_or(has_news, |due| now >= due) {
-            if self.kept.last_start != last_start {
-                self.writer.write_soon(&self.path, &self.kept);
+    fn learn(&mut self, note: &Note, shared: &Noted) {
+        let kept = &mut self.kept;
+        kept.note.learn_from(note);
+        if note.history == kept.note.history {
+            kept.note.last_start = note.last_start;
+            if kept.tenures != shared.tenures {
+                add_tenures(kept, &shared.tenures, &shared.last_path);
             }
-            return;
         }
-        let result = self.writer.write_now(&self.path, &self.kept);
-        if let (Err(error), None) = (&result, self.retry_at) {
-            let marker = self.path.display();
-            tracing::warn!(%error, %marker, "cannot write, and will keep trying. See --marker-dir");
-        }
-        self.retry_at = result.is_err().then_some(now + RETRY_AFTER);
     }
 }
 
@@ -222,6 +243,16 @@ mod tests {
     use holdfast_wire::ids::Position;
 
     use super::*;
+    use crate::scribe::tests::eventually;
+    use crate::tenure::Tenant;
+
+    fn markers(path: &Path) -> Markers {
+        Markers::recall_with(|| None, path, None, path, "marker", &mut Note::default())
+    }
+
+    fn settle(markers: &mut Markers, note: &Note) {
+        eventually(|| !markers.follow(note).is_any_pending);
+    }
 
     fn note(history: u64, index: u64) -> Note {
         Note {
@@ -241,12 +272,12 @@ mod tests {
     fn it_is_written_at_the_founding_and_never_goes_back() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("marker");
-        let mut marker = Marker::recall(path.clone(), &mut Note::default());
+        let mut marker = markers(&path);
         marker.check_writable().unwrap();
-        marker.follow(&Note::default(), Now::ZERO);
+        settle(&mut marker, &Note::default());
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
         for written in [note(7, 5), note(7, 3), note(8, 9)] {
-            marker.follow(&written, Now::ZERO);
+            settle(&mut marker, &written);
             assert_eq!(recalled(&path, Note::default()), note(7, 5));
         }
         assert_eq!(recalled(&path, note(7, 3)), note(7, 5));
@@ -257,24 +288,36 @@ mod tests {
     #[test]
     fn a_node_that_knows_its_cluster_never_waits_for_its_users_home() {
         let hung_home = || {
-            assert_eq!(thread::current().name(), Some("marker"), "the node's own thread would hang");
+            assert_eq!(std::thread::current().name(), Some("marker"), "the node's own thread would hang");
             None
         };
         let folder = tempfile::tempdir().unwrap();
         let (file, mut note) = (folder.path().join("cluster.toml"), note(7, 5));
         let mut markers = Markers::recall_with(hung_home, &file, None, folder.path(), "marker", &mut note);
-        markers.follow(&note, Now::ZERO);
+        settle(&mut markers, &note);
         assert!(markers.exist());
+    }
+
+    #[test]
+    fn tenures_are_recalled_only_in_their_own_history() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("marker");
+        let tenures = Tenant { id: 1, inode: 2 }.take_over(None, &Tenures::default(), 3);
+        let mut marker = markers(&path);
+        marker.record(&tenures, "there");
+        settle(&mut marker, &note(7, 5));
+        assert_eq!((markers(&path).tenures(), markers(&path).last_path()), (&tenures, "there"));
+        let unrelated = Markers::recall_with(|| None, &path, None, &path, "marker", &mut note(8, 1));
+        assert_eq!(unrelated.tenures(), &Tenures::default());
     }
 
     #[test]
     fn it_follows_the_last_start_either_way() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("marker");
-        let mut marker = Marker::recall(path.clone(), &mut Note::default());
+        let mut marker = markers(&path);
         for last_start in [3, 9, 4] {
-            marker.follow(&Note { last_start, ..note(7, 5) }, Now::ZERO);
-            marker.writer.write_what_is_due(&path).unwrap();
+            settle(&mut marker, &Note { last_start, ..note(7, 5) });
             assert_eq!(recalled(&path, Note::default()).last_start, last_start);
         }
     }
@@ -283,11 +326,11 @@ mod tests {
     fn a_write_that_fails_is_tried_again() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("later/marker");
-        let mut marker = Marker::recall(path.clone(), &mut Note::default());
+        let mut marker = markers(&path);
         assert!(marker.check_writable().is_err());
-        marker.follow(&note(7, 5), Now::ZERO);
+        settle(&mut marker, &note(7, 5));
         fs::create_dir(path.parent().unwrap()).unwrap();
-        marker.follow(&note(7, 5), RETRY_AFTER);
+        eventually(|| marker.follow(&note(7, 5)).is_any_written);
         assert_eq!(recalled(&path, Note::default()), note(7, 5));
     }
 }

@@ -6,25 +6,33 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
 use holdfast_storage::DirHandle;
+use holdfast_wire::message;
 use holdfast_wire::note::Note;
-use holdfast_wire::{Now, message};
 use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Each attempt makes the round wait for the disk.
-pub const RETRY_AFTER: Duration = Duration::from_secs(1);
+use crate::scribe::Scribe;
+use crate::tenure::Tenures;
+
 /// Written in this order, so the first is never the older.
 const NAMES: [&str; 2] = ["note", "note.copy"];
 
+/// What a note or a marker holds. New fields go at the end, where older releases ignore them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Noted {
+    pub note: Note,
+    pub tenures: Tenures,
+    /// In a marker, for the operator: where the last of those began.
+    pub last_path: String,
+}
+
 pub struct NoteFile {
-    dir: Arc<DirHandle>,
-    /// What the disk is known to hold.
-    written: Note,
-    /// Set while the last attempt has failed.
-    retry_at: Option<Now>,
+    wanted: Noted,
+    scribe: Scribe<Noted>,
 }
 
 impl NoteFile {
@@ -33,10 +41,13 @@ impl NoteFile {
         let [first, copy] = NAMES.map(|name| read_from(dir.open_file(name, OFlags::RDONLY), Path::new(name)));
         // The last process may have got no further than a rename.
         let is_written = first == copy && dir.flush_names().is_ok();
+        let mut wanted = first.or(copy).unwrap_or_default();
         // The last start is not kept up here, and may be of a future that was given up.
-        let note = Note { last_start: 0, ..first.or(copy).unwrap_or_default() };
-        let written = if is_written { note.clone() } else { Note::default() };
-        (NoteFile { dir, written, retry_at: None }, note)
+        wanted.note.last_start = 0;
+        let write = move |it: &Noted| NAMES.iter().try_for_each(|name| write_in(&dir, Path::new(name), it));
+        let scribe = Scribe::new(NAMES[0], is_written.then(|| wanted.clone()), write);
+        let note = wanted.note.clone();
+        (NoteFile { wanted, scribe }, note)
     }
 
     /// The note of a directory that is not locked yet, and need not exist.
@@ -44,42 +55,36 @@ impl NoteFile {
         DirHandle::open(dir).map(|dir| NoteFile::recall(dir.into()).1).unwrap_or_default()
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.retry_at.is_some()
+    /// The directory's own takeovers.
+    pub fn tenures(&self) -> &Tenures {
+        &self.wanted.tenures
     }
 
-    /// Waits for the disk, but only when the note has changed, which is rare. Returns whether the disk holds it.
+    pub fn record(&mut self, tenures: &Tenures) {
+        self.wanted.tenures = self.wanted.tenures.zip(tenures, Option::max);
+    }
+
+    /// Returns whether the disk holds the note.
     #[must_use]
-    pub fn follow(&mut self, note: &Note, now: Now) -> bool {
-        // That is no reason to wait for the disk.
-        self.written.last_start = note.last_start;
-        // An attempt that failed may have left its note in place of the last.
-        if *note == self.written && !self.is_behind() {
-            return true;
+    pub fn follow(&mut self, note: &Note) -> bool {
+        self.wanted.note.last_start = note.last_start;
+        if self.wanted.note != *note {
+            self.wanted.note.clone_from(note);
         }
-        if self.retry_at.is_some_and(|due| now < due) {
-            return false;
-        }
-        let path = NAMES[0];
-        let result = NAMES.iter().try_for_each(|name| write_in(&self.dir, Path::new(name), note));
-        match (&result, self.is_behind()) {
-            (Err(error), false) => tracing::warn!(%error, %path, "cannot write, and will keep trying"),
-            (Ok(()), true) => tracing::info!(%path, "written at last"),
-            _ => {}
-        }
-        self.retry_at = result.is_err().then_some(now + RETRY_AFTER);
-        if result.is_ok() {
-            self.written.clone_from(note);
-        }
-        result.is_ok()
+        self.wanted.note.last_start = 0;
+        self.scribe.follow(&self.wanted)
+    }
+
+    pub fn finish(&mut self, deadline: Instant) {
+        self.scribe.finish(&self.wanted, deadline);
     }
 }
 
-pub fn read(path: &Path) -> Option<Note> {
+pub fn read(path: &Path) -> Option<Noted> {
     read_from(File::open(path), path)
 }
 
-fn read_from(file: io::Result<File>, path: &Path) -> Option<Note> {
+fn read_from(file: io::Result<File>, path: &Path) -> Option<Noted> {
     let mut bytes = Vec::new();
     match file.and_then(|mut file| file.read_to_end(&mut bytes)).map(|_| parse(&bytes)) {
         Ok(Some(note)) => Some(note),
@@ -91,7 +96,7 @@ fn read_from(file: io::Result<File>, path: &Path) -> Option<Note> {
     }
 }
 
-pub fn write(path: &Path, note: &Note) -> io::Result<()> {
+pub fn write(path: &Path, note: &Noted) -> io::Result<()> {
     let name = path.file_name().ok_or(io::ErrorKind::InvalidFilename)?;
     write_in(&DirHandle::open(&path.with_file_name("."))?, Path::new(name), note)
 }
@@ -114,7 +119,7 @@ pub fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
 }
 
-fn parse(bytes: &[u8]) -> Option<Note> {
+fn parse(bytes: &[u8]) -> Option<Noted> {
     // An older note lacks the last fields, which then read as zeros. A newer one's further fields are ignored.
     let padded = [checked_body(bytes)?, &[0; 64]].concat();
     Some(message::decode(&padded).ok()?.0)
@@ -125,6 +130,7 @@ mod tests {
     use std::fs;
 
     use super::*;
+    use crate::scribe::tests::eventually;
 
     fn recall(dir: &Path) -> (NoteFile, Note) {
         NoteFile::recall(DirHandle::open(dir).unwrap().into())
@@ -140,7 +146,7 @@ mod tests {
         let (mut file, none) = recall(dir.path());
         assert_eq!(none, Note::default());
         for note in [note(&[3, 14, 15]), note(&[2])] {
-            assert!(file.follow(&note, Now::ZERO));
+            eventually(|| file.follow(&note));
             assert_eq!(recall(dir.path()).1, note);
         }
         let bytes = fs::read(dir.path().join("note")).unwrap();
@@ -161,18 +167,19 @@ mod tests {
             &mut bytes,
         );
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        assert_eq!(parse(&bytes), Some(note(&[3])));
+        assert_eq!(parse(&bytes), Some(Noted { note: note(&[3]), ..Noted::default() }));
     }
 
     #[test]
     fn a_note_outlasts_damage_to_each_of_its_files_in_turn() {
         let dir = tempfile::tempdir().unwrap();
-        assert!(recall(dir.path()).0.follow(&note(&[3]), Now::ZERO));
+        let (mut file, _) = recall(dir.path());
+        eventually(|| file.follow(&note(&[3])));
         for name in ["note", "note.copy", "note"] {
             fs::write(dir.path().join(name), "rotten").unwrap();
             let (mut file, recalled) = recall(dir.path());
             assert_eq!(recalled, note(&[3]));
-            assert!(file.follow(&recalled, Now::ZERO));
+            eventually(|| file.follow(&recalled));
         }
     }
 
@@ -181,7 +188,7 @@ mod tests {
         let (dir, moved) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (mut file, _) = recall(dir.path());
         fs::rename(&dir, &moved).and_then(|()| fs::create_dir(&dir)).unwrap();
-        assert!(file.follow(&note(&[3]), Now::ZERO));
+        eventually(|| file.follow(&note(&[3])));
         assert_eq!([&dir, &moved].map(|it| NoteFile::peek(it.path())), [Note::default(), note(&[3])]);
     }
 
@@ -190,19 +197,16 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let obstacle = dir.path().join("note.new");
         let (mut file, _) = recall(dir.path());
-        let mut follow = |now| {
-            let is_written = file.follow(&note(&[3]), now);
-            assert_eq!(is_written, !file.is_behind());
-            (recall(dir.path()).1, file.is_behind())
-        };
         fs::create_dir(&obstacle).unwrap();
-        (0..3).for_each(|nth| assert_eq!(follow(RETRY_AFTER * nth), (Note::default(), true)));
+        let began = Instant::now();
+        eventually(|| {
+            assert!(!file.follow(&note(&[3])));
+            file.scribe.has_failed()
+        });
+        assert_eq!(recall(dir.path()).1, Note::default());
         fs::remove_dir(&obstacle).unwrap();
-        assert_eq!(
-            follow(RETRY_AFTER * 5 / 2),
-            (Note::default(), true),
-            "every round would wait for the disk"
-        );
-        assert_eq!(follow(RETRY_AFTER * 3), (note(&[3]), false));
+        eventually(|| file.follow(&note(&[3])));
+        assert!(began.elapsed().as_secs() >= 1, "every round would start a thread");
+        assert_eq!((recall(dir.path()).1, file.scribe.has_failed()), (note(&[3]), false));
     }
 }

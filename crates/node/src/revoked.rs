@@ -5,22 +5,21 @@
 use std::io::{ErrorKind, Read};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use holdfast_storage::DirHandle;
 use holdfast_transport::Endpoint;
 use holdfast_wire::keys::Revocations;
-use holdfast_wire::{Now, message};
+use holdfast_wire::message;
 use rustix::fs::OFlags;
 
-use crate::note::{RETRY_AFTER, checked_body, write_in};
+use crate::note::{checked_body, write_in};
+use crate::scribe::Scribe;
 
 const NAME: &str = "revoked";
 const FORMAT: u8 = 1;
 
-pub struct RevokedFile {
-    dir: Arc<DirHandle>,
-    retry_at: Now,
-}
+pub struct RevokedFile(Scribe<Revocations>);
 
 impl RevokedFile {
     /// Tells the endpoint what the file holds. Call it before the first poll.
@@ -32,21 +31,20 @@ impl RevokedFile {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             _ => tracing::warn!(path = NAME, "damaged or unreadable, and will be learnt from the peers"),
         }
-        RevokedFile { dir, retry_at: Now::ZERO }
+        RevokedFile(Scribe::new(NAME, None, move |it| write_in(&dir, Path::new(NAME), &(FORMAT, it))))
     }
 
-    /// Waits for the disk, but only when the revocations have changed, which is rare.
+    /// The endpoint refuses a key at once, and says that it has saved that only when the disk holds it.
     #[inline]
-    pub fn follow(&mut self, endpoint: &mut Endpoint, now: Now) {
-        let Some(revocations) = endpoint.unsaved_revocations().filter(|_| now >= self.retry_at) else {
-            return;
-        };
-        match write_in(&self.dir, Path::new(NAME), &(FORMAT, revocations)) {
-            Ok(()) => endpoint.note_revocations_saved(),
-            Err(error) => {
-                tracing::warn!(%error, path = NAME, "cannot write, and will keep trying");
-                self.retry_at = now + RETRY_AFTER;
-            }
+    pub fn follow(&mut self, endpoint: &mut Endpoint) {
+        if endpoint.unsaved_revocations().is_some_and(|it| self.0.follow(it)) {
+            endpoint.note_revocations_saved();
+        }
+    }
+
+    pub fn finish(&mut self, endpoint: &Endpoint, deadline: Instant) {
+        if let Some(revocations) = endpoint.unsaved_revocations() {
+            self.0.finish(revocations, deadline);
         }
     }
 }

@@ -11,6 +11,7 @@
 //! | [`moves`] | a slot's new home has every committed write, and spans stay true across the move | `commit`, `stamps` |
 //! | [`calls`] | a call takes effect once, and every run of a procedure sees one state | `commit`, `fences` |
 //! | [`recovery`] | a group has one leader in a term and keeps what it committed, through old, empty and twin disks | |
+//! | [`tenures`] | of a node's directories, exactly the current one counts as a whole disk | |
 //! | [`census`] | forcing the root on loses no write, among moves and forced homes | `moves`, `recovery` |
 //! | [`orders`] | an order to force a home on that failed costs nothing, whatever a forced root forgets | `recovery` |
 //! | [`levels`] | an older release never meets a newer level, on a link or in its directory | |
@@ -34,6 +35,7 @@ pub mod orders;
 pub mod reads;
 pub mod recovery;
 pub mod stamps;
+pub mod tenures;
 
 mod steps;
 mod verdict;

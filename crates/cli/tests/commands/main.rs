@@ -6,6 +6,7 @@ mod bad_input;
 mod containers;
 mod fleet;
 mod force;
+mod former_directories;
 mod founding;
 mod give_up;
 mod halts;

@@ -10,7 +10,7 @@ use crate::time::Time;
 
 /// What a node must remember of the cluster even if it holds no replica. The driver keeps it on the disk.
 ///
-/// Every release must be able to read the level, so new fields go at the end. Those that a file lacks read as zeros.
+/// Every release must be able to read the level, so new fields go at the end of the driver's file. Those that a file lacks read as zeros.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     /// The history that this node's data belongs to.

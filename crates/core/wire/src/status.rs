@@ -115,6 +115,10 @@ pub enum Setback {
     LacksDisk,
     /// It has long taken no entries, since a checkpoint has yet to free the room for them.
     AwaitsCheckpoint,
+    /// From level 2: its node last served from [another directory](crate::tenure), so it counts as empty.
+    OtherDirectory,
+    /// From level 2: it has caught up in place of that directory, and no marker says so yet.
+    AwaitsMarker,
 }
 
 /// What part a replica can play just now.

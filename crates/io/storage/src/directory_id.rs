@@ -12,6 +12,10 @@ fn parse(name: &str) -> Option<DirectoryId> {
     u64::from_str_radix(digits, 16).ok().map(DirectoryId)
 }
 
+pub(crate) fn exists(directory: &Directory) -> bool {
+    Listing::read(&*directory.disk).is_ok_and(|it| it.others.iter().any(|name| parse(name).is_some()))
+}
+
 /// A directory without an id gets `fresh`. So does one with several, since it is a mixture.
 pub(crate) fn recall(directory: &Directory, fresh: DirectoryId) -> Result<DirectoryId> {
     let names = Listing::read(&*directory.disk)?.others;

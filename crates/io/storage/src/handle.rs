@@ -8,9 +8,11 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
-use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, fstat, openat, renameat, stat, unlinkat};
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, openat, renameat, unlinkat};
 
 /// One directory, wherever it is moved and whatever is mounted over it.
 pub struct DirHandle(File);
@@ -30,10 +32,11 @@ impl DirHandle {
         Ok(DirHandle(openat(base, path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into()))
     }
 
-    /// Whether the path now leads to something else. One that leads nowhere does not.
-    pub fn is_displaced_at(&self, path: &Path) -> bool {
-        let (Ok(own), Ok(named)) = (fstat(self), stat(path)) else { return false };
-        (own.st_dev, own.st_ino) != (named.st_dev, named.st_ino)
+    /// Tells it from a copy, and outlasts a rename or a reboot: the inode's number, and its time of birth where that is kept.
+    pub fn inode(&self) -> io::Result<u64> {
+        let metadata = self.0.metadata()?;
+        let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Ok(metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64)
     }
 
     /// The names of all that it holds, in no order.

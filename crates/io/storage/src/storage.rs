@@ -152,6 +152,11 @@ impl Storage {
         })
     }
 
+    /// False for a new directory, and for one that has lost the file with its id.
+    pub fn has_directory_id(&self) -> bool {
+        crate::directory_id::exists(&self.directory)
+    }
+
     /// The directory's id, which is `fresh` if it had none. One that cannot be stored only makes the next start pass for another directory.
     pub fn directory_id(&self, fresh: DirectoryId) -> DirectoryId {
         crate::directory_id::recall(&self.directory, fresh).unwrap_or_else(|error| {

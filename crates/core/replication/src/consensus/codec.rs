@@ -54,6 +54,15 @@ pub struct Outgoing {
     pub message: RaftMessage,
 }
 
+impl Outgoing {
+    /// Lowers an acknowledgement to `index`. Any other message stays as it is.
+    pub fn acknowledge_at_most(&mut self, index: u64) {
+        if self.kind == Kind::Appended && self.message.reject.is_none() {
+            self.message.log.index = self.message.log.index.min(index);
+        }
+    }
+}
+
 /// Raft reserves the id 0.
 #[inline]
 pub fn raft_id(node: NodeId) -> u64 {

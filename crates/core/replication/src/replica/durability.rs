@@ -15,7 +15,7 @@ use holdfast_wire::ids::{GroupId, NodeId, Peer, Term};
 use holdfast_wire::message::{Message, ReplicaBody};
 
 use super::core::Core;
-use crate::consensus::{Kind, Outgoing, Raft};
+use crate::consensus::{Kind, Raft};
 use crate::host::{DiskQueue, Host, Outbox};
 use crate::machine::StateMachine;
 
@@ -125,15 +125,6 @@ impl Durability {
     pub fn note_base(&mut self, makes_whole: bool) {
         self.needs_base = false;
         self.blank &= !makes_whole;
-    }
-
-    /// A replica that logs nothing acknowledges only what the others have committed without it.
-    pub fn without_unlogged_entries(&self, mut outgoing: Outgoing, committed: u64) -> Outgoing {
-        let Outgoing { kind, message, .. } = &mut outgoing;
-        if self.needs_base && *kind == Kind::Appended && message.reject.is_none() {
-            message.log.index = message.log.index.min(committed);
-        }
-        outgoing
     }
 
     /// Keeps the output `ready` until all before it are flushed, and the open batch too if it `wrote` to that.

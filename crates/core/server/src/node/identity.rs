@@ -13,7 +13,7 @@ use super::{Ending, Node};
 use crate::machine::Machine;
 
 impl Node {
-    /// To be written to the disk whenever it has changed, before the round's messages are sent.
+    /// To be written to the disk whenever it has changed. No round waits for that.
     pub fn note(&self) -> &Note {
         &self.cx.identity.note
     }

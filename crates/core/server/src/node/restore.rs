@@ -72,8 +72,9 @@ impl Restore {
     }
 
     /// Takes the directory's id from `recall`, which is offered a fresh one in case the directory has none.
-    pub fn name_directory(&mut self, recall: impl FnOnce(DirectoryId) -> DirectoryId) {
+    pub fn name_directory(&mut self, recall: impl FnOnce(DirectoryId) -> DirectoryId) -> DirectoryId {
         self.cx.inputs.identity.directory = recall(self.cx.identity.directory);
+        self.cx.identity.directory
     }
 
     /// A memory limit that would do for what was replayed, by the sizing rule.

@@ -6,7 +6,7 @@ use holdfast_wire::ids::NodeId;
 use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::membership::Outlook;
-use crate::replica::{Replica, admission, election, force, membership, trust};
+use crate::replica::{Mode, Replica, admission, election, force, membership, trust};
 
 impl<M: StateMachine> Replica<M> {
     pub(in crate::replica) fn advance_election(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
@@ -42,7 +42,10 @@ impl<M: StateMachine> Replica<M> {
         }
         if !self.core.is_leader() {
             self.sender.close_all(&mut self.machine);
-        } else if self.leading.is_none() && self.core.raft.has_applied_in_this_term() {
+        } else if self.leading.is_none()
+            && self.core.raft.has_applied_in_this_term()
+            && !self.awaits_marker(cx)
+        {
             tracing::info!(group = %self.core.group, term, "elected");
             assert!(!self.durability.needs_base(), "a leader logs what it appends");
             self.leading = Some(term);
@@ -50,11 +53,30 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Whether it has flushed the entry that admits it, and all before.
+    pub fn has_caught_up(&self) -> bool {
+        self.core.own_entry().is_some_and(|at| at.index <= self.core.raft.flushed())
+            && self.durability.has_flushed_base()
+    }
+
+    /// Until the markers name its directory it promises nothing new, since another might still pass for this node's whole disk.
+    pub(in crate::replica) fn awaits_marker(&self, cx: &Host<M::Shared>) -> bool {
+        !self.core.is_confirmed() && !cx.identity.is_marked_for(self.core.group)
+    }
+
+    /// The markers may have come to name its directory.
+    pub fn handle_marked(&mut self, cx: &mut Host<M::Shared>) {
+        if matches!(self.mode(cx), Mode::Normal | Mode::Loading) {
+            self.notice_own_admission(cx);
+            self.sync_role(cx);
+        }
+    }
+
     pub(in crate::replica) fn notice_own_admission(&mut self, cx: &Host<M::Shared>) {
         if let Some(at) = self.core.own_entry()
             && self.core.admission.admitted_at() != Some(at)
-            && at.index <= self.core.raft.flushed()
-            && self.durability.has_flushed_base()
+            && self.has_caught_up()
+            && !self.awaits_marker(cx)
         {
             tracing::info!(group = %self.core.group, index = at.index, "caught up");
             self.core.admission.confirm(at);

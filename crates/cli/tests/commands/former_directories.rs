@@ -1,0 +1,82 @@
+//! A directory that its node has left counts as an empty one.
+
+use std::fs;
+
+use holdfast_testbed::{Cluster, GroupState};
+
+use crate::*;
+
+/// Moves each node in turn to an empty directory, or to a copy, and then starts all in the directories that they left.
+fn assert_the_past_is_not_served(copies: bool, keeps_markers: bool) {
+    let mut cluster = Cluster::start(3, 3);
+    count(&attach(cluster.folder()), 1);
+    let dirs = [0, 1, 2].map(|node| cluster.dir(node));
+    for (node, dir) in (0..).zip(&dirs) {
+        stop(&mut cluster, node);
+        fs::rename(dir, dir.with_extension("first")).unwrap();
+        if copies {
+            assert!(
+                Command::new("cp")
+                    .arg("-a")
+                    .args([&dir.with_extension("first"), dir])
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        }
+        cluster.start_node(node);
+        cluster.wait_healthy();
+    }
+    count(&attach(cluster.folder()), 1);
+    let start_all_in = |cluster: &mut Cluster, aside: &str, wanted: &str| {
+        (0..3).for_each(|node| stop(cluster, node));
+        for (node, dir) in (0..).zip(&dirs) {
+            fs::rename(dir, dir.with_extension(aside)).unwrap();
+            fs::rename(dir.with_extension(wanted), dir).unwrap();
+            if !keeps_markers {
+                let _ = fs::remove_file(cluster.marker(node));
+            }
+        }
+        cluster.start_all();
+    };
+
+    start_all_in(&mut cluster, "second", "first");
+    let status =
+        cluster.wait_for("a verdict", |it| it.root.leader.is_some() || it.root.state == GroupState::Lost);
+    assert!(status.root.leader.is_none(), "the past is served:\n{status:#}");
+    cluster.wait_for("advice that gives nobody up", |it| it.may_give_up.is_empty() && !it.missing.is_empty());
+    if keeps_markers {
+        cluster.wait_for("the cause", |it| format!("{it:#}").contains("another directory"));
+    }
+
+    start_all_in(&mut cluster, "first", "second");
+    cluster.wait_healthy();
+    assert_eq!(count(&attach(cluster.folder()), 0), 2);
+}
+
+/// Cleanly, so that its note is written.
+fn stop(cluster: &mut Cluster, node: u32) {
+    let stops = cluster.log(node).matches(" stopped").count();
+    assert!(Command::new("kill").arg(cluster.pid(node).to_string()).status().unwrap().success());
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while cluster.log(node).matches(" stopped").count() == stops {
+        assert!(Instant::now() < deadline, "node {node} does not stop");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    cluster.kill(node);
+}
+
+#[test]
+fn directories_that_were_left_for_empty_ones_elect_nobody() {
+    assert_the_past_is_not_served(false, true);
+}
+
+#[test]
+fn nor_do_they_if_the_markers_are_lost() {
+    assert_the_past_is_not_served(false, false);
+}
+
+#[test]
+fn nor_do_the_originals_of_directories_that_were_moved_by_copying() {
+    assert_the_past_is_not_served(true, true);
+}

@@ -1,0 +1,52 @@
+//! Whether the node's directory is the one that it last served each group from. The driver keeps that in the markers.
+
+use holdfast_wire::ids::GroupId;
+use holdfast_wire::levels::Level;
+use holdfast_wire::status::Setback;
+use holdfast_wire::tenure::{ByGroup, Tenancy};
+
+use super::Node;
+
+impl Node {
+    /// What the driver last said. Without its word, the directory is current.
+    pub fn tenancies(&self) -> &ByGroup<Tenancy> {
+        &self.cx.identity.tenancies
+    }
+
+    /// Takes what the markers say: before the first round, and whenever they have come to name this directory.
+    pub fn handle_tenancies(&mut self, tenancies: ByGroup<Tenancy>) {
+        let waiting = Vec::from_iter(self.groups_awaiting_marker());
+        self.cx.inputs.identity.tenancies = tenancies;
+        for group in waiting {
+            self.replicas.stir(group).expect("it waits").handle_marked(&mut self.cx);
+        }
+    }
+
+    /// The groups whose replicas have caught up, and for which the markers are now to name this directory.
+    pub fn groups_awaiting_marker(&self) -> impl Iterator<Item = GroupId> {
+        let caught_up = self.replicas.iter().filter(|(_, replica)| replica.has_caught_up());
+        caught_up.map(|(group, _)| group).filter(|&group| self.tenancies().of(group) != Tenancy::Current)
+    }
+
+    /// Whether no other directory of this node can hold anything that is still needed.
+    pub fn has_caught_up_everywhere(&self) -> bool {
+        let cx = &self.cx;
+        let is_needed = |group| cx.hosts(group).contains(&cx.me());
+        cx.identity.is_registered()
+            && self.hosted_for == Some((cx.view.version, cx.identity.registered_at))
+            && self.replicas.iter().all(|(group, replica)| replica.has_caught_up() || !is_needed(group))
+    }
+
+    /// The newest view that this node or any of its logs knows of.
+    pub fn newest_view_version(&self) -> u64 {
+        self.replicas.values().map(|it| it.members().view_version).fold(self.cx.view.version, u64::max)
+    }
+
+    /// For the operator, whose command must be able to read it.
+    pub(super) fn tenancy_setback(&self) -> Option<(GroupId, Setback, u32)> {
+        let is_former = |group| self.tenancies().of(group) == Tenancy::Former;
+        let (group, replica) = self.replicas.iter().find(|&(group, _)| is_former(group))?;
+        let setback = if replica.has_caught_up() { Setback::AwaitsMarker } else { Setback::OtherDirectory };
+        (self.cx.identity.note.level.written >= Level::SECOND).then_some((group, setback, 1))
+    }
+}

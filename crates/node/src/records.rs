@@ -1,0 +1,122 @@
+//! Keeps the note and the markers in step with the node, and tells the node what they hold.
+
+use std::path::Path;
+use std::time::Instant;
+
+use holdfast_server::node::Node;
+use holdfast_wire::Now;
+use holdfast_wire::tenure::{ByGroup, Tenancy};
+
+use crate::marker::{Markers, Progress};
+use crate::note::NoteFile;
+use crate::scribe::PATIENCE;
+use crate::tenure::{Tenant, Tenures};
+
+pub struct Records {
+    note: NoteFile,
+    /// None in a salvage.
+    markers: Option<Markers>,
+    tenant: Tenant,
+    path: String,
+    takeover: Option<Takeover>,
+    is_noted: bool,
+}
+
+/// One that the markers are being told of.
+struct Takeover {
+    tenures: Tenures,
+    began: Now,
+    /// The markers named another directory, which would still count if none of them were written.
+    needs_a_marker: bool,
+}
+
+impl Records {
+    /// Call it before the node's first round.
+    pub fn new(
+        note: NoteFile,
+        markers: Option<Markers>,
+        tenant: Tenant,
+        dir: &Path,
+        node: &mut Node,
+    ) -> Records {
+        let path = dir.canonicalize().as_deref().unwrap_or(dir).display().to_string();
+        let mut records = Records { note, markers, tenant, path, takeover: None, is_noted: false };
+        if let Some(markers) = &mut records.markers {
+            // They may be lost, or old.
+            markers.record(records.note.tenures(), &records.path);
+            node.handle_tenancies(tenancies(tenant, &records.note, markers));
+            if node.tenancies().values().any(|it| it == Tenancy::Former) {
+                tracing::warn!(
+                    other = markers.last_path(),
+                    "this node last served from another directory, which a mount may hide. This one counts as empty until it has caught up"
+                );
+            }
+        }
+        records
+    }
+
+    /// Whether the directory held the node's note when it was last followed.
+    pub fn is_noted(&self) -> bool {
+        self.is_noted
+    }
+
+    pub fn follow(&mut self, node: &mut Node, now: Now) {
+        self.follow_markers(node, now);
+        self.is_noted = self.note.follow(node.note());
+        if self.is_noted {
+            node.handle_noted();
+        }
+    }
+
+    fn follow_markers(&mut self, node: &mut Node, now: Now) {
+        let Some(markers) = self.markers.as_mut().filter(|_| node.note().history.is_founded()) else {
+            return;
+        };
+        if self.takeover.is_none() && node.tenancies().values().any(|it| it != Tenancy::Current) {
+            self.takeover = Takeover::begin(self.tenant, markers.tenures(), node, now);
+            if let Some(takeover) = &self.takeover {
+                markers.record(&takeover.tenures, &self.path);
+            }
+        }
+        let progress = markers.follow(node.note());
+        if let Some(takeover) = self.takeover.take_if(|it| it.is_done(progress, now)) {
+            self.note.record(&takeover.tenures);
+            node.handle_tenancies(tenancies(self.tenant, &self.note, markers));
+        }
+    }
+
+    /// Before the node stops.
+    pub fn finish(&mut self, deadline: Instant) {
+        self.note.finish(deadline);
+        if let Some(markers) = &mut self.markers {
+            markers.finish(deadline);
+        }
+    }
+}
+
+fn tenancies(tenant: Tenant, note: &NoteFile, markers: &Markers) -> ByGroup<Tenancy> {
+    note.tenures().zip(markers.tenures(), |own, marked| tenant.tenancy(own, marked))
+}
+
+impl Takeover {
+    /// Once all of the node's replicas have caught up it takes every group, so that a new replica need not wait for the markers.
+    fn begin(tenant: Tenant, known: &Tenures, node: &Node, now: Now) -> Option<Takeover> {
+        let due = Vec::from_iter(node.groups_awaiting_marker());
+        let needs_a_marker = due.iter().any(|&group| node.tenancies().of(group) == Tenancy::Former);
+        let groups = (!node.has_caught_up_everywhere()).then_some(due);
+        if groups.as_ref().is_some_and(Vec::is_empty) {
+            return None;
+        }
+        let needs_a_marker = needs_a_marker || groups.is_none() && node.tenancies().rest == Tenancy::Former;
+        Some(Takeover {
+            tenures: tenant.take_over(groups, known, node.newest_view_version()),
+            began: now,
+            needs_a_marker,
+        })
+    }
+
+    fn is_done(&self, progress: Progress, now: Now) -> bool {
+        (progress.is_any_written || !self.needs_a_marker)
+            && (!progress.is_any_pending || now >= self.began + PATIENCE)
+    }
+}

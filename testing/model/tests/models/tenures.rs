@@ -1,0 +1,22 @@
+//! A node that moves between directories.
+
+use holdfast_model::tenures::{A_WHOLE_DISK_IS_LEFT, Rule, Scope, WHOLE_DISKS_ARE_CURRENT};
+
+use crate::{fails, holds};
+
+#[test]
+fn exactly_the_current_directory_counts() {
+    holds(Scope { without: None }, 1);
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for (rule, property) in [
+        (Rule::FormerCountsAsEmpty, WHOLE_DISKS_ARE_CURRENT),
+        (Rule::MarkedBeforeAcknowledging, WHOLE_DISKS_ARE_CURRENT),
+        (Rule::CaughtUpBeforeMarked, A_WHOLE_DISK_IS_LEFT),
+        (Rule::MarkedByGroup, A_WHOLE_DISK_IS_LEFT),
+    ] {
+        assert_eq!(fails(Scope { without: Some(rule) }).property, property, "{rule:?}");
+    }
+}
