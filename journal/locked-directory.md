@@ -16,5 +16,5 @@ The lock was on a descriptor, but every open, rename and removal went by the pat
 
 - The note is needed before the lock, to check the node's number and address before a directory is made. So it is read again through the handle, and the start begins again if it differs.
 - The keeper compares the path with the handle, since the protocol's thread must not wait for a file system. That is one `stat` each time that it runs, and nothing on a commit's path.
-- A path that leads nowhere causes no restart, which would make an empty directory in place of one that is whole.
+- A path that leads nowhere causes a restart only if [a folder above it was replaced](bug-former-directories.md). Otherwise it would make an empty directory in place of one that is whole.
 - Markers are still written by their paths. They are outside the directory on purpose, and are never locked.

@@ -155,6 +155,16 @@ impl Cluster {
         }
     }
 
+    /// Stops the node by SIGTERM, and waits until it has ended.
+    pub fn stop(&mut self, node: NodeId) {
+        let stat = format!("/proc/{}/stat", self.pid(node));
+        self.nodes.signal(node, Signal::TERM).unwrap();
+        while !fs::read_to_string(&stat).unwrap().contains(") Z ") {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        assert!(self.nodes.kill(node).is_some_and(|exit| exit.success()), "node {node} did not stop cleanly");
+    }
+
     /// `kill -9` for every node. Panics if one had already died by itself.
     pub fn kill_all(&mut self) {
         self.assert_none_died();

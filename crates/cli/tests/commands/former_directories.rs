@@ -12,7 +12,7 @@ fn assert_the_past_is_not_served(copies: bool, keeps_markers: bool) {
     count(&attach(cluster.folder()), 1);
     let dirs = [0, 1, 2].map(|node| cluster.dir(node));
     for (node, dir) in (0..).zip(&dirs) {
-        stop(&mut cluster, node);
+        cluster.stop(node);
         fs::rename(dir, dir.with_extension("first")).unwrap();
         if copies {
             assert!(
@@ -29,12 +29,12 @@ fn assert_the_past_is_not_served(copies: bool, keeps_markers: bool) {
     }
     count(&attach(cluster.folder()), 1);
     let start_all_in = |cluster: &mut Cluster, aside: &str, wanted: &str| {
-        (0..3).for_each(|node| stop(cluster, node));
+        (0..3).for_each(|node| cluster.stop(node));
         for (node, dir) in (0..).zip(&dirs) {
             fs::rename(dir, dir.with_extension(aside)).unwrap();
             fs::rename(dir.with_extension(wanted), dir).unwrap();
             if !keeps_markers {
-                let _ = fs::remove_file(cluster.marker(node));
+                cluster.delete_marker(node);
             }
         }
         cluster.start_all();
@@ -52,18 +52,6 @@ fn assert_the_past_is_not_served(copies: bool, keeps_markers: bool) {
     start_all_in(&mut cluster, "first", "second");
     cluster.wait_healthy();
     assert_eq!(count(&attach(cluster.folder()), 0), 2);
-}
-
-/// Cleanly, so that its note is written.
-fn stop(cluster: &mut Cluster, node: u32) {
-    let stops = cluster.log(node).matches(" stopped").count();
-    assert!(Command::new("kill").arg(cluster.pid(node).to_string()).status().unwrap().success());
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while cluster.log(node).matches(" stopped").count() == stops {
-        assert!(Instant::now() < deadline, "node {node} does not stop");
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    cluster.kill(node);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct Report {
     pub holes: Vec<(String, u64)>,
     /// The log may go on behind what can be read.
     pub end_is_unknown: bool,
+    /// The node has run here, and not one file of its log is left.
+    pub log_is_missing: bool,
     /// Checkpoints that no base names, and that the next start removes.
     pub orphans: usize,
     /// One for each group that the log has records of.
@@ -87,6 +89,8 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
         log_bytes: listing.segments.values().sum(),
         holes: replayed.holes,
         end_is_unknown: matches!(replayed.tail, Tail::Unknown(_)),
+        // A start makes a segment as soon as it has claimed the directory.
+        log_is_missing: listing.segments.is_empty(),
         orphans: listing.checkpoints.keys().filter(is_orphan).count(),
         groups: tally.0.into_values().collect(),
     })
@@ -95,7 +99,9 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
 impl Report {
     /// Whether every group is whole. A hole that lies before every base harms none.
     pub fn is_sound(&self) -> bool {
-        !self.end_is_unknown && self.groups.iter().all(|group| group.condition == Condition::Whole)
+        !self.end_is_unknown
+            && !self.log_is_missing
+            && self.groups.iter().all(|group| group.condition == Condition::Whole)
     }
 }
 
@@ -110,6 +116,9 @@ impl fmt::Display for Report {
         writeln!(f, "log: {:.1} MiB in {} segments", mebibytes(self.log_bytes), self.segments)?;
         for (file, offset) in &self.holes {
             writeln!(f, "  unreadable from byte {offset} of {file}")?;
+        }
+        if self.log_is_missing {
+            writeln!(f, "  its files are missing, so the directory counts as empty")?;
         }
         if self.end_is_unknown {
             writeln!(f, "  its end cannot be read")?;
