@@ -53,16 +53,20 @@ pub(crate) struct Rehearsals {
     duty: Duty,
     running: Option<Receiver<Readiness>>,
     retry_at: Option<Instant>,
+    /// When the last rehearsal of a turn passed. If it was slow, the root decides again, and another would be as slow.
+    passed_at: Option<Instant>,
 }
 
 impl Rehearsals {
     pub fn new(program: PathBuf, args: Vec<OsString>) -> Rehearsals {
-        Rehearsals { program, args, duty: Duty::Serving, running: None, retry_at: None }
+        Rehearsals { program, args, duty: Duty::Serving, running: None, retry_at: None, passed_at: None }
     }
 
     /// Call after each round, and before the node is asked whether it wants a restart.
     pub fn advance(&mut self, node: &mut Node) {
-        if node.duty() != self.duty {
+        let has_its_turn = matches!(node.duty(), Duty::Resting | Duty::Restarting { .. });
+        self.passed_at.take_if(|at| !has_its_turn || at.elapsed() > TIMEOUT);
+        if node.duty() != self.duty && self.passed_at.is_none() {
             self.duty = node.duty();
             (self.running, self.retry_at) = (None, self.duty.restarts().then(Instant::now));
             // A refusal stands until a rehearsal passes.
@@ -81,6 +85,8 @@ impl Rehearsals {
                     tracing::warn!(why, "will not restart");
                 }
             }
+            let is_last = verdict == Readiness::Ready && matches!(self.duty, Duty::Restarting { .. });
+            self.passed_at = is_last.then(Instant::now);
             node.set_readiness(verdict);
         }
     }

@@ -98,9 +98,11 @@ impl StampAges {
         }
     }
 
-    /// When a later stamp was first heard of, as far as that is remembered.
+    /// When a later stamp was first heard of, as far as that is remembered. None for one from before this process, whose age is unknown.
     pub fn passed_at(&self, stamp: Time) -> Option<Now> {
-        self.0.get(self.0.partition_point(|&(latest, _)| latest <= stamp)).map(|&(_, at)| at)
+        let later = self.0.partition_point(|&(latest, _)| latest <= stamp);
+        let is_older_than_process = later == 0 && self.0.len() < Self::MAX_REMEMBERED;
+        self.0.get(later).filter(|_| !is_older_than_process).map(|&(_, at)| at)
     }
 }
 

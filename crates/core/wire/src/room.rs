@@ -79,6 +79,8 @@ pub struct DiskRoom {
     pub log_bytes: i64,
     /// The room in segments that the log has and will not give up.
     pub unwritten_bytes: u64,
+    /// The size of the last of those. On a full disk it is kept for reads, votes, epochs and backups.
+    pub last_segment_bytes: u64,
     /// How large a checkpoint could be, if it took all that is free.
     pub checkpoint_bytes: u64,
     /// The unit of the margins: a thirty-second of the disk, within bounds.
@@ -131,7 +133,8 @@ pub enum RoomNote {
     },
     /// From any other replica.
     Quota(Quota),
-    /// From a replica that has no room for its leader's claim. It takes no entries, and no copy.
+    /// From a replica that has no room for its leader's claim, or whose full disk has only its last segment left. It takes no
+    /// writes, and no copy.
     Unhoused,
 }
 

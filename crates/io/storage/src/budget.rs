@@ -19,8 +19,6 @@ const LOG_PERCENT_OF_DATA: u64 = 400;
 const SHARED_LOG_PERCENT_OF_DATA: u64 = 200;
 /// Segments are small next to the limit, since the log is trimmed in whole segments.
 const SEGMENTS_PER_LIMIT: u64 = 32;
-/// How many are kept ready.
-pub(crate) const SPARE_SEGMENTS: usize = 2;
 /// However full the disk, the log may have this many of the smallest segments.
 const LEAST_SEGMENTS: u64 = 4;
 /// A checkpoint is hurried once this much of the limit lies after its base.
@@ -261,7 +259,6 @@ impl Budget {
         let claims = ledger.demand.groups.values().map(|size| size.claimed_bytes);
         let own = claims.fold(Footprint::default(), Footprint::with);
         let unlisted_bytes = self.note.footprint.all_bytes - own.all_bytes;
-        let kept_spares = ledger.spare.iter().take(SPARE_SEGMENTS).map(|segment| segment.bytes);
         DiskRoom {
             logged_bytes: ledger.logged_bytes.min(ledger.demand.logged_bytes),
             own,
@@ -269,7 +266,12 @@ impl Budget {
             nodes: self.nodes,
             most_footprint_bytes: self.most_footprint_bytes(capacity_bytes) - unlisted_bytes as i64,
             log_bytes: self.left_bytes(ledger),
-            unwritten_bytes: ledger.head_room_bytes() + kept_spares.sum::<u64>(),
+            unwritten_bytes: ledger.unwritten_bytes(),
+            last_segment_bytes: ledger
+                .kept_spares()
+                .last()
+                .or(ledger.written.back())
+                .map_or(0, |it| it.bytes),
             checkpoint_bytes: self.own_room_bytes,
             slack_bytes: self.slack_bytes,
             is_trimmed: ledger.demand.wanted_bytes > 0 && is_trimmed,

@@ -10,13 +10,13 @@ use std::time::Duration;
 use holdfast_wire::disk::{DiskEvent, FileId};
 use holdfast_wire::{GroupId, Now};
 
-use crate::budget::{Budget, Config, SPARE_SEGMENTS};
+use crate::budget::{Budget, Config};
 use crate::buffer::Buffer;
 use crate::catalogue::Place;
 use crate::end::Recorder;
 use crate::error::{Doing, Error, Result, unless_full};
 use crate::gauge::Gauge;
-use crate::ledger::{Ledger, Segment, SharedLedger, Waiting};
+use crate::ledger::{Ledger, SPARE_SEGMENTS, Segment, SharedLedger, Waiting};
 use crate::names::{Directory, Name, SegmentNumber};
 use crate::neighbours::Note;
 use crate::sharing::{LOOK_FOR_TURN_EVERY, Sharing};

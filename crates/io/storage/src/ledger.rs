@@ -16,6 +16,9 @@ use crate::end::Recorder;
 use crate::names::{Name, SegmentNumber};
 use crate::neighbours::Note;
 
+/// How many segments are kept ready.
+pub(crate) const SPARE_SEGMENTS: usize = 2;
+
 pub(crate) type SharedLedger = Arc<Mutex<Ledger>>;
 
 #[derive(Clone, Copy, Debug)]
@@ -95,6 +98,16 @@ impl Ledger {
     /// What the head segment has left.
     pub fn head_room_bytes(&self) -> u64 {
         self.written.back().map_or(0, |head| head.bytes.saturating_sub(self.head_offset))
+    }
+
+    /// The spares that the log will not give up.
+    pub fn kept_spares(&self) -> impl Iterator<Item = &Segment> {
+        self.spare.iter().take(SPARE_SEGMENTS)
+    }
+
+    /// What the log can take with no more of the disk.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.head_room_bytes() + self.kept_spares().map(|segment| segment.bytes).sum::<u64>()
     }
 
     /// How much log lies after a place.
@@ -189,7 +202,9 @@ impl Meter {
 
     /// What the node may still write. None until the keeper has looked at the disk, and knew what to [expect](Meter::expect).
     pub fn room(&self) -> Option<DiskRoom> {
-        self.0.lock().room
+        let ledger = self.0.lock();
+        // Each flush takes a whole block, so the node could not work this out from its entries.
+        ledger.room.map(|room| DiskRoom { unwritten_bytes: ledger.unwritten_bytes(), ..room })
     }
 
     /// The figures as of now. It takes a lock that is never held across a call to the disk.

@@ -25,6 +25,8 @@ use crate::{Counters, Refusal, socket};
 
 /// No network that a cluster can work on is this slow.
 const CRAWL_BYTES_PER_S: u64 = 1 << 20;
+/// No delayed acknowledgement makes a round trip this much longer.
+const CONGESTED_MICROS: u32 = 50_000;
 
 /// Less of an unfinished message does not keep a link from counting as [mute](crate::receipts).
 const HEADWAY_BYTES: usize = 4 << 10;
@@ -158,6 +160,8 @@ pub struct Connection {
     silence: Option<(Instant, u64)>,
     losses: Losses,
     haste: Haste,
+    /// At the last check its packets waited in a queue, so what it loses is likely lost to a full link.
+    pub is_congested: bool,
 }
 
 impl Connection {
@@ -185,6 +189,7 @@ impl Connection {
             silence: None,
             losses: Losses::default(),
             haste: Haste::default(),
+            is_congested: false,
         }
     }
 
@@ -344,6 +349,7 @@ impl Connection {
             socket::set_haste(&self.stream, is_hasty);
         }
         self.in_flight = !delivery.all_acked;
+        self.is_congested = delivery.queueing_micros > CONGESTED_MICROS;
         self.silence = match self.silence {
             _ if !delivery.unanswered => None,
             Some((since, acked_bytes)) if acked_bytes == delivery.acked_bytes => Some((since, acked_bytes)),

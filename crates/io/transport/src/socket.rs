@@ -108,6 +108,8 @@ pub struct Delivery {
     pub unanswered: bool,
     /// How fast congestion control lets it send.
     pub bytes_per_s: u64,
+    /// How much longer round trips are than the shortest.
+    pub queueing_micros: u32,
     pub segments: Segments,
 }
 
@@ -136,14 +138,16 @@ struct TcpInfo {
     probes: u8,
     _sizes: [u32; 5],
     unacked: u32,
-    _timing: [u32; 18],
+    _timing: [u32; 10],
+    rtt_micros: u32,
+    _windows: [u32; 7],
     total_retrans: u32,
     pacing_rate: u64,
     _max_pacing_rate: u64,
     bytes_acked: u64,
     _received: [u32; 4],
     notsent_bytes: u32,
-    _least_rtt: u32,
+    least_rtt_micros: u32,
     data_segs_in: u32,
     data_segs_out: u32,
     _rates_and_totals: [u64; 5],
@@ -173,6 +177,7 @@ pub fn delivery(stream: &TcpStream) -> Delivery {
         all_acked: info.unacked == 0 && info.notsent_bytes == 0,
         unanswered: info.retransmits > 0 || info.probes > 1,
         bytes_per_s: info.pacing_rate,
+        queueing_micros: info.rtt_micros.saturating_sub(info.least_rtt_micros),
         segments: Segments {
             sent: info.data_segs_out,
             repeated: info.total_retrans,

@@ -244,6 +244,11 @@ impl World {
         to <= from || (to as usize) < in_view
     }
 
+    /// What a rehearsal of the node's restart has found.
+    pub fn set_readiness(&mut self, id: NodeId, readiness: holdfast_server::node::Readiness) {
+        self.machines[id as usize].node.as_mut().expect("it runs").set_readiness(readiness);
+    }
+
     pub(super) fn restart_if_wanted(&mut self, id: NodeId) {
         if self.node(id).is_some_and(Node::wants_restart) {
             self.coverage.note(Seen::RestartedInTurn);

@@ -297,3 +297,40 @@ fn a_replay_that_hangs_keeps_crashing_or_never_ends_is_not_waited_for() {
         assert!(holds_nothing(&world, 0), "{starts_over_at}: {}", world.describe());
     }
 }
+
+#[test]
+fn a_cut_a_death_and_an_ordered_restart_move_nothing() {
+    for node in [0, 3] {
+        let mut setup = Setup::new(5, 5, 3);
+        setup.layout.timing.repair_ms = 120_000;
+        let (mut world, ..) = stage_with(setup);
+        let before = placement(&world);
+        let links = world.isolate(&[Peer::Node(node)]);
+        world.run_for(8 * SECOND);
+        world.mend(&links);
+        world.run_for(2 * SECOND);
+        world.kill(Peer::Node(node), Death::Killed);
+        world.run_for(6 * SECOND);
+        world.start(node);
+        world.run_for(2 * SECOND);
+        let view = world.view().unwrap().clone();
+        world.order_restart(&view);
+        assert!(!world.run_until(30 * SECOND, |world| placement(world) != before), "{}", world.describe());
+    }
+}
+
+#[test]
+fn a_node_that_crashes_twice_a_minute_still_loses_its_replicas() {
+    for node in [0, 3] {
+        let mut setup = Setup::new(6, 2, 3);
+        setup.layout.timing.repair_ms = 120_000;
+        let (mut world, ..) = stage_with(setup);
+        let is_emptied = (0..12).any(|_| {
+            world.kill(Peer::Node(node), Death::Killed);
+            world.start(node);
+            world.run_for(30 * SECOND);
+            holds_nothing(&world, node)
+        });
+        assert!(is_emptied, "node {node}");
+    }
+}

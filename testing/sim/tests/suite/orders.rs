@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use holdfast_server::node::Readiness;
 use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Seen, Setup, World};
 use holdfast_storage::MemoryDisk;
-use holdfast_wire::view::orders::Duty;
+use holdfast_wire::view::orders::{Duty, Step};
 use holdfast_wire::{GroupId, Peer};
 
 use crate::stage::*;
@@ -144,4 +145,41 @@ fn a_node_that_holds_nothing_and_knows_only_nodes_that_have_left_is_called_by_th
         world.start(idle);
         assert!(world.run_until(5 * SECOND, |world| world.node(idle).unwrap().view().nodes.len() == 11));
     }
+}
+
+#[test]
+fn a_node_that_becomes_ready_late_restarts_only_if_it_can_still_be_spared() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    world.set_readiness(2, Readiness::Refused("its file is damaged".into()));
+    let view = world.view().unwrap().clone();
+    world.order(&view, vec![Step::Assign(2, Duty::DueToRestart)]);
+    world.run_for(6 * SECOND);
+    assert!(matches!(world.view().unwrap().duty(2), Duty::Restarting { .. }));
+    world.kill(Peer::Node(1), Death::Killed);
+    world.run_for(SECOND);
+    world.set_readiness(2, Readiness::Ready);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.coverage[Seen::RestartedInTurn], 0);
+    write(&mut world, a, X, 1);
+
+    world.start(1);
+    assert!(world.run_until(20 * SECOND, |world| world.view().unwrap().duties.is_empty()));
+    assert_eq!(world.coverage[Seen::RestartedInTurn], 1);
+}
+
+#[test]
+fn a_restart_halts_while_a_node_that_has_had_its_turn_is_down() {
+    let mut setup = Setup::new(6, 6, 3);
+    setup.layout.timing.repair_ms = 4_000;
+    let (mut world, ..) = stage_with(setup);
+    let view = world.view().unwrap().clone();
+    world.order_restart(&view);
+    assert!(world.run_until(5 * SECOND, |world| world.view().unwrap().duties.len() == 6));
+    assert!(world.run_until(20 * SECOND, |world| world.view().unwrap().duty(0) == Duty::Serving));
+    world.kill(Peer::Node(0), Death::Killed);
+    world.run_for(40 * SECOND);
+    assert_eq!(world.coverage[Seen::RestartedInTurn], 1);
+
+    resize(&mut world, 0, &[0]);
+    assert!(world.run_until(90 * SECOND, |world| world.coverage[Seen::RestartedInTurn] == 6));
 }

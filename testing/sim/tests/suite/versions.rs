@@ -220,3 +220,16 @@ fn readers_hold_up_a_restart_for_a_minute_at_most() {
     }
     assert_eq!(world.view().unwrap().duty(0), Duty::Serving);
 }
+
+#[test]
+fn a_reader_that_stays_holds_up_a_whole_restart_for_a_minute_at_most_and_the_next_not_at_all() {
+    let (mut world, a, b) = stage_with(Setup::new(5, 10, 3));
+    let _reader = open_a_reader_of_the_past(&mut world, a, b);
+    for seconds in [80, 25] {
+        let view = world.view().unwrap().clone();
+        world.order_restart(&view);
+        world.run_for(SECOND);
+        let is_over = |world: &World| world.view().is_some_and(|view| view.duties.is_empty());
+        assert!(world.run_until(seconds * SECOND, is_over), "{seconds} s\n{}", world.describe());
+    }
+}

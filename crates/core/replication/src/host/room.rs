@@ -75,6 +75,24 @@ pub enum Taker {
     Essential,
 }
 
+/// What the log of a full disk is used for. The later in this list, the longer it goes on. Reads, votes and backups go on to the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogUse {
+    /// Tries that store nothing, such as frees.
+    Tries,
+    /// New epochs for programs.
+    Programs,
+}
+
+impl LogUse {
+    fn leaves_bytes(self, disk: &DiskRoom) -> u64 {
+        match self {
+            LogUse::Tries => disk.last_segment_bytes,
+            LogUse::Programs => disk.last_segment_bytes / 3,
+        }
+    }
+}
+
 /// A follower has turned its leader down so many times since it last took entries.
 #[derive(Clone, Copy, Debug)]
 struct Refusals {
@@ -459,6 +477,7 @@ impl<S> Host<S> {
         match self.room.needs.get(&group) {
             Some(need) if is_leader => RoomNote::Claim { claim: need.claim, to_learner },
             Some(need) if need.is_unhoused => RoomNote::Unhoused,
+            _ if !is_leader && self.is_log_closed_to(LogUse::Tries) => RoomNote::Unhoused,
             _ => self.quota(group).map_or(RoomNote::Nothing, RoomNote::Quota),
         }
     }
@@ -484,6 +503,22 @@ impl<S> Host<S> {
         let footprint = |own: Footprint| own.beside(disk.neighbours).bytes();
         let grown_bytes = (footprint(self.room.totals.footprint) - footprint(disk.own)).max(0);
         disk.log_bytes - grown_bytes - entry_cost_bytes(self.unseen_bytes(disk), disk)
+    }
+
+    /// Whether the disk is full, and the rest of the log is kept for the uses after this one.
+    #[inline]
+    pub fn is_log_closed_to(&self, log_use: LogUse) -> bool {
+        self.health.disk_low
+            && self.room.disk.is_some_and(|disk| disk.unwritten_bytes < log_use.leaves_bytes(&disk))
+    }
+
+    /// Whether a leader's entry of this size leaves the last segment of a full disk alone.
+    #[inline]
+    pub fn spares_last_segment(&self, entry_bytes: u64) -> bool {
+        let fits = |disk: DiskRoom| {
+            self.unseen_bytes(&disk) + entry_bytes + LogUse::Tries.leaves_bytes(&disk) <= disk.unwritten_bytes
+        };
+        !self.health.disk_low || self.room.disk.is_none_or(fits)
     }
 
     /// Whether a leader here would have to make every write wait.

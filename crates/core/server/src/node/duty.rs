@@ -40,8 +40,18 @@ impl Node {
 
     /// Whether the driver should now stop this node and start it again.
     pub fn wants_restart(&self) -> bool {
-        let is_ordered = self.has_restarted() == Some(false) && self.readiness == Readiness::Ready;
-        is_ordered || self.should_reread_disk() || self.cx.alarms.must_reread_disk
+        self.is_ready_to_restart() && self.is_turn_fresh()
+            || self.should_reread_disk()
+            || self.cx.alarms.must_reread_disk
+    }
+
+    fn is_ready_to_restart(&self) -> bool {
+        self.has_restarted() == Some(false) && self.readiness == Readiness::Ready
+    }
+
+    /// Whether the root has only just found that the cluster can spare this node.
+    fn is_turn_fresh(&self) -> bool {
+        self.cx.clock.now < self.duty_since + self.cx.timers.outage
     }
 
     /// None unless it is this node's turn. A salvage's node lets its turn pass: while it was away, `force` would advise leaving its disk out.
@@ -56,9 +66,17 @@ impl Node {
         self.wants_restart() || has_its_turn && self.restart_refusal().is_none()
     }
 
+    /// Ends its turn once it has restarted. If it has become ready too late, it has the root decide again.
     pub(super) fn report_restart(&mut self) {
-        if let (Some(true), Some(leader)) = (self.has_restarted(), self.root.leader()) {
-            let order = self.cx.view.order(vec![Step::Assign(self.cx.me(), Duty::Serving)]);
+        let is_late =
+            self.is_ready_to_restart() && !self.is_turn_fresh() && self.noted_version == self.cx.view.version;
+        let duty = match self.has_restarted() {
+            Some(true) => Duty::Serving,
+            _ if is_late => Duty::Resting,
+            _ => return,
+        };
+        if let Some(leader) = self.root.leader() {
+            let order = self.cx.view.order(vec![Step::Assign(self.cx.me(), duty)]);
             self.cx.outbox.send(Peer::Node(leader), Message::ToRoot(RootRequest::Order(order)));
         }
     }

@@ -30,7 +30,11 @@ impl Inquirers {
 
     /// Forgets those that would have asked again by now, if they still cared.
     pub fn expire(&mut self, cx: &Host) {
-        self.asked_at.retain(|_, asked_at| cx.clock.now < *asked_at + cx.timers.outage);
+        // A node searches for the root ever more slowly.
+        let patience = |asked| {
+            if let (GroupId::Root, Peer::Node(_)) = asked { cx.timers.give_up } else { cx.timers.outage }
+        };
+        self.asked_at.retain(|&asked, asked_at| cx.clock.now < *asked_at + patience(asked));
     }
 
     pub fn announce_leaders(&mut self, replicas: &Replicas, cx: &mut Host) {

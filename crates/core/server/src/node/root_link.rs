@@ -28,6 +28,8 @@ pub(super) struct RootLink {
     /// It searches no sooner, and asks no stranger sooner.
     search_at: Now,
     stranger_at: Now,
+    /// When it first searched since the last pulse.
+    searching_since: Option<Now>,
     /// The node [ticks seldom](super::quiet), and reports no more often.
     pub is_quiet: bool,
 }
@@ -57,6 +59,7 @@ impl RootLink {
         self.leader = Some(from);
         self.heard_at = now;
         self.search_at = now;
+        self.searching_since = None;
     }
 
     /// The node says that it leads. It may know nothing of this one yet.
@@ -106,12 +109,18 @@ impl RootLink {
 
     /// `own` is this node's replica of the root. The more `seniors` of its cell search too, the less often it does.
     pub fn send(&mut self, request: RootRequest, own: Option<&Replica>, seniors: u32, cx: &mut Host) {
-        let may_search = cx.clock.now >= self.search_at || !matches!(request, RootRequest::Gathered(_));
+        let is_large = cx.view.nodes.len() > FEW_NODES;
+        let is_paced = matches!(request, RootRequest::Gathered(_))
+            || is_large && matches!(request, RootRequest::Report(_));
+        let may_search = cx.clock.now >= self.search_at || !is_paced;
         let report = Message::ToRoot(request);
         match self.leader.filter(|_| !may_search || cx.clock.now < self.heard_at + BEAT_INTERVAL * 2) {
             Some(leader) => cx.outbox.send(Peer::Node(leader), report),
             None if may_search => {
-                self.search_at = cx.clock.now + BEAT_INTERVAL * seniors;
+                // Many that search would fill the links which the election needs. Its winner calls those that have asked.
+                let searched_for = cx.clock.now - *self.searching_since.get_or_insert(cx.clock.now);
+                let pause = (searched_for.saturating_sub(cx.timers.outage) / 2).min(cx.timers.probation);
+                self.search_at = cx.clock.now + (BEAT_INTERVAL * seniors).max(pause * u32::from(is_large));
                 self.search_for_root(&report, own, cx);
             }
             None => {}

@@ -1,7 +1,7 @@
 //! Restarting nodes in turn: due, resting, restarting. The last step, back to serving, is taken by each node's new process.
 //!
 //! A node waits only for its own groups. If one of them can no longer spare it, it gives its turn back, and is of use again.
-//! But a node that was told to restart and has not come back stops all further turns: the release may be a bad one.
+//! But a node that was told to restart and is not there stops all further turns: the release may be a bad one.
 
 use std::collections::BTreeSet;
 
@@ -37,11 +37,14 @@ impl<'a> Plan<'a> {
 
     fn begin_turn(&self) -> Option<Vec<Step>> {
         self.with_duty(Duty::DueToRestart).next()?;
+        let has_had_its_turn =
+            |&node: &NodeId| self.view.restart_roll.contains(&node) && self.view.duty(node) == Duty::Serving;
+        let is_away = |node| self.node(node).presence < Presence::Up && !self.view.is_given_up(node);
+        if self.view.node_ids().filter(has_had_its_turn).any(is_away) {
+            return None;
+        }
         // A leader takes a while to notice that the nodes before these have a new incarnation to catch up.
         let is_catching_up = |group: &Group| {
-            let has_had_its_turn = |&node: &NodeId| {
-                self.view.restart_roll.contains(&node) && self.view.duty(node) == Duty::Serving
-            };
             let mut done = group.place.hosts().filter(has_had_its_turn);
             done.any(|node| !group.facts.is_steady || group.facts.behind.contains(&node))
         };

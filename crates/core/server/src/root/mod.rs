@@ -34,6 +34,7 @@ use holdfast_wire::view::forcing::{FORCED_LEAP, LEAP_OF_A_LOSS};
 use holdfast_wire::view::{Change, RecentChanges, View, ViewUpdate};
 use serde::{Deserialize, Serialize};
 
+use self::downtime::Absences;
 use self::leader::Leader;
 use crate::host::Host;
 
@@ -119,6 +120,8 @@ impl State {
 pub(crate) struct Root {
     state: State,
     leader: Option<Leader>,
+    /// As of its last term as the leader.
+    absences: Absences,
 }
 
 impl Root {
@@ -129,7 +132,7 @@ impl Root {
             silences: silences::Steps::new(),
             recent: RecentChanges::default(),
         };
-        Root { state, leader: None }
+        Root { state, leader: None, absences: Absences::default() }
     }
 
     pub fn apply(&mut self, mut data: &[u8], cx: &mut Host) {
@@ -151,11 +154,14 @@ impl Root {
     }
 
     pub fn lead(&mut self, cx: &mut Host) {
-        self.leader = Some(Leader::new(&self.state, cx));
+        let leader = self.leader.insert(Leader::new(&self.state, cx));
+        leader.supervisor.downtime.absences = std::mem::take(&mut self.absences);
     }
 
     pub fn follow(&mut self) {
-        self.leader = None;
+        if let Some(leader) = self.leader.take() {
+            self.absences = leader.supervisor.downtime.absences;
+        }
     }
 
     pub fn is_serving(&self) -> bool {

@@ -92,7 +92,9 @@ impl Supervisor {
         let counted_from = known.map_or(self.elected_at, |it| it.until + cx.timers.outage) + cx.timers.stall;
         let has_restarted =
             process != known.and_then(|it| it.process) && cx.view.registered_at(node).is_some();
-        if has_restarted || now >= known.map_or(self.elected_at, |it| it.until) + cx.timers.outage {
+        let was_away =
+            has_restarted || now >= known.map_or(self.elected_at, |it| it.until) + cx.timers.outage;
+        if was_away && !matches!(cx.view.duty(node), Duty::Restarting { .. }) {
             let counted_until = self.replays.awaited_since(node, cx).unwrap_or(now);
             self.downtime.note_return(node, counted_until.saturating_sub(counted_from), cx);
         }
@@ -182,9 +184,17 @@ impl Supervisor {
     }
 
     /// A node that has been stopped keeps nobody out. The leader's own counts before its first report.
+    /// Nor does a full disk that its groups can do without.
     pub fn has_room_for_an_epoch(&self, cx: &Host) -> bool {
+        let has_room = |node: &&NodeId| !self.is_silent(**node, cx) && self.nodes[node].has_room;
+        let is_needed = |node| {
+            let mut groups = cx.view.groups().map(|(_, it)| &it.members).filter(|it| it.contains(&node));
+            groups.any(|members| members.iter().filter(has_room).count() <= members.len() / 2)
+        };
         !cx.room.is_full_of_outcomes()
-            && self.nodes.iter().all(|(&node, it)| !it.is_full_of_outcomes || self.is_silent(node, cx))
+            && self.nodes.iter().all(|(&node, it)| {
+                !it.is_full_of_outcomes || self.is_silent(node, cx) || !it.has_room && !is_needed(node)
+            })
     }
 
     pub fn has_noted(&self, node: NodeId, version: u64) -> bool {

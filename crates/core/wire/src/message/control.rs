@@ -207,7 +207,8 @@ pub struct Report {
     pub has_room: bool,
     /// How large a further replica could be.
     pub free_pages: u64,
-    /// See [`Fullness::is_full_of_outcomes`](crate::room::Fullness::is_full_of_outcomes).
+    /// See [`Fullness::is_full_of_outcomes`](crate::room::Fullness::is_full_of_outcomes). From level 2, a node without room also says
+    /// this once the rest of its log is kept for backups.
     pub is_full_of_outcomes: bool,
     /// See [`Condition::fit`](super::Condition::fit). No replica is made a voter while its node is not.
     pub is_fit: bool,

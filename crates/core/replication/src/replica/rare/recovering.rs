@@ -83,7 +83,7 @@ impl<M: StateMachine> Replica<M> {
     ) {
         // A replica from before the group was forced on is about to be dropped, and has nothing to offer.
         if account.last.index == 0 || self.lineage.shares_history_with(&self.core, &account, &cx.view) {
-            self.recovery.handle_account(&mut self.core, from, round, account, cx.clock.now);
+            self.recovery.handle_account(&mut self.core, from, round, account, cx);
         }
     }
 

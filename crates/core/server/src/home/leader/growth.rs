@@ -178,6 +178,7 @@ impl Growth {
             || self.allows_undecided((tries.bytes() + bytes) as u64, &prepare.participants, most_bytes);
         let taken = match appetite.stores {
             true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
+            _ if leadership.out_of_log || !cx.spares_last_segment(bytes as u64) => Err(Shortage::Lasting),
             _ if !fits => Err(Shortage::Passing),
             // Also one that only clears or subtracts. It could outrun each stream, and only the others would pay for that.
             _ if !self.take_credit(appetite.patch_bytes, leadership, cx.clock.now) => {
