@@ -5,7 +5,9 @@
 if(TARGET Holdfast::holdfast)
   return()
 endif()
-get_filename_component(_holdfast_prefix "${CMAKE_CURRENT_LIST_DIR}/../../.." ABSOLUTE)
+# /lib may be a link into /usr.
+get_filename_component(_holdfast_prefix "${CMAKE_CURRENT_LIST_DIR}" REALPATH)
+get_filename_component(_holdfast_prefix "${_holdfast_prefix}/../../.." ABSOLUTE)
 
 add_library(Holdfast::holdfast SHARED IMPORTED)
 set_target_properties(Holdfast::holdfast PROPERTIES

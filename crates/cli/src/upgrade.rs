@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use holdfast_admin::{Operator, Status};
-use holdfast_wire::View;
-use holdfast_wire::levels::Level;
+use holdfast_wire::levels::{LEVELS, Level};
 use holdfast_wire::view::orders::Step;
+use holdfast_wire::{NodeId, View};
 
 use crate::options::ClusterOption;
 use crate::progress::Watching;
@@ -45,22 +45,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let level = args.watching.order_once_ready(&mut operator, |_| true, wish)?.level.required;
     args.watching.watch(&mut operator, &format!("Done: the cluster is at {level}."), |_, survey, _| {
         let known = |node| survey.status_of(node).map(|status| (status.level.written, status.level.required));
-        let last = survey.view.node_ids().min_by_key(|&node| known(node));
+        // A level is written only once every node has noted it, so one that is down by then is not waited for.
+        let is_awaited = |&node: &NodeId| survey.view.level.written < level || known(node).is_some();
+        let last = survey.view.node_ids().filter(is_awaited).min_by_key(|&node| known(node));
         Ok(last
             .filter(|&node| known(node) < Some((level, level)))
             .map(|node| format!("waiting for node {node}")))
     })
 }
 
-/// The newest level that any node speaks.
+/// The newest level that this command or any node speaks.
 fn goal(view: &View, status: &Status) -> Level {
-    status.nodes.iter().filter_map(|node| node.newest_level).fold(view.level.required, Level::max)
+    status
+        .nodes
+        .iter()
+        .filter_map(|node| node.newest_level)
+        .fold(view.level.required.max(LEVELS.newest), Level::max)
 }
 
 fn wish(view: &View, status: &Status) -> Result<Vec<Step>, String> {
     let goal = goal(view, status);
     match obstacle(goal, view, status) {
         _ if goal == view.level.required => Ok(Vec::new()),
+        _ if goal > LEVELS.newest => {
+            Err(format!("this command does not speak {goal}. Use the new release's"))
+        }
         None => Ok(vec![Step::Require(goal)]),
         Some(obstacle) => Err(format!("the cluster stays at {}, since {obstacle}", view.level.written)),
     }

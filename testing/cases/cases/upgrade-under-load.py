@@ -44,6 +44,7 @@ def main(turn):
     cluster.start_again(0, 1, 2)
     need(cluster.is_healthy(120), "0.2.0 did not become healthy")
     old, new = Counter(second_release(), "older"), Counter(PROJECT, "newer")
+    promise(cluster.command("upgrade --finish --timeout 0").returncode, "an upgrade that has not begun is called done")
     for release in PROJECT, second_release(), PROJECT:
         install(release)
         order("restart")
