@@ -182,7 +182,7 @@ void hf_end(hf_section *section);
 /* The present try's id; it may be taken, and stored, before hf_commit. Unless the try is read-only,
  * its commit is then logged even if it has written nothing, and so may end as HF_UNKNOWN. */
 hf_section_id hf_id(const hf_section *section);
-/* From any node, for a try that wrote, even if it changed no byte.
+/* From any program that may write, for a try that wrote, even if it changed no byte.
  * Asking settles a try that is still open, so it may make it fail.
  * HF_OK: it committed. HF_CONFLICT: it did not and never will. HF_UNAVAILABLE: ask
  * again. HF_FORGOTTEN: not within 2 minutes of the try, nor, for the tries of a fenced node's
@@ -243,7 +243,7 @@ void hf_as_body(void (*body)(void *arg), void *arg);
  * run many times, also on a thread of the library's, until hf_detach returns. So it must read no
  * thread-local variable. It runs only where the locale and the time zone are its caller's, and the
  * stack is as large. A call from a thread in another floating-point mode than the definition's runs
- * in that thread. Whoever holds the cluster file can send it any input. It returns as hf_run's body
+ * in that thread. Any program that may write can send it any input. It returns as hf_run's body
  * does. Input and output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
  * If it returns an HF_CONFLICT of its own on the library's thread, the call runs in its caller's. */
 typedef hf_status (*hf_procedure)(hf_section *section, const void *input, size_t input_len,

@@ -129,3 +129,31 @@ fn a_removed_node_loses_its_key_until_it_is_added_again() {
     granted.run(&format!("add --nodes {}", file.nodes()[3].address));
     assert_eq!(count(&granted.attach("cluster").unwrap(), 1), 2);
 }
+
+#[test]
+fn a_removed_machines_key_stays_barred_when_another_machine_takes_its_address() {
+    let mut granted = Granted::start(4, 1);
+    granted.run("remove --id 3");
+    granted.nodes.remove(&3);
+    fs::remove_dir_all(granted.cluster.dir(3)).unwrap();
+    let removed = granted.file("node3");
+    fs::rename(granted.path("node3"), granted.path("removed")).unwrap();
+    granted.run(&format!("add --nodes {} --no-wait", removed.nodes()[3].address));
+    holdfast_known::known_race("withdrawn-keys-return", "accepts the key", || {
+        std::thread::sleep(Duration::from_secs(1));
+        assert_refused_by(&granted.file("removed"), 0)
+    });
+}
+
+#[test]
+fn a_node_that_missed_a_revocation_refuses_the_key_while_it_is_alone() {
+    let mut granted = Granted::start(3, 1);
+    let id = granted.grant("program", "leaked");
+    granted.nodes.remove(&2);
+    granted.run(&format!("revoke {id}"));
+    granted.nodes.clear();
+    granted.start_node(2);
+    holdfast_known::known_issue("missed-revocation", "accepts the key", || {
+        assert_refused_by(&granted.file("leaked"), 2)
+    });
+}

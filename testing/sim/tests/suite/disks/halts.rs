@@ -71,6 +71,16 @@ fn a_follower_that_differs_halts_its_home_and_every_replica_names_it() {
 }
 
 #[test]
+fn two_replicas_that_agree_go_on_beside_one_that_differs() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.commit_wrongly_at(&[2]);
+    scene.world.run_for(60 * SECOND);
+    let commit = scene.commits.len() - 1;
+    holdfast_known::known_issue("one-wrong-replica-halts", "Unavailable", || scene.assert_right(commit));
+}
+
+#[test]
 fn so_does_a_leader_that_differs() {
     let mut scene = Scene::new();
     scene.commit_to_all();

@@ -101,6 +101,22 @@ fn new_machines_take_whole_sets() {
 }
 
 #[test]
+fn repairs_after_a_growth_leave_no_trace() {
+    let mut fleet = Fleet::new(64, 8, 448);
+    (64..72).for_each(|machine| fleet.cluster.add(&format!("m{machine} ").repeat(8)));
+    fleet.settle_without(&[]);
+    let before = fleet.fatal_pairs();
+    for round in 1..=30 {
+        fleet.settle_without(&[round * 37 % 64]);
+        fleet.settle_without(&[]);
+    }
+    let after = fleet.fatal_pairs();
+    holdfast_known::known_issue("repairs-raise-pairs", "fatal pairs", || {
+        assert!(after <= before, "{before} fatal pairs have become {after}")
+    });
+}
+
+#[test]
 fn a_single_dead_node_makes_no_new_set() {
     let mut fleet = Fleet::new(64, 8, 448);
     fleet.cluster.gone.push(8 * 20 + 3);
