@@ -167,18 +167,19 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
 [16-MiB-refused](bug-16-MiB-refused.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
-[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [differing-leader-answers](bug-differing-leader-answers.md),
-[ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
-[every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
-[homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md),
-[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
-[late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
-[load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
-[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
-[many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
-[missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
-[node-memory-snapshot](bug-node-memory-snapshot.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
+[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
+[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
+[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md),
+[fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md),
+[handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
+[id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
+[late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md),
+[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
+[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
+[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
+[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [missed-revocation](bug-missed-revocation.md),
+[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
+[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
 [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md),
 [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-reads-outside](bug-ptr-reads-outside.md),
@@ -217,36 +218,39 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md),
 [dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md),
 [dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md), [down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md),
-[draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md), [edited-addresses](bug-edited-addresses.md),
-[edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md), [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md),
-[endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md),
-[executor-float-mode](bug-executor-float-mode.md), [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md),
-[executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
-[exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
-[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
-[finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
-[force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
-[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
-[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
-[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
+[downtime-moves-homes](bug-downtime-moves-homes.md), [draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md),
+[edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md),
+[empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md),
+[excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md), [executor-static](bug-executor-static.md),
+[executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md),
+[exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md),
+[false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
+[fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md),
+[five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md), [force-drops-last-copy](bug-force-drops-last-copy.md),
+[force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md),
+[forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md),
+[forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md),
+[former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
 [freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
-[full-node-refuses-backups](bug-full-node-refuses-backups.md), [full-node-refuses-operator](bug-full-node-refuses-operator.md),
-[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
-[half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md),
-[hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [hung-home-blocks-start](bug-hung-home-blocks-start.md),
-[hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md),
-[idle-readers-block](bug-idle-readers-block.md), [inner-throw-refused](bug-inner-throw-refused.md), [install-misplaces-prefix](bug-install-misplaces-prefix.md),
-[large-entry-election](bug-large-entry-election.md), [large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md),
+[full-disks-end-reads](bug-full-disks-end-reads.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md), [full-node-refuses-operator](bug-full-node-refuses-operator.md),
+[gdb-reads-zeros](bug-gdb-reads-zeros.md), [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md),
+[gone-from-the-line](bug-gone-from-the-line.md), [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md),
+[hand-over-stalls](bug-hand-over-stalls.md), [hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
+[hung-home-blocks-start](bug-hung-home-blocks-start.md), [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md),
+[idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md), [idle-readers-block](bug-idle-readers-block.md), [inner-throw-refused](bug-inner-throw-refused.md),
+[inspect-passes-lost-logs](bug-inspect-passes-lost-logs.md), [install-misplaces-prefix](bug-install-misplaces-prefix.md), [large-entry-election](bug-large-entry-election.md),
+[large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md),
 [last-runs-program-writes](bug-last-runs-program-writes.md), [late-machine-failover](bug-late-machine-failover.md),
-[latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md),
-[letters-overtake-output](bug-letters-overtake-output.md), [libc-heap-first-use-races](bug-libc-heap-first-use-races.md),
-[library-replaced-before-define](bug-library-replaced-before-define.md), [library-waits-for-itself](bug-library-waits-for-itself.md),
-[listed-calls-abort](bug-listed-calls-abort.md), [little-memory-after-full](bug-little-memory-after-full.md), [load-keeps-scratch](bug-load-keeps-scratch.md),
-[loads-hold-room](bug-loads-hold-room.md), [local-pointer](bug-local-pointer.md), [lone-node-not-restarted](bug-lone-node-not-restarted.md),
-[long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
-[lost-after-put-back](bug-lost-after-put-back.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md),
-[lost-home-allocs](bug-lost-home-allocs.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md),
-[many-frees](bug-many-frees.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md),
+[latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [layout-ignores-order](bug-layout-ignores-order.md),
+[layout-refuses-fractions](bug-layout-refuses-fractions.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md), [letters-overtake-output](bug-letters-overtake-output.md),
+[libc-heap-first-use-races](bug-libc-heap-first-use-races.md), [library-replaced-before-define](bug-library-replaced-before-define.md),
+[library-waits-for-itself](bug-library-waits-for-itself.md), [listed-calls-abort](bug-listed-calls-abort.md), [little-memory-after-full](bug-little-memory-after-full.md),
+[load-keeps-scratch](bug-load-keeps-scratch.md), [loads-hold-room](bug-loads-hold-room.md), [local-pointer](bug-local-pointer.md),
+[lone-node-not-restarted](bug-lone-node-not-restarted.md), [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md),
+[loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),
+[lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md),
+[lost-log-costs-right-side](bug-lost-log-costs-right-side.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
+[many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [marker-by-another-path](bug-marker-by-another-path.md), [marker-stalls-all](bug-marker-stalls-all.md),
 [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
 [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [most-disks-put-back](bug-most-disks-put-back.md),
 [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-reader](bug-narrow-reader.md),
@@ -258,34 +262,36 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md), [owner-moved-out](bug-owner-moved-out.md),
 [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [peek-leaves-hole](bug-peek-leaves-hole.md),
 [plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md), [plugin-has-other-section](bug-plugin-has-other-section.md),
-[pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md),
-[prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md),
-[ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
-[py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md), [py-stale-handle](bug-py-stale-handle.md),
-[py-update-drops-bits](bug-py-update-drops-bits.md), [py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
-[reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
-[rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
+[plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [poisson-aborts](bug-poisson-aborts.md),
+[ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
+[program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),
+[ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md),
+[py-set-root-drops-tag](bug-py-set-root-drops-tag.md), [py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md),
+[py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md),
+[reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
+[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
 [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md),
 [remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md), [repair-before-comparison](bug-repair-before-comparison.md),
 [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md),
 [replay-peak](bug-replay-peak.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-tears-input](bug-restart-tears-input.md),
-[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md),
-[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
-[salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md),
-[same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
-[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
-[second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
+[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md),
+[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md),
+[rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
+[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md),
+[second-observer](bug-second-observer.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
+[second-root-removed-node](bug-second-root-removed-node.md), [second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md),
+[second-round-keeps-locks](bug-second-round-keeps-locks.md), [set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shared-cursor](bug-shared-cursor.md),
 [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md), [short-timeout-unavailable](bug-short-timeout-unavailable.md),
 [short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [show-misses-keys](bug-show-misses-keys.md),
-[shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md),
-[slow-crash-loop](bug-slow-crash-loop.md), [slow-procedure](bug-slow-procedure.md), [slow-reader-starves](bug-slow-reader-starves.md),
-[spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stable-sort-dangles](bug-stable-sort-dangles.md),
-[staging-hangs-on-placement](bug-staging-hangs-on-placement.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
-[stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md), [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md),
-[stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md), [stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md),
-[stamps-run-out](bug-stamps-run-out.md), [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md),
-[start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md),
-[steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
+[show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md),
+[slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slow-crash-loop](bug-slow-crash-loop.md), [slow-elections](bug-slow-elections.md), [slow-procedure](bug-slow-procedure.md),
+[slow-reader-starves](bug-slow-reader-starves.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md),
+[stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
+[stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md),
+[stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md), [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md),
+[stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md), [stamps-run-out](bug-stamps-run-out.md),
+[start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md),
+[started-elsewhere](bug-started-elsewhere.md), [steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
 [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md),
 [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md),
 [thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),
@@ -297,8 +303,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md),
 [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md),
 [up-in-a-copy](bug-up-in-a-copy.md), [upgrade-after-large-free](bug-upgrade-after-large-free.md), [vanished-last-segment](bug-vanished-last-segment.md),
-[wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md), [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md),
-[wait-while-restoring](bug-wait-while-restoring.md), [wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md),
-[wide-call-times-out](bug-wide-call-times-out.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md),
-[wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [without-is-ignored](bug-without-is-ignored.md),
-[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[viewer-holds-up-restart](bug-viewer-holds-up-restart.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
+[wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md),
+[wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md), [wide-call-times-out](bug-wide-call-times-out.md),
+[wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md),
+[wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [without-is-ignored](bug-without-is-ignored.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md),
+[writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
