@@ -17,7 +17,10 @@
 Otherwise the whole try is undone and throws `Invalid`. A block that the section deleted is not missed: its free is dropped, so it stays allocated. Keeping that free would be unsafe, since its destructor's other writes are dropped.
 A local `holdfast::allocator` refuses to free a node of the space.
 
-What remains is the stated rule for exceptions: a raw pointer to a dropped block dangles, and elements that were moved into the space are in neither place. Refusing those would fail programs that never look at them again.
+A raw pointer to a block that an inner section dropped is refused when it is saved. For that the newest 64 such blocks stay allocated until the body ends (`runtime/dropped_blocks.hpp`).
+A block's start is also its neighbour's end, which every full vector saves. So in that case the section runs again with spacers between blocks, before it is judged.
+
+What remains is the stated rule for exceptions: a raw pointer to a dropped block dangles in later sections, and elements that were moved into the space are in neither place. Refusing those would fail programs that never look at them again.
 
 **Cost.** In a section, a call for each change of a `unique_ptr`. With GCC, a `unique_ptr` variable stays in memory rather than in a register, outside sections too. Neither was timed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The runtime keeps every word that a place has had, and carries them along in copies within the space and in `qsort`. A pointer in an optional or a variant counts while the flag or the index says so. A copy of a known type is not searched.
 
-Two gaps belong to [local-pointers-in-space](bug-local-pointers-in-space.md). GCC's optimiser may take a copy of an optional apart into numbers. And Clang's code does not name a variant's alternatives, so if one function copies several variants of one size, only the pointers that they have in common are seen.
+Two gaps belong to [local-pointers-in-space](bug-local-pointers-in-space.md). A compiler may take a small variant apart into numbers: of 39 ways to store a wrapped or bare pointer, GCC at -O2 hid two, and Clang two. And Clang's code does not name a variant's alternatives, so if one function copies several variants of one size, only the pointers that they have in common are seen.
 
 **Cost.** An optional that holds a local pointer when it is copied in is refused even if the section empties it afterwards.
 

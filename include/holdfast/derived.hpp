@@ -15,9 +15,15 @@
 
 namespace holdfast::detail {
 
+// An array at the end of a struct, which may go on past it. reach.hpp finds it.
+enum class Tail { none, array_of_one, flexible };
+template <class T, bool is_in_exempt = false>
+constexpr Tail tail_of();
+
 // How far the classes that derive from one go beyond it, in bytes.
 struct Overhang {
   std::atomic<std::size_t> before{0}, after{0};
+  std::atomic<Tail> tail{Tail::none};
 };
 
 // An entry of that list. The loader makes and destroys them one at a time.
@@ -28,7 +34,7 @@ class __attribute__((visibility("default"))) KnownClass {
   using Catch = std::size_t (*)(Throw);
   static constexpr std::size_t unrelated = SIZE_MAX;
 
-  KnownClass(std::size_t size, Throw as_derived) noexcept : size_(size), as_derived_(as_derived) { enter(); }
+  KnownClass(std::size_t size, Throw as_derived, Tail tail) noexcept : size_(size), tail_(tail), as_derived_(as_derived) { enter(); }
   KnownClass(std::size_t size, Catch as_base, Overhang &overhang) noexcept : size_(size), as_base_(as_base), overhang_(&overhang) { enter(); }
   KnownClass(const KnownClass &) = delete;
   KnownClass &operator=(const KnownClass &) = delete;
@@ -48,9 +54,10 @@ class __attribute__((visibility("default"))) KnownClass {
   }
 
   static void relate(const KnownClass &base, const KnownClass &derived) noexcept {
-    if (!base.as_base_ || !derived.as_derived_ || derived.size_ <= base.size_) return;
+    if (!base.as_base_ || !derived.as_derived_ || (derived.size_ <= base.size_ && derived.tail_ == Tail::none)) return;
     const std::size_t offset = base.as_base_(derived.as_derived_);
     if (offset == unrelated) return;
+    base.overhang_->tail = std::max(base.overhang_->tail.load(), derived.tail_);
     base.overhang_->before = std::max(base.overhang_->before.load(), offset);
     base.overhang_->after = std::max(base.overhang_->after.load(), derived.size_ - offset - base.size_);
   }
@@ -58,6 +65,7 @@ class __attribute__((visibility("default"))) KnownClass {
   static inline KnownClass *newest_ = nullptr;
   KnownClass *older_ = newest_;
   const std::size_t size_;
+  const Tail tail_ = Tail::none;
   const Throw as_derived_ = nullptr;
   const Catch as_base_ = nullptr;
   Overhang *const overhang_ = nullptr;
@@ -79,19 +87,36 @@ std::size_t catch_pointer(KnownClass::Throw throw_derived) {
   return KnownClass::unrelated;
 }
 
+#ifdef __clang__
+#pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Wglobal-constructors"
+#pragma clang diagnostic ignored "-Wexit-time-destructors"
+#endif
 // The priority puts them before the program's own static objects, which may run sections. Each module has its own, since two
 // plugins may give one name to different classes.
 template <class T>
 struct __attribute__((visibility("hidden"))) Kin {
   static inline Overhang overhang;
-  __attribute__((init_priority(101))) static inline KnownClass as_derived{sizeof(T), throw_pointer<T>};
+  __attribute__((init_priority(101))) static inline KnownClass as_derived{sizeof(T), throw_pointer<T>, Tail::none};
+  __attribute__((init_priority(101))) static inline KnownClass as_listed{sizeof(T), throw_pointer<T>, tail_of<T, true>()};
   __attribute__((init_priority(101))) static inline KnownClass as_base{sizeof(T), catch_pointer<T>, overhang};
 };
+#ifdef __clang__
+#pragma clang diagnostic pop
+#endif
 
-// This has its effect by being compiled. A class with a virtual base is not trivially copyable, so no cast reads the object.
+// A class with a virtual base has no trivial copy, so no cast reads the object.
+template <class T>
+inline constexpr bool may_be_derived = std::is_class_v<T> && (std::is_trivially_copyable_v<T> || std::is_trivially_copy_constructible_v<T>);
+
+// These two have their effect by being compiled. The second is for a class whose fields can be had.
 template <class T>
 void note_class() noexcept {
-  if constexpr (std::is_class_v<T> && std::is_trivially_copyable_v<T>) static_cast<void>(&Kin<std::remove_cv_t<T>>::as_derived);
+  if constexpr (may_be_derived<T>) static_cast<void>(&Kin<std::remove_cv_t<T>>::as_derived);
+}
+template <class T>
+void note_class_with_fields() noexcept {
+  if constexpr (may_be_derived<T>) static_cast<void>(&Kin<std::remove_cv_t<T>>::as_listed);
 }
 
 template <class T>

@@ -122,7 +122,7 @@ struct FieldVisitor {
 
   template <class... Fields>
   Types<std::remove_cv_t<Fields>...> operator()(NameList names, const Fields &...fields) const {
-    note_class<Class>();
+    note_class_with_fields<Class>();
     visit.names = names;
     (visit.add(std::addressof(fields), size_of<Fields>, std::is_integral_v<Fields> || std::is_enum_v<Fields>), ...);
     return {};

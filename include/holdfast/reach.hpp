@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <type_traits>
 
 #include "derived.hpp"
@@ -14,16 +15,33 @@
 
 namespace holdfast::detail {
 
-enum class Tail { none, array_of_one, flexible };
+// No structured binding takes apart a struct that has an anonymous member.
+struct AnyUnnamed {
+  template <class T>
+  static constexpr bool is_unnamed() {
+    const std::string_view name = full_name<T>();
+    return name.find("::<unnamed ") != name.npos || name.find("::(anonymous ") != name.npos;
+  }
+  template <class T, class = std::enable_if_t<!std::is_enum_v<T> && is_unnamed<T>()>>
+  operator T() const;
+};
 
-template <class T>
-constexpr Tail tail_of();
+template <class T, std::size_t... Nth>
+constexpr bool may_have_anonymous_member(std::index_sequence<Nth...>) {
+  return (takes<T, Nth, Types<AnyUnnamed>> || ...);
+}
 
-template <class... Fields>
-constexpr Tail tail_among(Types<Fields...>, [[maybe_unused]] bool is_union) {
-  Tail tail = Tail::none;
-  ((tail = is_union ? std::max(tail, tail_of<Fields>()) : tail_of<Fields>()), ...);
-  return tail;
+// The search for raw pointers has taken a type apart already, unless `allow_pointers` exempts it.
+template <class T, bool is_exempt>
+constexpr bool can_take_apart() {
+  if constexpr (lists_fields<T> || !is_exempt || !shows_fields<T>()) return shows_fields<T>();
+  else return !may_have_anonymous_member<T>(std::make_index_sequence<count_elements<T>()>());
+}
+
+template <bool is_exempt, bool is_union, class... Fields>
+constexpr Tail tail_among(Types<Fields...>) {
+  if constexpr (is_union || sizeof...(Fields) == 0) return std::max({Tail::none, tail_of<Fields, is_exempt>()...});
+  else return tail_among<is_exempt, true>(std::tuple_element_t<sizeof...(Fields) - 1, std::tuple<Types<Fields>...>>{});
 }
 
 // To the standard library, `int[0]` is no array.
@@ -32,13 +50,14 @@ inline constexpr bool has_bytes = false;
 template <class T>
 inline constexpr bool has_bytes<T, std::enable_if_t<sizeof(T) != 0>> = true;
 
-template <class T>
+template <class T, bool is_in_exempt>
 constexpr Tail tail_of() {
+  [[maybe_unused]] constexpr bool is_exempt = is_in_exempt || allow_pointers<T>;
   if constexpr (!has_bytes<T>) return Tail::flexible;
   else if constexpr (std::is_array_v<T>) return std::extent_v<T> == 1 ? Tail::array_of_one : Tail::none;
   else if constexpr (!std::is_class_v<T> && !std::is_union_v<T>) return Tail::none;
   else if constexpr (is_of_standard_library<T>) return Tail::none;
-  else if constexpr (shows_fields<T>()) return tail_among(FieldTypes<T>{}, std::is_union_v<T>);
+  else if constexpr (can_take_apart<T, is_exempt>()) return tail_among<is_exempt, std::is_union_v<T>>(FieldTypes<T>{});
   else return Tail::none;
 }
 
@@ -55,6 +74,7 @@ __attribute__((always_inline)) inline Reach reach_of() noexcept {
   Reach reach;
   reach.tail = std::integral_constant<Tail, tail_of<T>()>::value;
   if constexpr (std::is_class_v<T> && !std::is_final_v<T>) {
+    reach.tail = std::max(reach.tail, overhang_of<T>().tail.load(std::memory_order_relaxed));
     reach.before = overhang_of<T>().before.load(std::memory_order_relaxed);
     reach.after = overhang_of<T>().after.load(std::memory_order_relaxed);
   }

@@ -15,7 +15,7 @@ Strays::Stray Strays::stored_here(bool is_pointer) {
   struct Walk {
     Stray stray;
     std::size_t depth;
-  } walk{{is_pointer, {}}, 0};
+  } walk{{is_pointer, false, {}}, 0};
   const auto visit = [](_Unwind_Context *frame, void *argument) {
     Walk &walk = *static_cast<Walk *>(argument);
     walk.stray.calls[walk.depth++] = _Unwind_GetIP(frame) - 1;

@@ -22,6 +22,8 @@ class Strays {
   struct Stray {
     // Whether the compiler says so. Otherwise it may be padding, which often has the address of a block that has been freed.
     bool is_pointer;
+    // It may instead lead to one of the DroppedBlocks.
+    bool is_dangling;
     // The calls that led to the store, the innermost first.
     std::array<std::uintptr_t, 20> calls;
 
@@ -29,8 +31,9 @@ class Strays {
     std::string trace() const;
   };
 
-  // Each of these two is told of a write to the space.
+  // Each of these three is told of a write to the space.
   void note_pointer(hf_addr at, std::uintptr_t pointer);
+  void note_dangling(hf_addr at, std::uintptr_t pointer) { (by_store_[{at, pointer}] = stored_here(true)).is_dangling = true; }
   // Bytes of no known type are taken for a pointer only if they lead into a block that the try has allocated.
   void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log);
 

@@ -95,10 +95,14 @@ std::locale &assign_locale(std::locale &to, const std::locale &from) {
 }
 
 // An older stream gets its locale back if the try is undone, whatever has become of the stream that took it.
+HOLDFAST_PURE void keep_if_older(const std::locale &locale) {
+  alignas(std::locale) char kept[sizeof locale];
+  if (!Block::current().is_private(&locale)) ::new (kept) std::locale(locale);
+}
+
 HOLDFAST_PURE void before_moving(std::ios_base &stream) {
   before_changing(&stream, sizeof(ios));
-  alignas(std::locale) char kept[sizeof(std::locale)];
-  if (!Block::current().is_private(&stream)) ::new (kept) std::locale(stream.getloc());
+  keep_if_older(stream._M_getloc());
 }
 
 struct Ios : ios {
@@ -235,6 +239,24 @@ struct StringBuffer : std::stringbuf {
   static void end(StringBuffer &buffer) {
     buffer.release();
     destroy<std::stringbuf>(buffer);
+  }
+
+  static void exchange(StringBuffer &one, StringBuffer &other) {
+    for (StringBuffer *const each : {&one, &other}) {
+      before_changing(each, sizeof *each);
+      keep_if_older(each->_M_buf_locale);
+    }
+    uninstrumented([&] { one.swap(other); });
+  }
+  static StringBuffer &assign(StringBuffer &to, StringBuffer &from) {
+    exchange(to, from);
+    from._M_mode = to._M_mode;
+    from.set_text({});
+    return to;
+  }
+  static void construct_moved(StringBuffer &to, StringBuffer &from) {
+    construct<std::stringbuf>(&to);
+    assign(to, from);
   }
 
   static int put_when_full(StringBuffer &buffer, int number) {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::thread;
 
+use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{Running, compile, program, run};
@@ -43,6 +44,32 @@ fn algorithms_and_assignments_do_what_they_do_on_standard_containers() {
 #[test]
 fn inner_sections_and_exceptions_keep_each_block_with_one_owner() {
     run_in_each_build("nesting");
+}
+
+fn show_limit(name: &str, verdict: &str, case: &str) {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, "g++ -O0", "limits");
+    known_issue(name, verdict, || {
+        run(&cluster, &binary, &[case]);
+    });
+}
+
+#[test]
+fn what_was_moved_in_before_an_exception_is_somewhere() {
+    show_limit(
+        "exception-drops-moved-data",
+        "size() == 3",
+        "what_was_moved_in_before_an_exception_is_somewhere",
+    );
+}
+
+#[test]
+fn what_a_committed_section_printed_outlasts_its_process() {
+    show_limit(
+        "output-lost-at-commit",
+        "has_receipt",
+        "what_a_committed_section_printed_outlasts_its_process",
+    );
 }
 
 #[test]

@@ -108,6 +108,7 @@ static const Use uses[] = {
     USE(if (const ostream::sentry ready(out); ready) out.put('a')),
     USE(std::stringbuf buffer; ostream own(&buffer); own << text << number; out << buffer.str()),
     USE(std::stringbuf buffer; LogLine<ostream> own(&buffer); own << text << number; out << buffer.str()),
+    USE(std::stringbuf one(text), other(std::move(one)); other.sputc('a'), one.swap(other), other = std::move(one); out << other.str()),
     USE(out << file.is_open() << file.rdbuf()->sputc('a') << file.rdbuf()->sputn(text, 3) << (file << std::bitset<3>(5) << std::ends).good()),
     USE(move_about<ostringstream>(out)),
     USE(move_about<std::stringstream>(out)),

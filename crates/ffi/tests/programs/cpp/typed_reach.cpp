@@ -87,6 +87,28 @@ struct Barge : Carrier<Barge> {
   long draught[3], kilos;
 };
 
+struct Tour {
+  long count;
+  long &last_stop();
+};
+struct LongTour : Tour {
+  std::pair<int, int> ends;
+  long stops[1];
+  HOLDFAST_FIELDS(LongTour, count, ends, stops);
+};
+long &Tour::last_stop() { return (&static_cast<LongTour *>(this)->stops[0])[count - 1]; }
+
+// Nothing can take this one apart.
+struct Exempt {
+  Exempt *next;
+  union {
+    long number;
+    double real;
+  };
+};
+template <>
+inline constexpr bool holdfast::allow_pointers<Exempt> = true;
+
 // Some of the trucks cross pages.
 static void a_base_may_be_cast_to_its_real_type() {
   const Ptr<Truck> trucks(fresh(200 * sizeof(Truck)));
@@ -106,6 +128,10 @@ static void a_base_may_be_cast_to_its_real_type() {
   const Ptr<Barge> barge = ours().run([](Section &section) { return section.make(Barge{{}, {}, 500}); });
   ours().run([=](Section &) { Ptr<Carrier<Barge>>(barge.addr())->carry(20); });
   CHECK(peek(barge.field(&Barge::kilos).addr()) == 520);
+
+  const Ptr<Tour> tour(fresh(KIB));
+  ours().run([=](Section &section) { tour->count = 50, tour->last_stop() = 7, section.alloc<Exempt>()->number = 1; });
+  CHECK(peek(tour.addr() + 16 + 49 * 8) == 7);
 }
 
 // No type says that anything follows it.

@@ -99,6 +99,31 @@ static void no_exception_leaves_a_block_with_two_owners_or_none() {
   check_owners<Box>();
 }
 
+static void no_raw_pointer_to_a_dropped_block_is_saved() {
+  const Shared<holdfast::vector<Job *>> filed;
+  for (const std::size_t count : {1, 2, 300}) {
+    CHECK(is_refused("has dropped that allocation", [&] {
+      // So that it has a neighbour.
+      if (count == 2) new (plain::shared) holdfast::list<int>(500);
+      Job *jobs = nullptr;
+      declined([&] { jobs = new (plain::shared) Job[count]; });
+      filed->push_back(jobs + count - 1);
+    }));
+  }
+  // Some of these ends are where a dropped block starts.
+  atomically([&] {
+    filed->reserve(200);
+    for (int nth = 0; nth < 200; ++nth) {
+      Job *const kept = new (plain::shared) Job[26];
+      declined([&] { filed->push_back(new (plain::shared) Job[26]); });
+      filed->push_back(kept + 26);
+    }
+  });
+  atomically([&] {
+    for (Job *const end : *filed) plain::deallocate(end - 26);
+  });
+}
+
 static void a_local_container_frees_no_node_of_the_space() {
   using Stops = std::forward_list<long, holdfast::allocator<long>>;
   const Shared<Stops> shared;
@@ -169,5 +194,6 @@ static void an_inner_section_gets_its_mode_or_is_refused() {
   CHECK(read(Mode::writing, Mode::writing) == 8);
 }
 
-MAIN(CASE(no_exception_leaves_a_block_with_two_owners_or_none), CASE(a_local_container_frees_no_node_of_the_space),
+MAIN(CASE(no_exception_leaves_a_block_with_two_owners_or_none), CASE(no_raw_pointer_to_a_dropped_block_is_saved),
+     CASE(a_local_container_frees_no_node_of_the_space),
      CASE(an_inner_exception_is_no_reason_to_refuse_what_is_over), CASE(an_inner_section_gets_its_mode_or_is_refused))
