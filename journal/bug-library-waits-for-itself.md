@@ -12,3 +12,8 @@ An idle worker does give them up before it looks through a queue, since it may b
 **Tests.** `a_load_does_not_wait_for_its_own_claims`, `an_idle_worker_does_not_wait_for_its_own_claims`.
 
 **Cost.** None known.
+
+## parked-worker-blocks-all
+
+A model testing the Rust client found that an async `pop_wait` which was not polled kept its process's turn to look through the queue, and all other workers waited for it with no deadline.
+They now look for themselves after half a second. The test is `a_worker_that_is_not_polled_keeps_no_other_waiting`.

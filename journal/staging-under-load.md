@@ -19,4 +19,4 @@ Only the test of a full node failed there. The other causes come from reading, o
 **Afterwards.** Beside 45 spinners the test of a full node took 47 to 50 s and passed three times of three. Before, it took 205 and 214 s, and failed once of two.
 The tests of restores, the note and the forced root passed four times of four beside 30.
 
-**What is left.** A stopped cluster of `up` or `run` holds no reservation, so another cluster can draw its ports before it starts again. One process with dozens of attachments still makes a test dial for each.
+**What is left.** A stopped cluster of `up` or `run` holds no reservation, so another cluster can draw its ports before it starts again.

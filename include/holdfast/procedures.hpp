@@ -361,9 +361,9 @@ class Procedure {
   char name_[longest_file_name + 48];
 };
 
-// The procedure of `Server::serve`.
+// The procedure of `Server::serve`. Hidden, or the loader would give two releases of a plugin the same variables.
 template <class Server>
-struct ProcedureOf {
+struct __attribute__((visibility("hidden"))) ProcedureOf {
   // A function, since another static variable's initialiser may make the call before `at_start` is made.
   static const Procedure &get() {
     static const Procedure procedure(Server::serve, sizeof(Reply<typename Server::Value>), Server::is_watched);

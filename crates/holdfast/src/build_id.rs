@@ -14,6 +14,7 @@ const NT_GNU_BUILD_ID: u32 = 3;
 
 struct Search {
     code: usize,
+    skips_other_modules: bool,
     is_first: bool,
     has_found_code: bool,
     has_unknown_module: bool,
@@ -23,8 +24,23 @@ struct Search {
 /// A hash of the builds of the executable and of all loaded libraries, in the loader's order, and of the place of the address `code`
 /// among them. There is none if the code was made at run time, or if some library's build cannot be told.
 pub(crate) fn identify(code: usize) -> Option<u128> {
-    let mut search =
-        Search { code, is_first: true, has_found_code: false, has_unknown_module: false, hash: Xxh3::new() };
+    search(code, false)
+}
+
+/// Likewise, but only of the executable or library that holds the code.
+pub(crate) fn identify_alone(code: usize) -> Option<u128> {
+    search(code, true)
+}
+
+fn search(code: usize, skips_other_modules: bool) -> Option<u128> {
+    let mut search = Search {
+        code,
+        skips_other_modules,
+        is_first: true,
+        has_found_code: false,
+        has_unknown_module: false,
+        hash: Xxh3::new(),
+    };
     // The C library does not release this function's lock in a child.
     // SAFETY: `visit` takes its last argument for a `Search`, which outlives the call.
     without_forks(|| unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) });
@@ -52,6 +68,8 @@ unsafe extern "C" fn visit(module: *mut libc::dl_phdr_info, _size: usize, search
     if holds(search.code) {
         search.hash.update(&search.code.wrapping_sub(module.dlpi_addr as usize).to_le_bytes());
         search.has_found_code = true;
+    } else if search.skips_other_modules {
+        return 0;
     }
     let mut notes = headers.iter().filter(|header| header.p_type == libc::PT_NOTE);
     if let Some(id) = notes.find_map(|header| find_build_id(bytes(header), header.p_align.max(4) as usize)) {

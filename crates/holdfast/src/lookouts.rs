@@ -1,8 +1,10 @@
 //! Having a process's idle workers look through a sharded queue one at a time, and share what they find.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
+use futures_util::future::{Either, select};
 use rustc_hash::FxHashMap;
 
 use crate::Addr;
@@ -43,11 +45,20 @@ impl Lookouts {
         })
     }
 
-    /// Runs `look`, unless a worker that was ahead finds out for all.
-    pub async fn take_turn(&self, queue: Addr, look: impl Future<Output = Finding>) -> Finding {
+    /// Runs `look`, unless a worker that was ahead finds out for all. That one may be a future which nobody polls, so
+    /// this waits for it only until `patience` ends.
+    pub async fn take_turn(
+        &self,
+        queue: Addr,
+        patience: impl Future,
+        look: impl Future<Output = Finding>,
+    ) -> Finding {
         let lookout = self.of(queue);
         let verdicts = lookout.verdicts.load(Relaxed);
-        let mut verdict = lookout.verdict.lock().await;
+        let mut verdict = match select(lookout.verdict.lock(), pin!(patience)).await {
+            Either::Left((verdict, _)) => verdict,
+            Either::Right(_) => return look.await,
+        };
         if lookout.verdicts.load(Relaxed) != verdicts {
             return *verdict;
         }
@@ -57,5 +68,25 @@ impl Lookouts {
             lookout.verdicts.fetch_add(1, Relaxed);
         }
         finding
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_worker_that_is_not_polled_keeps_no_other_waiting() {
+        let lookouts = Lookouts::default();
+        let mut parked = pin!(lookouts.take_turn(Addr(64), pending::<()>(), pending()));
+        assert!(parked.as_mut().now_or_never().is_none());
+        assert!(
+            lookouts.take_turn(Addr(64), ready(()), ready(Finding::Quiet)).now_or_never()
+                == Some(Finding::Quiet)
+        );
     }
 }

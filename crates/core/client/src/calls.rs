@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
+use holdfast_wire::ids::GroupId;
 use holdfast_wire::message::{CallOutcome, MAX_CALL_BYTES, MAX_CALL_HINTS, ProcedureId};
 use holdfast_wire::space::{LINE_BYTES, Lines, OFFSET_LIMIT, PAGE_BYTES};
 use holdfast_wire::time::Now;
@@ -35,7 +36,7 @@ pub enum Sent {
 /// Has an executor run a call that has met the busy line at the offset `about_line`. `reads` is a hint of what it needs.
 ///
 /// It waits through failovers and through this process's fences. When the timeout passes it withdraws the call, and goes on
-/// waiting until the witness has logged that or has the result. A call that was withdrawn cannot commit any more, and counts as declined.
+/// waiting until the witness has logged that or has the result. So a failure is final: the call cannot commit any more.
 ///
 /// `volunteer` is invoked if no executor has the procedure. It should start one in this process, unless one is running. If it
 /// cannot, it should [`recall_calls`].
@@ -94,7 +95,9 @@ pub async fn send_call(
                     task = Task::AwaitCall(id);
                 }
                 Done::Call(CallNews::Ended(outcome)) => break outcome,
-                Done::Call(CallNews::Void { .. }) if has_timed_out => break CallOutcome::Declined,
+                Done::Call(CallNews::Void { .. }) if has_timed_out => {
+                    return Err(Failure::Unavailable(GroupId::Home(witness)));
+                }
                 Done::Call(CallNews::Void { .. }) => break CallOutcome::Withdrawn,
                 _ => unreachable!("a call was sent"),
             }

@@ -271,7 +271,7 @@ impl Shared {
     }
 
     /// Whether the home has a leader that has not fallen silent, as far as this compute node has noticed.
-    pub(super) fn is_reachable(&self, home: HomeId) -> bool {
+    pub fn is_reachable(&self, home: HomeId) -> bool {
         self.reachable[home as usize].load(Relaxed)
     }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
-use holdfast_wire::ids::NodeId;
+use holdfast_wire::ids::{Epoch, NodeId};
 use holdfast_wire::reach::{
     DialProgress, Finding, Findings, Obstacle, SAMPLE_SIZE, Suspects, TestDial, TesterId,
 };
@@ -20,11 +20,15 @@ use rustc_hash::FxBuildHasher;
 const PATIENCE_IN_STALLS: u32 = 3;
 /// A process that misses more nodes than this is probably cut off itself.
 const MOST_OWN_TARGETS: usize = 16;
+/// A process has one voice, however many compute nodes it is. Only its oldest few dial for that.
+const SAMPLED_PER_PROCESS: usize = 2;
 
 /// Makes the test dials of one node or compute node.
 #[derive(Debug)]
 pub struct Tester {
     id: TesterId,
+    /// A program's.
+    epoch: Option<Epoch>,
     /// A node on this process's machine.
     local: Option<NodeId>,
     timers: Timers,
@@ -99,6 +103,7 @@ impl Tester {
     fn new(id: TesterId, local: Option<NodeId>, timers: Timers) -> Tester {
         Tester {
             id,
+            epoch: None,
             local,
             timers,
             own_targets: BTreeMap::new(),
@@ -125,6 +130,14 @@ impl Tester {
     /// While so, this node tests a peer that has only asked for it less often. A program that needs the peer complains by itself.
     pub fn set_sparing(&mut self, is_sparing: bool) {
         self.is_sparing = is_sparing;
+    }
+
+    /// For a compute node, before [`Tester::advance`].
+    pub fn set_epoch(&mut self, epoch: Option<Epoch>) {
+        if self.epoch != epoch {
+            self.epoch = epoch;
+            self.samples.1.clear();
+        }
     }
 
     /// The node has asked for a test, or has kept this process waiting.
@@ -191,7 +204,9 @@ impl Tester {
             TesterId::Program(_) => {
                 let programs = view.computes.values().map(|it| program_id(&it.name));
                 let mut earlier = BTreeSet::new();
+                let older = view.computes.iter().filter(|(epoch, _)| Some(**epoch) < self.epoch);
                 programs.filter(|&it| it < self.id && earlier.insert(it)).nth(SAMPLE_SIZE - 1).is_none()
+                    && older.filter(|(_, it)| program_id(&it.name) == self.id).count() < SAMPLED_PER_PROCESS
             }
         })
     }
@@ -301,5 +316,27 @@ impl Tester {
             }
         }
         self.results.retain(|_, it| now < it.ended + probation);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::layout::{Layout, NodeInfo};
+    use holdfast_wire::view::ComputeView;
+
+    use super::*;
+
+    #[test]
+    fn a_process_with_many_attachments_dials_a_suspect_only_a_few_times() {
+        let layout = Layout::new(vec![NodeInfo { address: "node:1".into(), domain: String::new() }], 1, 1, 1);
+        let computes = (1..=80).map(|epoch| (epoch, ComputeView { peer: epoch, name: "solver".into() }));
+        let view = View { computes: computes.collect(), ..View::initial(&layout) };
+        let dials = |epoch| {
+            let mut tester = Tester::of_program("solver", None, layout.node_timers());
+            tester.set_epoch(Some(epoch));
+            tester.advance(&Suspects(vec![(0, None)]), &view, Now::from_secs(1));
+            tester.dials().len()
+        };
+        assert_eq!((1..=80).map(dials).sum::<usize>(), SAMPLED_PER_PROCESS);
     }
 }

@@ -52,6 +52,12 @@ fn a_program_that_only_links_to_the_library_is_left_alone() {
 }
 
 #[test]
+fn large_thread_locals_leave_the_librarys_threads_their_stacks() {
+    let cluster = Cluster::start(1, 1);
+    run(&cluster, &compile_c(&cluster, "thread_locals"), &[]);
+}
+
+#[test]
 fn a_try_leaves_nothing_in_the_arguments_for_the_next() {
     let cluster = Cluster::start(1, 2);
     run(&cluster, &compile_c(&cluster, "retries"), &[]);

@@ -171,6 +171,23 @@ fn nor_do_two_libraries_with_no_build_id_whose_files_were_replaced_by_one() {
 }
 
 #[test]
+fn nor_do_two_releases_of_a_plugin_in_one_process() {
+    let cluster = Cluster::start(1, 1);
+    let source = program("cpp/calls/plugins.cpp");
+    for (name, options) in [("lambda", "-DHAS_LAMBDA"), ("procedure", "-fno-gnu-unique")] {
+        for price in [10, 12] {
+            let compiler = format!("g++ -std=c++17 -O1 -shared -fPIC -DPRICE={price} {options}");
+            fs::rename(
+                compile(&cluster, &compiler, &source, "holdfast"),
+                cluster.folder().join(format!("{name}{price}.so")),
+            )
+            .unwrap();
+        }
+    }
+    run(&cluster, &compile(&cluster, "g++ -std=c++17 -O1", &source, "holdfast"), &[]);
+}
+
+#[test]
 fn a_c_procedure_sees_its_callers_variables() {
     run_other_bodies("-Wl,--build-id", "variables");
 }
@@ -178,6 +195,13 @@ fn a_c_procedure_sees_its_callers_variables() {
 #[test]
 fn so_does_one_that_declares_them() {
     run_other_bodies("-Wl,--build-id", "declared_variables");
+}
+
+#[test]
+fn so_does_one_whose_declaration_leaves_a_variable_out() {
+    known_issue("undeclared-state", "got.where.build == BUILD", || {
+        run_other_bodies("-Wl,--build-id", "omitted_variables")
+    });
 }
 
 #[test]

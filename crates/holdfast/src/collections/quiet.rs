@@ -5,6 +5,7 @@
 //! that nobody waits on pays nothing. A worker that is about to sleep makes the queue quiet, in a section of its own.
 
 use std::mem::offset_of;
+use std::time::Duration;
 
 use super::block::{Block, Header};
 use super::handle::Handle;
@@ -15,6 +16,7 @@ use crate::{Addr, AsyncSection, Error, Ptr, Result};
 
 /// In the first shard's front, where the others have their notes.
 const QUIET: u64 = 1;
+const LONGEST_WAIT_FOR_LOOKOUT: Duration = Duration::from_millis(500);
 
 fn note_of(front: Addr) -> Ptr<u64> {
     Ptr::at(Addr(front.0.wrapping_add(offset_of!(Header, table) as u64)))
@@ -51,6 +53,9 @@ pub(super) async fn look(worker: &mut AsyncSection, queue: &Handle) -> Result<Fi
     // The look may be another worker's, which would wait for this one's claims.
     worker.attempt.stand_aside();
     let space = worker.space().clone();
+    let mut timer = worker.others().begin();
+    timer.attempt.leave_uncounted();
+    let patience = timer.attempt.pause(LONGEST_WAIT_FOR_LOOKOUT.min(space.timeout() / 2));
     let look = async {
         match make_quiet(worker, queue).await {
             Ok(finding) => finding,
@@ -58,7 +63,7 @@ pub(super) async fn look(worker: &mut AsyncSection, queue: &Handle) -> Result<Fi
             Err(_) => Finding::Failure,
         }
     };
-    let finding = space.0.lookouts.take_turn(queue.addr(), look).await;
+    let finding = space.0.lookouts.take_turn(queue.addr(), patience, look).await;
     worker.check().map(|()| finding)
 }
 

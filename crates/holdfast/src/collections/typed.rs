@@ -12,6 +12,9 @@ use super::{array, key, map, queue};
 use crate::layout::{Builder, Kind, Type};
 use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on, fingerprint};
 
+/// A copy of a whole array has the timeout for each so many bytes.
+const COPY_STEP_BYTES: usize = 32 << 20;
+
 /// Declares a handle type that can itself be stored in the space.
 macro_rules! handle {
     ($(#[$doc:meta])* $name:ident<$($item:ident),+>) => {
@@ -129,41 +132,48 @@ impl<T: Plain> Array<T> {
     }
 
     operations! {
-           /// `len` zeroed elements. They cost nothing until they are written.
-           fn create | create_async(section, len: usize) -> Self {
-               array::create(section, size_of::<T>(), len as u64).await.map(Self::wrap)
-           }
+        /// `len` zeroed elements. They cost nothing until they are written.
+        fn create | create_async(section, len: usize) -> Self {
+            array::create(section, size_of::<T>(), len as u64).await.map(Self::wrap)
+        }
 
-           /// A new array that holds a copy of `elements`.
-           fn from_slice | from_slice_async(section, elements: &[T]) -> Self {
-               let array = Self::create_async(section, elements.len()).await?;
-               array.write_async(section, 0, elements).await.map(|()| array)
-           }
+        /// A new array that holds a copy of `elements`.
+        fn from_slice | from_slice_async(section, elements: &[T]) -> Self {
+            let array = Self::create_async(section, elements.len()).await?;
+            array.write_async(section, 0, elements).await.map(|()| array)
+        }
 
-           /// Replaces one element.
-           fn set | set_async(&self, section, index: usize, value: &T) -> () {
-               section.store(self.at(index)?, value)
-           }
+        /// Replaces one element.
+        fn set | set_async(&self, section, index: usize, value: &T) -> () {
+            section.store(self.at(index)?, value)
+        }
 
-           /// Replaces the elements from `start` on.
-           fn write | write_async(&self, section, start: usize, from: &[T]) -> () {
-               section.write(self.locate(start, from.len())?, bytemuck::cast_slice(from))
-           }
+        /// Replaces the elements from `start` on.
+        fn write | write_async(&self, section, start: usize, from: &[T]) -> () {
+            section.write(self.locate(start, from.len())?, bytemuck::cast_slice(from))
+        }
 
-           /// A copy of every element.
-           fn to_vec | to_vec_async(&self, section) -> Vec<T> {
-               // Fetching first refuses a damaged length before it can exhaust this process's memory.
-               section.prefetch(&[self.range()]).await?;
-    let mut elements = bytemuck::try_zeroed_vec(self.len())
-                   .map_err(|()| Error::Invalid("this process has no memory for a copy of the array".into()))?;
-               self.read_async(section, 0, &mut elements).await.map(|()| elements)
-           }
+        /// A copy of every element.
+        fn to_vec | to_vec_async(&self, section) -> Vec<T> {
+            section.time_each_step();
+            let (addr, len) = self.range();
+            // Fetching its end first refuses a damaged length before that can exhaust this process's memory.
+            let last = Addr(addr.0.wrapping_add(len.saturating_sub(1) as u64));
+            section.prefetch(&[(addr, len.min(COPY_STEP_BYTES)), (last, usize::from(len > COPY_STEP_BYTES))]).await?;
+            let mut elements = bytemuck::try_zeroed_vec::<T>(self.len())
+                .map_err(|()| Error::Invalid("this process has no memory for a copy of the array".into()))?;
+            let step = COPY_STEP_BYTES.div_ceil(size_of::<T>().max(1));
+            for (nth, part) in elements.chunks_mut(step).enumerate() {
+                self.read_async(section, nth * step, part).await?;
+            }
+            Ok(elements)
+        }
 
-           /// Frees the elements.
-           fn destroy | destroy_async(&self, section) -> () {
-               array::destroy(section, &self.0).await.map(drop)
-           }
-       }
+        /// Frees the elements.
+        fn destroy | destroy_async(&self, section) -> () {
+            array::destroy(section, &self.0).await.map(drop)
+        }
+    }
 }
 
 handle! {

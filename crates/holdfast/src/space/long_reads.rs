@@ -102,3 +102,27 @@ impl AsyncSection {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_testbed::Cluster;
+
+    use crate::collections::Array;
+    use crate::{Result, Section, Space};
+
+    /// Each read has a timeout of its own.
+    #[test]
+    fn a_whole_array_is_copied_in_reads_of_a_bounded_length() {
+        const LEN: usize = 80 << 20;
+        let cluster = Cluster::start(1, 2);
+        let space = Space::attach(cluster.cluster_file()).unwrap();
+        space.set_timeout(std::time::Duration::from_secs(60));
+        let array = space.run(|section| Array::<u8>::create(section, LEN)).unwrap();
+        space.run(|section| array.write(section, LEN - 1, &[7])).unwrap();
+        let copy = |section: &mut Section| -> Result<Vec<usize>> {
+            assert_eq!(array.to_vec(section)?[LEN - 2..], [0, 7]);
+            Ok(section.0.long_reads.iter().map(|&(_, len)| len >> 20).collect())
+        };
+        assert_eq!(space.run_read_only(copy), Ok(vec![32, 32, 16]));
+    }
+}

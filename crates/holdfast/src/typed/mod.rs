@@ -7,6 +7,7 @@ pub mod layout;
 mod plain;
 mod ptr;
 mod roots;
+mod specimens;
 
 use holdfast_wire::space::LINE_BYTES;
 

@@ -5,11 +5,9 @@ use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 
 use super::plain::{Plain, fingerprint};
+use super::specimens;
 use crate::Addr;
 use crate::layout::{Builder, Kind, Type};
-
-/// A larger value is kept off the stack, which it might overflow.
-const MAX_STACK_BYTES: usize = 64 << 10;
 
 /// The address of a `T` in the space: eight bytes, the same on every machine and after every restart.
 ///
@@ -62,29 +60,19 @@ impl<T: Plain> Ptr<T> {
     /// assert_eq!(truck.field(|truck| &truck.stops[2]).addr().0, 0x2000_0000_1010);
     /// ```
     ///
+    /// `select` only names the part, and never sees the stored value. To use a stored number as an index, load that first.
+    ///
     /// # Panics
-    /// If `select` returns something that is not part of its argument.
-    pub fn field<F: Plain>(self, select: impl FnOnce(&T) -> &F) -> Ptr<F> {
-        let offset = if size_of::<T>() <= MAX_STACK_BYTES {
-            offset_on_stack(select)
-        } else {
-            offset_in(&*bytemuck::zeroed_box(), select)
-        };
+    /// If `select` returns something that is not part of its argument, or is found to go by what that contains.
+    pub fn field<F: Plain>(self, select: impl Fn(&T) -> &F) -> Ptr<F> {
+        let offset = specimens::offset_of(select)
+            .expect("Ptr::field: the closure must name a part of its argument without reading it; load that value first");
         assert!(
             offset.saturating_add(size_of::<F>()) <= size_of::<T>(),
             "Ptr::field: the closure must return a part of its argument"
         );
         Ptr(if self.is_null() { 0 } else { self.0.wrapping_add(offset as u64) }, PhantomData)
     }
-}
-
-/// A function of its own, so that an unoptimised caller sets no room aside for a large `T`.
-fn offset_on_stack<T: Plain, F>(select: impl FnOnce(&T) -> &F) -> usize {
-    offset_in(&T::zeroed(), select)
-}
-
-fn offset_in<T, F>(blank: &T, select: impl FnOnce(&T) -> &F) -> usize {
-    std::ptr::from_ref(select(blank)).addr().wrapping_sub(std::ptr::from_ref(blank).addr())
 }
 
 // Deriving these would demand them of `T` too.
@@ -156,6 +144,29 @@ mod tests {
         let table = Ptr::<[u64; WORDS]>::at(Addr(64));
         let last = table.field(|words| &std::hint::black_box(words)[WORDS - 1]);
         assert_eq!(last.addr(), Addr(64 + 8 * (WORDS as u64 - 1)));
+    }
+
+    #[test]
+    fn a_field_cannot_be_chosen_by_what_the_value_holds() {
+        fn check<const WORDS: usize>() {
+            let words = Ptr::<[u64; WORDS]>::at(Addr(64));
+            let selectors: [fn(&[u64; WORDS]) -> &u64; 3] = [
+                |it| &it[it[0] as usize],
+                |it| &it[it[WORDS - 1] as usize % 4],
+                |it| if it[0] == it[1] { &it[2] } else { &it[3] },
+            ];
+            assert!(selectors.iter().all(|select| std::panic::catch_unwind(|| words.field(select)).is_err()));
+        }
+        check::<4>();
+        check::<{ 1 << 20 }>();
+    }
+
+    /// The black box stands for a build without optimisation.
+    #[test]
+    fn a_field_may_be_of_a_value_for_which_the_process_has_no_addresses() {
+        holdfast_known::known_issue("field-needs-addresses", "`Err` value", || {
+            Ptr::<[u8; 1 << 58]>::at(Addr(64)).field(|bytes| &std::hint::black_box(bytes)[1]);
+        });
     }
 
     #[test]

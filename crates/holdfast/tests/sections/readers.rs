@@ -24,9 +24,7 @@ fn rewrite(space: &Space, byte: u8) {
     (0..TABLE_MIBS).for_each(|nth| run_apart(space, |section| section.write(at(nth * MIB), &bytes)).unwrap());
 }
 
-#[test]
-fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
-    let (cluster, writer) = start_with_little_room_for_versions();
+fn attach_read_only(cluster: &Cluster) -> Space {
     let mut grant = std::process::Command::new(holdfast_testbed::binary());
     grant.current_dir(cluster.folder()).args([
         "grant",
@@ -37,6 +35,12 @@ fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
         "reader.toml",
     ]);
     assert!(grant.output().unwrap().status.success());
+    Space::attach(cluster.folder().join("reader.toml")).unwrap()
+}
+
+#[test]
+fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
+    let (cluster, writer) = start_with_little_room_for_versions();
     let body = |section: &mut Section| {
         assert!(section.tries() < 8, "it keeps losing");
         let first = get(section, at(0))?;
@@ -44,7 +48,7 @@ fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
         thread::sleep(Duration::from_millis(300));
         Ok::<_, Error>(first == get(section, at(MIB))?)
     };
-    assert_eq!(Space::attach(cluster.folder().join("reader.toml")).unwrap().run_read_only(body), Ok(true));
+    assert_eq!(attach_read_only(&cluster).run_read_only(body), Ok(true));
 }
 
 #[test]
@@ -65,8 +69,9 @@ fn so_does_one_that_reads_elsewhere_each_time_and_it_still_cannot_write() {
 fn the_shortest_wait_sees_a_change_that_was_made_before_it() {
     let (cluster, space) = start();
     let writer = attach(&cluster);
-    for (value, begin) in (1..).zip([Space::begin, Space::begin_read_only].repeat(10)) {
-        let mut section = begin(&space).unwrap();
+    let reader = attach_read_only(&cluster);
+    for (value, space) in (1..).zip([&space, &reader].repeat(10)) {
+        let mut section = space.begin().unwrap();
         while get(&mut section, at(0)).is_err() {
             section.retry().unwrap();
         }

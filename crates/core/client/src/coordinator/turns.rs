@@ -21,7 +21,9 @@ pub struct Turns {
     limit: Limit,
     pub window: Window,
     /// Since the window last adapted.
-    ended: usize,
+    pub ended_tries: usize,
+    /// Likewise, the turns that have ended before their tries.
+    pub outlasted_turns: usize,
     /// The turns that have not lapsed, oldest first. Some may have ended.
     begun: VecDeque<(TryNo, Now)>,
 }
@@ -33,7 +35,8 @@ impl Turns {
             first_in_flight: 0,
             limit: Limit::new(fixed_limit),
             window: Window::new(),
-            ended: 0,
+            ended_tries: 0,
+            outlasted_turns: 0,
             begun: VecDeque::new(),
         }
     }
@@ -59,12 +62,14 @@ impl Turns {
 
     pub fn end(&mut self, role: Role) {
         self.in_flight = self.in_flight.checked_sub(1).expect("a turn ends only once");
-        self.ended += 1;
         self.first_in_flight -= usize::from(role != Role::Retry);
     }
 
     pub fn adapt_window(&mut self, clock: &Clock) {
-        let ended = std::mem::take(&mut self.ended);
+        let outlasted = std::mem::take(&mut self.outlasted_turns);
+        // While nothing queues, those tries are idle, and the window must not wait for their ends to grow.
+        let idle = if clock.timeouts.queueing < clock.timers().tick { outlasted } else { 0 };
+        let ended = std::mem::take(&mut self.ended_tries) + idle;
         self.window.adapt(ended, self.in_flight, clock.timeouts.queueing, clock.timers());
     }
 

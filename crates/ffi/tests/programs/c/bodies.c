@@ -47,7 +47,7 @@ static void begin_work(void) {
   hf_procedure procedure = own_build == 1 ? first : second;
   if (strcmp(kind, "trampoline") == 0) procedure = trampoline_to(procedure);
   if (strcmp(kind, "library") == 0 || strcmp(kind, "replaced") == 0) procedure = by_library;
-  if (strcmp(kind, "variable") == 0 || strcmp(kind, "declared") == 0) procedure = by_variable;
+  if (strcmp(kind, "variable") == 0 || strcmp(kind, "declared") == 0 || strcmp(kind, "omitted") == 0) procedure = by_variable;
   if (strcmp(kind, "replaced") == 0) {
     hf_status library_procedure(hf_section *, const void *, size_t, void *, void *);
     static hf_status (*body)(hf_section *, const order *, ticket *, int) = next;
@@ -85,5 +85,11 @@ static void replaced_libraries(void) { differ_in("replaced"); }
 static void variables(void) { differ_in("variable"); }
 static void declared_variables(void) { differ_in("declared"); }
 
+/* A worker fails its check, and so ends this, as soon as the two share an executor. */
+static void omitted_variables(void) {
+  differ_in("omitted");
+  for (const double began = seconds(); seconds() - began < LONGEST_WAIT_S;) await_progress();
+}
+
 CROWD_MAIN(CASE(functions), CASE(trampolines), CASE(libraries), CASE(replaced_libraries), CASE(variables),
-           CASE(declared_variables))
+           CASE(declared_variables), CASE(omitted_variables))

@@ -6,62 +6,83 @@
 static hf_status free_body(hf_section *section, void *addr) { return hf_free(section, (hf_addr)addr); }
 static hf_status release(hf_addr addr) { return hf_run(space, 0, free_body, (void *)addr); }
 
+static char dirt[300000], seen[sizeof dirt], zeros[sizeof dirt];
+
+static hf_status check_zeroed(hf_section *section, const hf_range *block) {
+  TRY(hf_read(section, block->addr, seen, block->len));
+  CHECK(memcmp(seen, zeros, block->len) == 0);
+  return HF_OK;
+}
+
+static hf_status alloc_zeroed(hf_section *section, void *arg) {
+  const hf_range *const block = arg;
+  TRY(fresh_body(section, arg));
+  CHECK(block->addr % (block->len < HF_PAGE_SIZE ? 16 : HF_PAGE_SIZE) == 0);
+  return check_zeroed(section, block);
+}
+
+/* It is written after it is freed, as a careless program might. */
+static hf_status free_and_soil(hf_section *section, void *arg) {
+  const hf_range *const block = arg;
+  TRY(check_zeroed(section, block));
+  TRY(hf_free(section, block->addr));
+  return hf_write(section, block->addr, dirt, block->len);
+}
+
 static void blocks_are_zeroed_and_aligned(void) {
-  static char dirt[300000], seen[sizeof dirt], zeros[sizeof dirt];
   memset(dirt, 0xff, sizeof dirt);
   const size_t lens[] = {0, 1, 24, 64, 600, 4095, 4096, 5000, 40000, 65536, sizeof dirt};
   for (size_t nth = 0; nth < COUNT(lens) * 30; ++nth) {
-    const size_t len = lens[nth % COUNT(lens)];
-    hf_addr addr;
-    hf_section *section = begin(0);
-    OK(hf_alloc(section, len, 0, &addr));
-    CHECK(addr % (len < HF_PAGE_SIZE ? 16 : HF_PAGE_SIZE) == 0);
-    OK(hf_read(section, addr, seen, len));
-    CHECK(memcmp(seen, zeros, len) == 0);
-    commit_and_end(section);
-    /* Written after it is freed, as a careless program might. */
-    section = begin(0);
-    OK(hf_read(section, addr, seen, len));
-    CHECK(memcmp(seen, zeros, len) == 0);
-    OK(hf_free(section, addr));
-    OK(hf_write(section, addr, dirt, len));
-    commit_and_end(section);
+    hf_range block = {0, lens[nth % COUNT(lens)]};
+    OK(hf_run(space, 0, alloc_zeroed, &block));
+    OK(hf_run(space, 0, free_and_soil, &block));
   }
+}
+
+static hf_status alloc_near_and_cancel(hf_section *section, void *near) {
+  hf_addr small;
+  TRY(hf_alloc(section, 100, (hf_addr)near, &small));
+  CHECK(hf_home_of(space, small) == hf_home_of(space, (hf_addr)near));
+  TRY(hf_alloc(section, 100, 12345, &small));
+  return HF_CANCELLED;
 }
 
 static void large_blocks_are_striped_and_small_ones_go_near(void) {
   const hf_addr large = fresh(MIB);
   for (hf_addr at = large; at + 64 * KIB < large + MIB; at += 64 * KIB) {
     CHECK(hf_home_of(space, at) != hf_home_of(space, at + 64 * KIB));
-    hf_addr small;
-    hf_section *section = begin(0);
-    OK(hf_alloc(section, 100, at, &small));
-    CHECK(hf_home_of(space, small) == hf_home_of(space, at));
-    OK(hf_alloc(section, 100, 12345, &small));
-    hf_end(section);
+    IS(HF_CANCELLED, hf_run(space, 0, alloc_near_and_cancel, (void *)at));
   }
   OK(release(large));
+}
+
+static hf_status alloc_and_cancel(hf_section *section, void *block) {
+  TRY(fresh_body(section, block));
+  return HF_CANCELLED;
+}
+
+static hf_status free_twice(hf_section *section, void *block) {
+  const hf_status first = free_body(section, block);
+  CHECK(first != HF_INVALID);
+  return first == HF_OK ? free_body(section, block) : first;
 }
 
 static void only_a_live_block_can_be_freed(void) {
   const size_t lens[] = {32, 8192, MIB};
   for (size_t nth = 0; nth < COUNT(lens); ++nth) {
-    hf_addr undone;
-    hf_section *section = begin(0);
-    OK(hf_alloc(section, lens[nth], 0, &undone));
-    hf_end(section);
-    IS(HF_INVALID, release(undone));
+    hf_range undone = {0, lens[nth]};
+    IS(HF_CANCELLED, hf_run(space, 0, alloc_and_cancel, &undone));
+    IS(HF_INVALID, release(undone.addr));
 
     const hf_addr block = fresh(lens[nth]);
     IS(HF_INVALID, release(block + 1));
     IS(HF_INVALID, release(block + 16));
     IS(HF_INVALID, release(block + lens[nth] / 2));
-    section = begin(0);
-    OK(hf_free(section, block));
-    IS(HF_INVALID, hf_free(section, block));
-    hf_end(section);
-    section = begin(0);
-    OK(hf_free(section, block));
+    IS(HF_INVALID, hf_run(space, 0, free_twice, (void *)block));
+    hf_section *section = begin(0);
+    hf_status freed;
+    while ((freed = hf_free(section, block)) == HF_CONFLICT || freed == HF_FENCED) OK(hf_retry(section));
+    OK(freed);
     OK(release(block));
     IS(HF_CONFLICT, hf_commit(section));
     hf_end(section);
@@ -130,6 +151,31 @@ static void count_root(const char *name, hf_addr addr, void *count) {
   ++*(int *)count;
 }
 
+static hf_status set_roots(hf_section *section, void *name) {
+  for (int nth = 0; nth < 1000; ++nth) {
+    sprintf(name, "%0*d", nth % 255 + 1, nth);
+    TRY(hf_root_set(section, name, HF_SPACE_BASE + nth));
+  }
+  return HF_OK;
+}
+
+static hf_status set_root_and_cancel(hf_section *section, void *name) {
+  TRY(hf_root_set(section, name, HF_SPACE_BASE));
+  return HF_CANCELLED;
+}
+
+static hf_status check_roots(hf_section *section, void *name) {
+  hf_addr addr;
+  TRY(hf_root_get(section, "never", &addr));
+  CHECK(addr == 0);
+  sprintf(name, "%0255d", 254);
+  TRY(hf_root_get(section, name, &addr));
+  int count = 0;
+  TRY(hf_each_root(section, count_root, &count));
+  CHECK(addr == HF_SPACE_BASE + 254 && count == 1000);
+  return HF_OK;
+}
+
 static void roots_have_names(void) {
   char name[257] = {0};
   hf_addr addr;
@@ -137,24 +183,10 @@ static void roots_have_names(void) {
   IS(HF_INVALID, hf_root_set(section, "", HF_SPACE_BASE));
   OK(hf_retry(section));
   IS(HF_INVALID, hf_root_get(section, memset(name, 'x', 256), &addr));
-  OK(hf_retry(section));
-  for (int nth = 0; nth < 1000; ++nth) {
-    sprintf(name, "%0*d", nth % 255 + 1, nth);
-    OK(hf_root_set(section, name, HF_SPACE_BASE + nth));
-  }
-  commit_and_end(section);
-  section = begin(0);
-  OK(hf_root_set(section, "never", HF_SPACE_BASE));
   hf_end(section);
-  section = begin(HF_READ_ONLY);
-  OK(hf_root_get(section, "never", &addr));
-  CHECK(addr == 0);
-  sprintf(name, "%0255d", 254);
-  OK(hf_root_get(section, name, &addr));
-  int count = 0;
-  OK(hf_each_root(section, count_root, &count));
-  CHECK(addr == HF_SPACE_BASE + 254 && count == 1000);
-  hf_end(section);
+  OK(hf_run(space, 0, set_roots, name));
+  IS(HF_CANCELLED, hf_run(space, 0, set_root_and_cancel, "never"));
+  OK(hf_run(space, HF_READ_ONLY, check_roots, name));
 }
 
 MAIN(CASE(blocks_are_zeroed_and_aligned), CASE(large_blocks_are_striped_and_small_ones_go_near),

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::float_mode::FloatMode;
 use super::surroundings::{self, Surroundings};
 use crate::bodies::{is_in_body, run_as_body};
-use crate::build_id::identify;
+use crate::build_id::{identify, identify_alone};
 use crate::{Error, Result, Section};
 
 const MAX_NAME_BYTES: usize = 1024;
@@ -59,6 +59,8 @@ pub(super) struct Defined {
     pub id: ProcedureId,
     pub raw: RawProcedure,
     sharing: Sharing,
+    /// Another library may come to lie at the address of its code.
+    build: Option<u128>,
     /// That of the thread which defined it. It counts in the id.
     float_mode: FloatMode,
 }
@@ -170,7 +172,7 @@ impl Registry {
         check_len("output", raw.output_len)?;
         let float_mode = FloatMode::of_this_thread();
         let id = ProcedureId(shared_id(name, &raw, sharing, float_mode).map_or_else(unique_id, Ok)?);
-        let defined = Arc::new(Defined { id, raw, sharing, float_mode });
+        let defined = Arc::new(Defined { id, build: identify_alone(raw.code), raw, sharing, float_mode });
         self.offer_in(Surroundings::usual());
         let definitions = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
         let Some(former) = definitions.by_name.get(name) else {
@@ -179,8 +181,9 @@ impl Registry {
             definitions.offers.extend(definitions.surroundings.iter().map(offer));
             return Ok(defined);
         };
-        let essence =
-            |it: &Defined| it.raw.state.map(|state| (it.raw.output_len, it.raw.code, it.sharing, state));
+        let essence = |it: &Defined| {
+            it.raw.state.map(|state| (it.raw.output_len, it.raw.code, it.build, it.sharing, state))
+        };
         if essence(former).is_some() && essence(former) == essence(&defined) {
             return Ok(former.clone());
         }

@@ -240,13 +240,7 @@ impl AsyncSection {
         }
         others.space.0.sweeper.hold(id, load.is_blocking.then_some(thread));
         load.ticket = Some(Ticket { id, space: others.space.clone() });
-        let (rank, mut shortage) = (load.rank, Shortage::default());
-        let record = loop {
-            match Record::open(&others, id, epoch, rank).await {
-                Err(Error::NoSpace(_)) if self.make_room(&mut shortage).await? => {}
-                opened => break opened?,
-            }
-        };
+        let record = Record::open(&others, id, epoch, load.rank).await?;
         Ok(*self.loading().record.insert(record))
     }
 }
@@ -262,18 +256,23 @@ impl AsyncSection {
         })
     }
 
-    async fn add_arena(&mut self, len: u64) -> Result<()> {
+    async fn reserve_arena(&mut self, len: u64) -> Result<Option<Bytes>> {
         let mut record = self.record().await?;
         let sizes = self.loading().heap.next_arena_bytes(len);
+        let data = record.reserve(&self.others(), sizes).await?;
+        self.loading().record = Some(record);
+        Ok(data)
+    }
+
+    async fn add_arena(&mut self, len: u64) -> Result<()> {
         let mut shortage = Shortage::default();
         let data = loop {
-            match record.reserve(&self.others(), sizes.clone()).await {
+            match self.reserve_arena(len).await {
                 Ok(None) | Err(Error::NoSpace(_)) if self.make_room(&mut shortage).await? => {}
                 reserved => break reserved?,
             }
         };
         let Some(data) = data else { return Ok(()) };
-        self.loading().record = Some(record);
         // In an older state, the try could find pointers to blocks that lay where the arena now does.
         self.catch_up().await?;
         let load = self.loading();
@@ -339,10 +338,14 @@ impl AsyncSection {
                 *load = Load { is_blocking: load.is_blocking, ..Load::default() };
             }
             (load.heap, load.ticket, load.reserved_bytes) = (PrivateHeap::default(), None, 0);
-            if load.record.take().is_some() {
-                self.record().await.map_err(|error| self.fail_load(error))?;
+            if load.record.take().is_none() {
+                return Ok(());
             }
-            Ok(())
+            match self.record().await {
+                // This try may find that it has nothing to build.
+                Ok(_) | Err(Error::NoSpace(_)) => Ok(()),
+                Err(error) => Err(self.fail_load(error)),
+            }
         })
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Shortages {
     rivals: BTreeSet<Rank>,
     /// In a row.
     vain_waits: u32,
+    /// When a commit first found a home full.
+    refused_at: Option<Instant>,
 }
 
 /// One step's lack of room.
@@ -137,7 +139,11 @@ impl AsyncSection {
             Some(load) => {
                 !self.shortages.rivals.is_empty() && !std::mem::replace(&mut load.was_crowded_out, true)
             }
-            None => self.reclaim_room().await,
+            // Loads that keep failing would always seem to be making room.
+            None => {
+                self.shortages.refused_at.get_or_insert_with(Instant::now).elapsed() < LONGEST_WAIT
+                    && self.reclaim_room().await
+            }
         };
         if may_have_room { self.error.insert(Error::Conflict(None)).clone() } else { error }
     }

@@ -71,6 +71,10 @@ fn results_that_nobody_fetches_are_bounded_and_none_is_dropped() {
     assert!(count(&mut world) > 10);
     assert!(grown_bytes(&world, before) < 2 << 20, "{} bytes", grown_bytes(&world, before));
     assert!(!call_for_a_large_result(&mut world, a), "it is to run in its caller");
+    world.run_for(60 * SECOND);
+    holdfast_known::known_issue("dead-callers-results-stay", "still takes the room", || {
+        assert!(call_for_a_large_result(&mut world, a), "what the dead have left still takes the room");
+    });
 }
 
 /// Frees the second run of home 0.
