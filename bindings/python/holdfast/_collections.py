@@ -3,14 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping, MutableMapping
-from functools import cached_property
-from itertools import chain
+from itertools import chain, islice
 from typing import Any, Generic, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
+from ._cached import cached_property
 from ._encode import Encoder, plain_array
 from ._errors import Invalid
 from ._layout import Type
@@ -31,6 +31,9 @@ def _key_size(of: Type) -> int | None:
 
 def _pair(entry: Any) -> tuple[Any, Any]:
     """A key and a value: by name if the entry calls either of them so, and else in this order."""
+    if type(entry) is tuple:
+        key, value = entry
+        return key, value
     names = getattr(getattr(entry, "dtype", None), "names", None) or getattr(entry, "_fields", ())
     if hasattr(entry, "keys"):
         names = tuple(entry.keys())
@@ -142,11 +145,24 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
                 records, entries = entries, ()
         elif hasattr(entries, "keys"):
             entries = dict(entries).items()
-        encoded = self._complete([self._patches(*_pair(entry)) for entry in chain(entries, named.items())])
+        patches = (self._patches(*_pair(entry)) for entry in chain(entries, named.items()))
+        steps = []
+        while part := list(islice(patches, _ENTRIES_PER_STEP)):
+            steps.append(self._checked(part))
         for start in range(0, len(records), _ENTRIES_PER_STEP):
             self._raw.map_insert_records(records[start : start + _ENTRIES_PER_STEP].tobytes())
-        for start in range(0, len(encoded), _ENTRIES_PER_STEP):
-            self._raw.map_insert_many(encoded[start : start + _ENTRIES_PER_STEP])
+        for step in steps:
+            if isinstance(step, bytes):
+                self._raw.map_insert_records(step)
+            else:
+                self._raw.map_insert_many(self._complete([(Patch(key), Patch(data, kept)) for key, data, kept in step]))
+
+    def _checked(self, entries: list[tuple[Patch, Patch]]) -> bytes | list[tuple[bytes, bytes, int]]:
+        """Entries that can no longer be refused, in little memory: as records, or each with the bits that it keeps."""
+        complete = self._complete(entries)
+        if self._key_type.kind != "text" and not any(value.kept for _, value in entries):
+            return b"".join(chain.from_iterable(complete))
+        return [(key, data, value.kept) for (key, data), (_, value) in zip(complete, entries, strict=True)]
 
     def _patches(self, key: K, value: T) -> tuple[Patch, Patch]:
         key_patch = Encoder(self._attempt).patch(key, self._key_type)

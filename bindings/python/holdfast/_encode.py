@@ -13,6 +13,7 @@ from ._declare import is_scalar
 from ._errors import OutsideTry
 from ._layout import Field, Type, difference
 from ._native import Try
+from ._occupants import note_replaced
 from ._patch import Patch, as_number, join, repeat_mask
 from ._place import Object, Place, Stored
 
@@ -24,6 +25,10 @@ def store(place: Place, field: Field, value: object) -> None:
     place = place.at(field.offset)
     patch = Encoder(place.attempt).field(value, field)
     place.write(patch.over(place.read(field.size) if patch.needs_old else None))
+    # A dict or NumPy's values only change what is there.
+    is_other = value._hf_place != place if isinstance(value, Object) else isinstance(value, list | tuple)
+    if isinstance(place, Stored) and field.type.kind in ("struct", "array") and is_other:
+        note_replaced(place.attempt, place.addr, field.type)
 
 
 def require(value: object, wanted: Type) -> None:
@@ -110,6 +115,8 @@ class Encoder:
 
     def _object(self, value: Object, of: Type) -> bytes:
         require(value, of)
+        if value._hf_occupant.is_replaced:
+            raise ValueError(f"{value!r} was replaced after it was read, as in a swap; `holdfast.copy` it first")
         if of.has_addresses:
             self._admit(value._hf_place.attempt)
         return value._hf_bytes()

@@ -10,12 +10,13 @@ import operator
 import platform
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache, reduce
+from functools import lru_cache, reduce
 from typing import Any
 
 import numpy as np
 
 from . import _native
+from ._cached import cached_property
 from ._patch import repeat_mask
 
 _NUMPY_LETTERS = {"signed": "i", "unsigned": "u", "float": "f", "bool": "b", "char": "S", "pointer": "u"}
@@ -121,6 +122,12 @@ class Type:
             return repeat_mask(of_part(Field(0, self.element)), self.element.size, self.count)
         size = _LONG_DOUBLE_BYTES if (self.kind, self.size) == ("float", 16) else self.size
         return (1 << 8 * size) - 1
+
+    @cached_property
+    def nesting(self) -> int:
+        """How many levels of fields and elements it has. That tells it from a part of the same size."""
+        parts = [self.element] if self.kind == "array" else [each.type for each in self.fields.values()]
+        return max((part.nesting + 1 for part in parts), default=0)
 
     @cached_property
     def alignment(self) -> int:

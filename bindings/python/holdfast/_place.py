@@ -9,6 +9,7 @@ import numpy as np
 
 from ._layout import Type
 from ._native import Try
+from ._occupants import Occupant, occupant_at
 
 ADDRESS_MASK = (1 << 64) - 1
 
@@ -69,6 +70,7 @@ class Object:
     # The prefix keeps these apart from any struct's fields.
     _hf_place: Place
     _hf_type: Type
+    _hf_occupant = Occupant()
     _hf_shows: ClassVar[str] = ""
 
     def __init_subclass__(cls, shows: str = "") -> None:
@@ -100,6 +102,8 @@ class Object:
 
     def _hf_bind(self, place: Place, of: Type) -> None:
         vars(self).update(_hf_place=place, _hf_type=of)
+        if isinstance(place, Stored) and of.kind in ("struct", "array"):
+            vars(self).update(_hf_occupant=occupant_at(place.attempt, place.addr, of))
 
     def _hf_bytes(self) -> bytes:
         """What storing or copying it takes."""

@@ -4,6 +4,7 @@ import heapq
 import multiprocessing
 import pickle
 import re
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -266,6 +267,25 @@ def test_a_child_that_was_forked_in_a_body_is_not_inside_it(cluster, space, name
         return process.exitcode
 
     assert space.run(fork) == 0
+
+
+def test_a_child_inherits_no_lock_from_a_thread_that_is_describing_a_type():
+    has_begun, may_end = threading.Event(), threading.Event()
+
+    class SlowFields(dict):
+        def values(self):
+            has_begun.set()
+            may_end.wait()
+            return []
+
+    slow = threading.Thread(target=lambda: holdfast.Type("struct", 1, fields=SlowFields()).kinds)
+    slow.start()
+    has_begun.wait()
+    child = multiprocessing.get_context("fork").Process(target=lambda: holdfast.Type("bool", 1).kinds, daemon=True)
+    child.start()
+    may_end.set()
+    child.join(120)
+    assert child.exitcode == 0
 
 
 def test_a_slow_section_is_listed_by_its_name(cluster, space, name):

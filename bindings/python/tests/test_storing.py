@@ -159,3 +159,36 @@ def test_a_destroyed_collection_is_refused(space, name, field):
     space.run(destroy)
     with pytest.raises(holdfast.Invalid, match=r"destroyed|freed"):
         space.run_read_only(lambda section: bool(getattr(section.root(name), field)))
+
+
+def test_a_swap_that_would_lose_a_struct_is_refused(space):
+    class Job(Struct):
+        id: i64
+
+    class Slot(Struct):
+        job: Job
+
+    def swap(jobs):
+        jobs[0], jobs[1] = jobs[1], jobs[0]
+
+    def swap_halves(jobs):
+        jobs[:2], jobs[2:] = jobs[2:], jobs[:2]
+
+    def rotate(jobs):
+        jobs[:3], jobs[3] = jobs[1:], jobs[0]
+
+    def body(section):
+        jobs = section.create(Array[Job], 4)
+        for lossy in swap, swap_halves, rotate:
+            with pytest.raises(ValueError, match="replaced"):
+                lossy(jobs)
+        jobs[:] = [Job(id=nth) for nth in range(4)]
+        jobs[:] = sorted(jobs, key=lambda job: -job.id)
+        jobs[0], jobs[1] = holdfast.copy(jobs[1]), holdfast.copy(jobs[0])
+        jobs[2], jobs[2] = jobs[2], jobs[2]
+        assert [job.id for job in jobs] == [2, 3, 1, 0]
+        slot = section.new(Slot)
+        slot.job = jobs[0]
+        assert section.new(slot).job.id == 2
+
+    space.run(body)
