@@ -14,4 +14,4 @@ The order needs level 2 to be required, and not written, which would take every 
 
 **Cost.** A program with another key is fenced at the run's end, where it used to make the save fail.
 
-**Tests.** `closing::` in the simulator, `run::saving::`, and the cases full-disks-no-save and half-lost-never-saves.
+**Tests.** `closing::` in the simulator, `run::saving::`, and the case full-disks-no-save.

@@ -5,6 +5,6 @@ Nothing is lost, but the old `holdfast-cluster-*` is never deleted, so each such
 
 **Cause.** The second run has put its mark on the disks. A saved folder [knows no mark after its backup's](bug-two-folders-share-disks.md), since a copy that was made during that start has the same bytes.
 
-**Fix.** A folder now [knows itself from its copies](bug-copies-run-at-once.md), and a saved copy touches no disks. So the original can own all its marks.
+**Fix.** A folder now [knows itself from its copies](bug-copies-run-at-once.md), and a saved copy touches no disks. So the original can own all its marks. A run also deletes the cluster that an earlier one was founding when it was killed.
 
-**Test.** `run::a_start_that_was_cut_short_leaves_no_disks_behind`.
+**Tests.** `run::a_start_that_was_cut_short_leaves_no_disks_behind`, and `run::saving::a_run_that_is_killed_while_it_founds_a_cluster_leaves_nothing_behind`.

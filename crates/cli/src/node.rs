@@ -13,6 +13,7 @@ use holdfast_cli::signals::{STOPS, stop_flag};
 use holdfast_node::Ending;
 use holdfast_wire::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::floors::Floors;
 use crate::last_resort;
@@ -94,6 +95,15 @@ pub struct Args {
     /// From `holdfast run`: also start a node again that somebody else has stopped
     #[arg(long, hide = true)]
     keep_running: bool,
+    /// From `holdfast run` in a job: outlast the SIGTERM by which Slurm warns all steps, since the space is yet to be saved
+    #[arg(long, hide = true)]
+    ignore_term: bool,
+}
+
+impl Args {
+    fn stop_signals(&self) -> &'static [i32] {
+        if self.ignore_term { &[SIGINT] } else { &STOPS }
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -102,9 +112,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .is_none_or(|limit| limit.saturating_sub(args.memory_budget.unwrap_or(0)) >= MIN_DATA_BYTES),
         "--memory-limit leaves no memory for data. It includes --memory-budget, so raise the limit or lower the budget"
     );
+    if args.ignore_term {
+        stop_flag(&[SIGTERM])?;
+    }
     // Later the file may have been replaced, and it is the new one that a restart must run.
     let program = crate::options::own_path()?;
     let Some(id) = args.id else { return run_all(&program, &args) };
+    let stop_signals = args.stop_signals();
     let options = holdfast_node::Options {
         cluster_file: args.cluster.path.clone(),
         id,
@@ -136,7 +150,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tracing::info!("metrics at http://{address}/metrics");
     }
     // Until now, during the replay, these signals ended the process at once, which is always safe.
-    let stop = stop_flag(&STOPS)?;
+    let stop = stop_flag(stop_signals)?;
     if server.serve(&stop)? == Ending::Restart {
         tracing::info!(program = %program.display(), "restarting");
         holdfast_transport::log::flush();
@@ -180,7 +194,7 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
         let child = tie_to_starter(command.arg(args.dir.join(format!("node{id}")))).spawn();
         child.with_context(|| format!("cannot start node {id}"))
     };
-    let stop = stop_flag(&STOPS)?;
+    let stop = stop_flag(args.stop_signals())?;
     let wards = ours.into_iter().map(|(id, _)| Ok((id, Ward::Running(start(id)?, Instant::now()))));
     let mut wards = wards.collect::<anyhow::Result<Vec<_>>>()?;
     while wards.iter().any(|(_, ward)| matches!(ward, Ward::Running(..) | Ward::Due(_))) {

@@ -187,12 +187,14 @@ fn after_a_job_that_was_killed_only_its_disks_will_do() {
 #[test]
 fn a_copy_has_finished_only_by_an_exit_of_its_own_that_slurm_did_not_ask_for() {
     in_lab(|lab| {
-        let obeys = r#"trap "exit 0" TERM; echo >>begun; while :; do sleep 0.2 || true; done"#;
+        let obeys =
+            r#"trap "sleep 1 || true; exit 0" TERM; echo >>begun; while :; do sleep 0.2 || true; done"#;
         let stopped = lab.submit("m1,m2,m3", "", obeys);
         lab.wait("the copies run", || lab.read("begun").len() == 3);
-        // As at a preemption: the steps get it, and the run does not.
-        lab.shell(&format!("scancel --signal=TERM {stopped} || true"));
+        // As at a preemption: the steps get it, and the run does not. `scancel` may wait long for a step that has obeyed.
+        lab.shell(&format!("scancel --signal=TERM {stopped} >/dev/null 2>&1 &"));
         lab.assert_ends(stopped, 75, "Slurm has stopped copy");
+        assert!(!lab.read(&format!("{stopped}.out")).contains("have ended"), "the nodes obeyed too");
 
         let ends_its_group = r#"trap "" TERM; kill -TERM $PPID $$"#;
         lab.assert_ends(lab.submit("m1,m2,m3", "", ends_its_group), 0, "saved the space");

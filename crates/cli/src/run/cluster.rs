@@ -142,6 +142,7 @@ impl<'a> Cluster<'a> {
             .arg("--dir")
             .arg(&data);
         command.arg("--keep-running").arg("--floors").arg(self.folder().join(FLOORS_FILE));
+        command.args(self.site.job.as_ref().map(|_| "--ignore-term"));
         // The markers are in the cluster's folder, and none is to outlast that in the user's home.
         command.env("XDG_STATE_HOME", "/dev/null");
         self.site.spawn(command.stdout(log.try_clone()?).stderr(log))

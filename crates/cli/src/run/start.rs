@@ -20,6 +20,7 @@ use super::cluster::{Cluster, Start, running_already};
 use super::disks::Marks;
 use super::record::{self, CLUSTER_PREFIX, Location, Record};
 use super::site::{self, HERE, Site};
+use crate::folder::write_json;
 use crate::owner::{Owner, Relation, break_hard_links};
 use crate::sizing;
 
@@ -27,6 +28,8 @@ const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node is silent while it reads its disk.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(1_800);
 const DELETE_TIMEOUT: Duration = Duration::from_secs(20);
+/// In a new cluster's folder, until just before the record names it.
+const UNFINISHED_FILE: &str = "unfinished.json";
 const DEFAULT_SPACE_BYTES: u64 = 8 << 30;
 /// Below the ports that the kernel hands out. Jobs that share a machine have near numbers, and so get different blocks.
 const PORTS: std::ops::Range<usize> = 10_000..30_000;
@@ -35,6 +38,7 @@ const PORTS_PER_JOB: usize = 40;
 /// Also records that the cluster is about to be written to.
 pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::Result<(Cluster<'a>, Record)> {
     let dir = &args.dir;
+    delete_unfinished(site, dir)?;
     let Some(mut last) = Record::load(dir)? else {
         record::check_unused(dir)?;
         let marks = Marks::draw("", &[]);
@@ -218,8 +222,14 @@ fn found<'a>(
         file.save(cluster_file_in(folder.path()))?;
         let name = folder.keep().file_name().expect("it has a prefix").display().to_string();
         let location = Location { name, disks: args.disks.clone(), owner: Owner::of(&args.dir)? };
+        let unfinished = location.folder(&args.dir).join(UNFINISHED_FILE);
+        write_json(&unfinished, &(&location, &marks.own))?;
         let mut cluster = Cluster::start(site, &args.dir, &location, marks, None)?;
-        let Err(error) = fill(&mut cluster, backup, args.accept_loss, stop) else { return Ok(cluster) };
+        let Err(error) = fill(&mut cluster, backup, args.accept_loss, stop) else {
+            fs::remove_file(unfinished)?;
+            fs::File::open(cluster.folder())?.sync_all()?;
+            return Ok(cluster);
+        };
         let failed = cluster.silent_machines();
         drop(cluster);
         machines.retain(|it| !failed.contains(it));
@@ -282,4 +292,24 @@ fn delete(site: &Site, dir: &Path, marks: &Marks, location: &Location, machines:
         .filter_map(|machine| site.spawn(&mut marks.delete(site, machine, &location.data(dir))).ok());
     site::finish(tasks.collect(), DELETE_TIMEOUT, || {});
     let _ = fs::remove_dir_all(location.folder(dir));
+}
+
+/// Deletes the clusters that earlier runs were founding when they were killed. No program has used them.
+fn delete_unfinished(site: &Site, dir: &Path) -> anyhow::Result<()> {
+    let current = Record::load(dir)?.map(|it| it.cluster.name);
+    for entry in fs::read_dir(dir)? {
+        let folder = entry?.path();
+        let Ok(bytes) = fs::read(folder.join(UNFINISHED_FILE)) else { continue };
+        let Ok((location, mark)) = serde_json::from_slice::<(Location, String)>(&bytes) else { continue };
+        // A copy that was made during the founding may have both.
+        if location.folder(dir) != folder || current.as_ref() == Some(&location.name) {
+            continue;
+        }
+        let machines = match ClusterFile::load(cluster_file_in(&folder)) {
+            Ok(file) if location.relation(dir)? == Relation::Same => machines_of(&file),
+            _ => BTreeSet::new(),
+        };
+        delete(site, dir, &Marks { own: mark, last: String::new(), known: Vec::new() }, &location, &machines);
+    }
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! How much a backup or a restore has under way at once.
 //!
 //! Too little leaves a quick link idle. Too much does not cross a narrow one within the timeout, however often it is tried.
+//! Long before that, heartbeats and other programs' messages wait behind it.
 //! So it starts small, and follows what the link has been seen to carry. Any size is as correct as any other.
 
 use std::time::Duration;
@@ -9,17 +10,21 @@ use std::time::Duration;
 const LEAST_BYTES: usize = 256 << 10;
 /// A step should take the timeout divided by this. The rest is for a failover, or for a link that gets worse.
 const STEPS_PER_TIMEOUT: u32 = 5;
+/// The window grows only while a step queues for less than this, which is well within a failover's time.
+const MOST_QUEUEING: Duration = Duration::from_millis(50);
 
 /// The bytes that a bulk transfer may have under way.
 pub struct Window {
     bytes: usize,
     most_bytes: usize,
+    /// Of the steps that have carried a fair load.
+    quickest: Duration,
 }
 
 impl Window {
     /// It never grows past `most_bytes`.
     pub fn new(most_bytes: usize) -> Window {
-        Window { bytes: LEAST_BYTES.min(most_bytes), most_bytes }
+        Window { bytes: LEAST_BYTES.min(most_bytes), most_bytes, quickest: Duration::MAX }
     }
 
     /// Its present size.
@@ -30,10 +35,18 @@ impl Window {
     /// A step has ended, in which the link carried so many bytes. One that has failed counts as none.
     pub fn note_step(&mut self, carried_bytes: usize, took: Duration, timeout: Duration) {
         let aim = timeout / STEPS_PER_TIMEOUT;
-        let would_fit = carried_bytes as u128 * aim.as_micros() / took.as_micros().max(1);
-        // A quick step may have had little to carry, which says nothing against the link.
-        let (least, most) = if took <= aim { (self.bytes, 2 * self.bytes) } else { (0, self.bytes) };
-        let bytes = would_fit.clamp(least as u128, most as u128) as usize;
+        let fit_in = |time: Duration| carried_bytes as u128 * time.as_micros() / took.as_micros().max(1);
+        if 2 * carried_bytes >= LEAST_BYTES {
+            self.quickest = self.quickest.min(took);
+        }
+        let present = self.bytes as u128;
+        // A step may have had little to carry, or have met a busy node. Neither says anything against the link.
+        let bytes = match took <= aim {
+            true => {
+                fit_in(aim.min(self.quickest.min(took) * 3 / 2 + MOST_QUEUEING)).clamp(present, 2 * present)
+            }
+            false => fit_in(aim).min(present),
+        } as usize;
         self.bytes = bytes.max(LEAST_BYTES).min(self.most_bytes);
     }
 }
@@ -58,16 +71,23 @@ mod tests {
     #[test]
     fn a_quick_link_has_the_whole_window_after_six_steps() {
         let mut window = Window::new(MOST);
-        carry(&mut window, 1e8, 6);
+        carry(&mut window, 1e9, 6);
         assert_eq!(window.bytes(), MOST);
         window.note_step(0, Duration::from_millis(1), TIMEOUT);
         assert_eq!(window.bytes(), MOST);
     }
 
     #[test]
-    fn a_narrow_link_gets_what_it_carries_in_a_fifth_of_the_timeout() {
+    fn a_link_that_narrows_gets_what_it_carries_in_a_fifth_of_the_timeout() {
         let mut window = Window::new(MOST);
+        carry(&mut window, 1e9, 6);
+        carry(&mut window, 1e6, 1);
         assert_eq!(carry(&mut window, 1e6, 50).as_millis().next_multiple_of(10), 2_000);
+    }
+
+    #[test]
+    fn no_step_fills_a_link_of_50_mbit_for_as_long_as_a_failover() {
+        assert!(carry(&mut Window::new(MOST), 50e6 / 8.0, 50) < Duration::from_millis(150));
     }
 
     #[test]

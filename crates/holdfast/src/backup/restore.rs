@@ -280,6 +280,27 @@ mod tests {
         assert!(matches!(hopeless, Err(BackupError::Cluster(Error::Unknown))));
     }
 
+    #[test]
+    fn sections_that_have_timed_out_together_are_run_again_in_turn() {
+        let cluster = Cluster::start(1, 2);
+        let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
+        let stage = Stage { epoch: turn.epoch, pass: 0 };
+        turn.space.run(|section| stage.write(section)).unwrap();
+        let under_way = AtomicU64::new(0);
+        let write = || {
+            let mut failure = Some(Error::Unknown);
+            let outcome = stage.run_repeatedly(&turn.space, |_| {
+                failure.take().map_or(Ok(()), Err)?;
+                assert_eq!(under_way.fetch_add(1, Relaxed), 0);
+                thread::sleep(std::time::Duration::from_millis(100));
+                under_way.fetch_sub(1, Relaxed);
+                Ok(())
+            });
+            outcome.unwrap()
+        };
+        thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(write)));
+    }
+
     /// Each pass frees the pages that the last had, and fills others. The first of all is used again in the end, in part.
     #[test]
     fn pages_that_were_freed_during_the_backup_take_no_room() {

@@ -1,13 +1,18 @@
 //! The note by which a restore keeps a slower copy of itself from undoing its work.
 
+use std::sync::Mutex;
+
 use holdfast_wire::Epoch;
 
 use super::BackupError;
 use crate::heap::books::Books;
+use crate::lock::lock;
 use crate::{Error, Section, Space, block_on};
 
 /// A section of pages is run this often before its timeout ends the restore.
 pub const RUNS_PER_SECTION: usize = 3;
+/// Sections that have timed out together were too much for the link, so they are run again one at a time.
+static REPEATING: Mutex<()> = Mutex::new(());
 
 /// How far a restore has got, as noted in the space itself.
 ///
@@ -57,9 +62,12 @@ impl Stage {
         space: &Space,
         mut body: impl FnMut(&mut Section) -> Result<(), Error>,
     ) -> Result<(), BackupError> {
+        let mut turn = None;
         for _ in 1..RUNS_PER_SECTION {
             match self.run(space, &mut body) {
-                Err(BackupError::Cluster(Error::Unknown | Error::Unavailable(_))) => {}
+                Err(BackupError::Cluster(Error::Unknown | Error::Unavailable(_))) => {
+                    turn.get_or_insert_with(|| lock(&REPEATING));
+                }
                 ended => return ended,
             }
         }

@@ -107,3 +107,36 @@ fn a_node_that_somebody_else_has_stopped_is_started_again() {
     kill_process(before[0], Signal::TERM).unwrap();
     eventually("it has a successor", || nodes().iter().any(|it| !before.contains(it)));
 }
+
+#[test]
+fn a_run_that_is_killed_while_it_founds_a_cluster_leaves_nothing_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    // This stands in for `sync`, which the run calls once it has marked the disks.
+    shell(
+        folder,
+        r#"mkdir bin disks; printf '#!/bin/sh\ntouch marked; while [ -e /proc/$PPID/exe ]; do sleep 0.1; done\n' >bin/sync; chmod +x bin/sync"#,
+    );
+    let path = format!("{}/bin:{}", folder.display(), std::env::var("PATH").unwrap());
+    let killed = Background(run(folder, "--disks disks", "true").env("PATH", path).spawn().unwrap());
+    eventually("it has marked the disks", || folder.join("marked").exists());
+    drop(killed);
+    count_in_run(folder, "--disks disks", 1);
+    shell(folder, "[ $(ls -d disks/* state/cluster-* | wc -l) = 2 ]");
+}
+
+/// As after two of four machines were lost, one at a time. Here the silent half has never run, which is quicker to stage.
+#[test]
+fn a_cluster_that_serves_with_half_of_its_nodes_is_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, file) = start(folder, "");
+    count(&Space::attach(file).unwrap(), 1);
+    let absent = holdfast_admin::local::free_addresses(3).unwrap().into_iter().map(|it| it.address);
+    succeeds(
+        folder,
+        &format!("add --cluster state/cluster.toml --no-wait --nodes {}", Vec::from_iter(absent).join(",")),
+    );
+    assert!(run.0.wait().unwrap().success());
+    assert_eq!(count_in_run(folder, "--disks others", 0), 1);
+}

@@ -144,7 +144,15 @@ impl Endpoint {
 
     fn tell_revocations(&mut self, peer: Peer) {
         if self.door.is_some() && self.keyring.revocations != Revocations::default() {
-            self.tell(peer, KeyMessage::Revoked(self.keyring.revocations.clone()));
+            let mut revocations = self.keyring.revocations.clone();
+            // A removed node may be all that a program knows, and must first show it the way. The others then tell it the rest.
+            if let (Peer::Node(me), Peer::Compute(_)) = (self.hello.from, peer)
+                && revocations.removed.remove(&me)
+            {
+                revocations.removed_as_of = revocations.removed_as_of.saturating_sub(1);
+                revocations.ids.remove(&self.credentials.key.id);
+            }
+            self.tell(peer, KeyMessage::Revoked(revocations));
         }
     }
 

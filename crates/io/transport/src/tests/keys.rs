@@ -107,3 +107,15 @@ fn a_granted_file_that_was_edited_is_refused() {
         assert!(error.contains("is broken") && !error.contains(private_key), "{error}");
     }
 }
+
+#[test]
+fn a_removed_node_can_still_answer_a_program_that_knows_no_other() {
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster.grant(&[Role::Node(0)]).unwrap(), 0);
+    node.endpoint.revoke(&Revocations { removed: [0].into(), removed_as_of: 9, ..Revocations::default() });
+    let mut program = Process::compute(&cluster);
+    deliver(&mut program, &mut node);
+    node.endpoint.send(program.name_for(&node), &numbered(0, 1));
+    run([&mut node, &mut program], |[_, program]| !program.heard.is_empty());
+    assert!(program.endpoint.is_linked(Peer::Node(0)), "{:?}", program.heard);
+}
