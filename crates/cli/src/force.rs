@@ -153,6 +153,7 @@ fn force_some(
     if !stuck.is_empty() {
         // A group that is without a leader for this long is not merely holding an election.
         thread::sleep(layout.timing.timers().probation);
+        crate::repairs::await_rest(surveyor, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
         survey = survey_all(args, cluster, surveyor)?;
         stuck = leaderless(layout, &survey, |group| stuck.iter().any(|it| it.group == group));
     }

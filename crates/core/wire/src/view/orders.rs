@@ -170,6 +170,7 @@ impl View {
                 Some(node) if then.duty(node).stays() => {}
                 Some(node) => take(&mut then, Step::Assign(node, Duty::Serving)),
                 None => {
+                    then.check_spelling(info.machine())?;
                     let node = then.nodes.len() as NodeId;
                     take(&mut then, Step::Add(node, info.clone()));
                 }
@@ -195,6 +196,17 @@ impl View {
             ));
         }
         Ok(steps)
+    }
+
+    /// Host names ignore case, but machines are told apart by their spelling.
+    fn check_spelling(&self, host: &str) -> Result<(), String> {
+        let known = || self.nodes.iter().map(NodeInfo::machine);
+        match known().find(|it| it.eq_ignore_ascii_case(host)) {
+            Some(other) if known().all(|it| it != host) => Err(format!(
+                "{host} is the cluster's machine {other}. Spell it so, or it would count as a second machine"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The root logs no other order. A sender's copy may list nodes that the root never added.
@@ -272,5 +284,19 @@ impl View {
             self.restart_roll.clear();
         }
         self.restart_roll.extend(restarting);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Layout;
+
+    #[test]
+    fn a_machine_is_not_added_again_in_other_letters() {
+        let node = |address: &str| NodeInfo { address: address.into(), domain: String::new() };
+        let view = View::initial(&Layout::new(vec![node("db0:7000")], 1, 1, 1 << 20));
+        assert!(view.resize(1, &[node("DB0:7004")], &[]).unwrap_err().contains("second machine"));
+        assert!(view.resize(1, &[node("db0:7004")], &[]).is_ok());
     }
 }

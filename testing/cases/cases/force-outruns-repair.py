@@ -1,0 +1,49 @@
+"""One disk of three is gone, and the other two have damage in different pages, so every page is intact somewhere. The operator follows the guide
+to a salvage. The narrow link stands for a large home. The backup must have every page. Without the trigger the root is forced on first, by itself,
+and the homes get time to repair each other."""
+from lab import *
+
+MIBS, LIMIT_S = 128, 240
+
+
+def damage(folder, pages):
+    for path, data in files_in(folder):
+        places = [found.end() for found in re.finditer(rb"<kept (\d{7})>", data) if int(found[1]) in pages]
+        if places and path.name.startswith("checkpoint"):
+            data = bytearray(data)
+            for at in places:
+                data[at] ^= 1
+            path.write_bytes(data)
+
+
+def main(turn):
+    cluster = Cluster(3, homes=1, options=["--log-limit", "16MiB"]).found()
+    write_labelled(cluster, MIBS)
+    with Space(cluster.file, 20_000) as space:
+        for _ in range(200):  # until only checkpoints have that data
+            space.write([MIBS * MIB], os.urandom(MIB))
+    time.sleep(3)
+    cluster.stop_all()
+    damage(cluster.dir(1), range(0, 16000))
+    damage(cluster.dir(2), range(16384, 32384))
+
+    cluster.command("force --out salvage.toml")
+    os.mkdir("spare")
+    cluster.file, cluster.options = "salvage.toml", ["--copy-to", "spare"]
+    for node in 1, 2:
+        shell(f"{' '.join(on(node))} tc qdisc add dev eth0 root tbf rate 100mbit burst 256k latency 100ms")
+        cluster.start(node)
+    time.sleep(20)
+    if not FAULT:
+        cluster.command("force --root --without 0 --accept-loss")
+        need(within(90, lambda: "seeks" not in cluster.command("status").stdout, every=3), "the repair did not end")
+    words = cluster.command("force --without 0 --accept-loss", 120).stdout
+    for node in 1, 2:
+        shell(f"{' '.join(on(node))} tc qdisc del dev eth0 root")
+    need(cluster.command("backup --out backup").returncode == 0, "the backup failed")
+    cluster.kill(1, 2)
+
+    new = Cluster(3, homes=1, name="new").found()
+    need(new.command("restore --from backup --accept-loss").returncode == 0, "the restore failed")
+    say(re.findall(r"\d+ of its pages are damaged[^.]*", words))
+    need(reads_labelled(new, MIBS), "the new cluster does not answer")
