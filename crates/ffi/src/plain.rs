@@ -6,6 +6,7 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_int;
+use std::sync::{Mutex, PoisonError};
 
 use crate::weak::weak;
 
@@ -111,7 +112,21 @@ unsafe impl GlobalAlloc for Heap {
     }
 }
 
-// These two are for the runtime, and are not in the header.
+// These are for the runtime, and are not in the header.
+
+/// Maps the space's addresses with no access, unless the runtime in another plugin has had that done. A failure sets `errno`.
+#[unsafe(no_mangle)]
+pub extern "C" fn holdfast_reserve_addresses(len: usize) -> c_int {
+    static IS_RESERVED: Mutex<bool> = Mutex::new(false);
+    let mut is_reserved = IS_RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
+    if !*is_reserved {
+        let base = std::ptr::without_provenance_mut(holdfast::SPACE_BASE as usize);
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
+        // SAFETY: this replaces no mapping.
+        *is_reserved = unsafe { libc::mmap(base, len, libc::PROT_NONE, flags, -1, 0) } == base;
+    }
+    if *is_reserved { 0 } else { -1 }
+}
 
 /// Called before a block's body runs.
 #[unsafe(no_mangle)]

@@ -4,7 +4,6 @@
 
 #include <link.h>
 #include <signal.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -15,6 +14,9 @@
 
 #include "block.hpp"
 #include "forks.hpp"
+
+// In libholdfast.so, for this runtime alone.
+extern "C" int holdfast_reserve_addresses(std::size_t len);
 
 namespace holdfast::plain {
 namespace {
@@ -74,9 +76,7 @@ Bytes constants_around(const void *at, std::size_t len) {
 void guard_space() {
   static std::once_flag once;
   std::call_once(once, [] {
-    void *const base = reinterpret_cast<void *>(HF_SPACE_BASE);
-    const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
-    if (mmap(base, reserved_bytes, PROT_NONE, flags, -1, 0) != base) {
+    if (holdfast_reserve_addresses(reserved_bytes) != 0) {
       throw Invalid(std::string("cannot reserve 16 TiB of addresses for plain pointers (") + std::strerror(errno) +
                     "); lift `ulimit -v`, or use holdfast::Ptr");
     }

@@ -95,3 +95,17 @@ fn the_build_warns_of_what_would_stop_a_section_and_still_succeeds() {
         assert_eq!(warnings.next(), None, "{said}");
     });
 }
+
+#[test]
+fn two_plugins_may_each_have_a_runtime() {
+    for_each(&["-O1"], &[], |cluster, compiler| {
+        let source = program("cpp/plain_plugins.cpp");
+        let source = source.display();
+        shell(
+            cluster,
+            &format!("{compiler} -fPIC -shared '{source}' {FLAGS} -o first.so && cp first.so second.so"),
+        );
+        shell(cluster, &format!("{compiler} -DHOST '{source}'"));
+        assert_eq!(run(cluster, &cluster.folder().join("a.out"), &[]), "1 2 ");
+    });
+}
