@@ -6,7 +6,7 @@
 
 **Cause.** The runtime kept one word for each place, and did not follow untyped copies. The passes skipped unions. And bytes were searched for pointers even where the type was known to have none.
 
-**Fix.** The runtime keeps every word that a place has had, and carries them along in copies within the space and in `qsort`. A pointer in an optional or a variant counts while the flag or the index says so. A copy of a known type is not searched.
+**Fix.** The runtime keeps every word that a place has had, and carries them along in copies within the space and in `qsort`. A pointer in an optional or a variant counts while the flag or the index says so. In a copy of a known type, only unions and single 64-bit numbers are searched. A tester showed that leaving those out too let a `uintptr_t` through. A pointer in an array of bytes or numbers now passes, since it looks just like a stale one.
 
 Two gaps belong to [local-pointers-in-space](bug-local-pointers-in-space.md). A compiler may take a small variant apart into numbers: of 39 ways to store a wrapped or bare pointer, GCC at -O2 hid two, and Clang two. And Clang's code does not name a variant's alternatives, so if one function copies several variants of one size, only the pointers that they have in common are seen.
 

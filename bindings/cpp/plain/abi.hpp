@@ -63,7 +63,8 @@ void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept;
 struct holdfast_plain_pointer_row {
   std::size_t offset, stride, count;
   // `of_member` is a function's address or a small number. `unsure` lies in a union that does not say what it holds.
-  enum Kind : std::size_t { sure, of_member, unsure } kind = sure;
+  // A `number` is a field that is wide enough for an address.
+  enum Kind : std::size_t { sure, of_member, unsure, number } kind = sure;
   // In a std::optional or a std::variant, it is a pointer only while the byte at this distance has this value. 0 is no distance.
   struct Tag {
     std::int32_t distance, value;

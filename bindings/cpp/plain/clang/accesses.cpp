@@ -37,7 +37,10 @@ PointerRows pointers_in(Type *type, const Function &user) {
       return rows;
     }
   }
-  for (unsigned nth = 0; nth < record->getNumElements(); ++nth) policy::add_part(rows, pointers_in(record->getElementType(nth), user), start_of(nth));
+  for (unsigned nth = 0; nth < record->getNumElements(); ++nth) {
+    Type *const field = record->getElementType(nth);
+    policy::add_part(rows, field == word ? policy::wide_number() : pointers_in(field, user), start_of(nth));
+  }
   return rows;
 }
 

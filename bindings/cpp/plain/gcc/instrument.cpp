@@ -77,7 +77,8 @@ PointerRows pointers_in(tree type) {
   } else if (RECORD_OR_UNION_TYPE_P(type)) {
     for (tree field = TYPE_FIELDS(type); field; field = DECL_CHAIN(field)) {
       if (TREE_CODE(field) != FIELD_DECL || !tree_fits_shwi_p(byte_position(field))) continue;
-      policy::add_part(rows, pointers_in(TREE_TYPE(field)), int_byte_position(field));
+      const bool is_wide = TREE_CODE(type) == RECORD_TYPE && TREE_CODE(TREE_TYPE(field)) == INTEGER_TYPE && TYPE_PRECISION(TREE_TYPE(field)) == 64;
+      policy::add_part(rows, is_wide ? policy::wide_number() : pointers_in(TREE_TYPE(field)), int_byte_position(field));
     }
     for (auto &row : rows) {
       if (TREE_CODE(type) != RECORD_TYPE) row.kind = row.unsure;
@@ -716,7 +717,9 @@ bool stores_pointers_in_a_loop(function *body) {
     if (block->loop_father && !loop_outer(block->loop_father)) continue;
     for (gimple_stmt_iterator at = gsi_start_bb(block); !gsi_end_p(at); gsi_next(&at)) {
       const tree to = gimple_get_lhs(gsi_stmt(at));
-      if (is_indirect(to) && !pointers_in(stored_type(to)).empty()) return true;
+      for (const auto &row : is_indirect(to) ? pointers_in(stored_type(to)) : PointerRows()) {
+        if (row.kind != row.number) return true;
+      }
     }
   }
   return false;

@@ -23,10 +23,14 @@ inline void add_part(PointerRows &whole, const PointerRows &part, std::size_t st
   for (const auto &row : part) whole.push_back(moved(row, start + row.offset, row.stride, row.count));
 }
 
+inline PointerRows wide_number() { return {{0, 0, 1, holdfast_plain_pointer_row::number}}; }
+
 // Of arrays within arrays, the rows run along the longer.
 inline PointerRows pointers_in_array(const PointerRows &element, std::size_t stride, std::size_t count) {
   PointerRows rows;
   for (const auto &row : element) {
+    // An array's unused end is full of stale addresses.
+    if (row.kind == row.number) continue;
     if (row.count * row.stride == stride) {
       rows.push_back(moved(row, row.offset, row.stride, row.count * count));
     } else if (row.count <= count) {

@@ -51,7 +51,10 @@ void Owners::note_free(hf_addr block, std::size_t len) {
 }
 
 void Owners::forget_freed(UndoLog &log) {
-  const auto prune = [&](Section &section) { erase_where(section.by_place, [&](const auto &entry) { return log.was_freed(entry.first); }); };
+  const auto prune = [&](Section &section) {
+    for (auto &[place, owner] : section.by_place) owner.is_alive = owner.is_alive && !log.was_freed(place);
+    erase_where(section.by_place, [&](const auto &entry) { return !entry.second.first_held && log.was_freed(entry.first); });
+  };
   prune(innermost_);
   std::for_each(outer_.begin(), outer_.end(), prune);
 }

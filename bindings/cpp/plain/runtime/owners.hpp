@@ -21,7 +21,7 @@ class Owners {
   void note(const void *owner, holdfast_plain_owner_event event);
   // Nobody misses a block that the program has deleted.
   void note_free(hf_addr block, std::size_t len);
-  // Drops those whose own memory the try has freed.
+  // Of those whose own memory the try has freed, it keeps only what they held at first.
   void forget_freed(UndoLog &log);
 
   // For the innermost section.

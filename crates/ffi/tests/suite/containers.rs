@@ -46,30 +46,24 @@ fn inner_sections_and_exceptions_keep_each_block_with_one_owner() {
     run_in_each_build("nesting");
 }
 
-fn show_limit(name: &str, verdict: &str, case: &str) {
+fn run_limit(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, "g++ -O0", "limits");
-    known_issue(name, verdict, || {
-        run(&cluster, &binary, &[case]);
-    });
+    run(&cluster, &binary, &[case]);
 }
 
 #[test]
 fn what_was_moved_in_before_an_exception_is_somewhere() {
-    show_limit(
-        "exception-drops-moved-data",
-        "size() == 3",
-        "what_was_moved_in_before_an_exception_is_somewhere",
-    );
+    known_issue("exception-drops-moved-data", "size() == 3", || {
+        run_limit("what_was_moved_in_before_an_exception_is_somewhere")
+    });
 }
 
 #[test]
 fn what_a_committed_section_printed_outlasts_its_process() {
-    show_limit(
-        "output-lost-at-commit",
-        "has_receipt",
-        "what_a_committed_section_printed_outlasts_its_process",
-    );
+    known_issue("output-lost-at-commit", "has_receipt", || {
+        run_limit("what_a_committed_section_printed_outlasts_its_process")
+    });
 }
 
 #[test]

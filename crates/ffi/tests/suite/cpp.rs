@@ -34,24 +34,24 @@ fn an_arrow_reaches_all_of_its_object_at_one_address() {
     }
 }
 
-fn show_open_bug_of_arrows(name: &str, verdict: &str, case: &str) {
+fn run_open_bug_of_arrows(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary =
         compile(&cluster, "g++ -std=c++17 -w -DOPEN_BUGS", &program("cpp/typed_reach.cpp"), "holdfast");
-    known_issue(name, verdict, || {
-        run(&cluster, &binary, &[case]);
-    });
+    run(&cluster, &binary, &[case]);
 }
 
 #[test]
 fn a_read_outside_an_object_is_right_or_refused() {
-    show_open_bug_of_arrows("ptr-reads-outside", "== 5", "a_read_outside_an_object_is_right_or_refused");
+    known_issue("ptr-reads-outside", "== 5", || {
+        run_open_bug_of_arrows("a_read_outside_an_object_is_right_or_refused")
+    });
 }
 
 #[test]
 fn a_read_only_whole_across_pages_lies_around_its_part() {
     let case = "a_read_only_whole_across_pages_lies_around_its_part";
-    show_open_bug_of_arrows("read-only-whole-apart", "== members", case);
+    known_issue("read-only-whole-apart", "== members", || run_open_bug_of_arrows(case));
 }
 
 fn run_with_few_addresses(case: &str) {

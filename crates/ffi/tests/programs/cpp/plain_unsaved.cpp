@@ -376,7 +376,11 @@ static void check_unused_bytes() {
   });
 }
 
-static void unused_bytes_are_not_taken_for_pointers() { check_unused_bytes<Sparse>(), check_unused_bytes<Note>(); }
+static void unused_bytes_are_not_taken_for_pointers() {
+  check_unused_bytes<Sparse>(), check_unused_bytes<Note>();
+  Note *const note = in_space<Note>();
+  CHECK(is_refused("own memory", [=] { atomically([=] { assign(note, {static_cast<long>(at(new char[40 << 20])), ""}); }); }));
+}
 
 // ---- Known issues. Each case demands a refusal or the right result. ----
 

@@ -68,6 +68,11 @@ static void check_owners() {
   refuses(false, [&](Owner &job, auto &) { job = Owner(new (plain::shared) Job{3}); });
   refuses(true, [&](Owner &job, auto &) { depot->loaded.push_back(std::move(job)); });
   refuses(true, [&](Owner &job, auto &) { swap(job, depot->waiting.front()); });
+  CHECK(is_refused("two owners or none", [&] {
+    std::list<Owner> jobs;
+    jobs.push_back(depot->take());
+    declined([&] { depot->loaded.push_back(std::move(jobs.front())), jobs.pop_front(); });
+  }));
 
   // None of these leaves a block with two owners or none.
   restarted([&] {
@@ -79,6 +84,7 @@ static void check_owners() {
     std::vector<Owner> jobs;
     declined([&] { ++depot->declined, job->id = 9, local = Owner(new Job{}); });
     declined([&] { ++depot->declined, jobs.push_back(std::move(job)), jobs.resize(40); });
+    declined([&] { ++depot->declined, jobs.reserve(MIB); });
     CHECK(seen->id == 1);
     depot->loaded.push_back(std::move(jobs[0]));
   });
