@@ -12,4 +12,6 @@ But such a program cannot tell a missing executor from a slow one. A second test
 All left the executor and fought it for the line, which made the next calls wait in turn. The rate fell from 20,000 a second or more to between 100 and 500, and stayed there in three runs of three. That takes only an ordinary fault, so the fix was undone.
 To remember only a volunteer's failure would leave the first calls waiting for 13 s. The witness knows whether a call has an executor, and could decline it; that was not built.
 
+**What is left.** A call that has timed out twice now [runs in its caller](bug-wide-call-times-out.md), so none fails. They are as slow as before.
+
 **Test.** `no_call_times_out_among_dozens_of_processes_that_cannot_start_an_executor`, in `crates/ffi/tests/suite/calls.rs`, has 80 compute nodes. It is expected to fail.

@@ -6,7 +6,8 @@
 
 **Cause.** An executor fetches one line, and runs the call from its start again. It never declined a call that got farther, and the timeout covered all those runs.
 
-**Fix.** It declines a call that has missed 128 times and has been with it for a second. A call that is withdrawn at its timeout runs in its caller, once the witness has logged that it cannot commit elsewhere.
+**Fix.** It declines a call that has missed 128 times and has been with it for a second. A call that is withdrawn at its timeout for the second time runs in its caller, once the witness has logged that it cannot commit elsewhere.
+At the first it is sent again, since one pause would otherwise [set all callers against a healthy executor](bug-many-programs-at-thread-limit.md).
 
 **Test.** `a_call_that_reads_a_whole_table_on_a_busy_line_runs_in_its_caller`.
 

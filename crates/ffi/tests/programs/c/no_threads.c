@@ -5,6 +5,7 @@
 #include <stdatomic.h>
 #include <stdbool.h>
 #include <sys/prctl.h>
+#include <time.h>
 
 #include "check.h"
 
@@ -13,7 +14,7 @@ enum { CALLERS = 18, REFUSALS = 3, CROWD = 80 };
 /* The name of the threads that may start no other. */
 static const char *barren;
 static atomic_int refusals, calls, calls_sent;
-static atomic_bool has_last_sent;
+static atomic_bool has_last_sent, has_outlasted_timeout;
 static hf_space *crowd[CROWD];
 static hf_addr counter;
 
@@ -43,7 +44,7 @@ static void *keep_calling(void *unused) {
   return unused;
 }
 
-/* Each is a compute node of its own. To ask them all in turn takes a home 16 s, and a call times out after 10.
+/* Each is a compute node of its own. To ask them all in turn takes a home 16 s, and the timeout is 10 s.
  * The last to be asked is no "caller", so where only those are barren, it can start an executor. */
 static void *call_in_a_crowd(void *nth) {
   hf_space *own = crowd[(size_t)nth];
@@ -53,7 +54,9 @@ static void *call_in_a_crowd(void *nth) {
   if (!is_last) prctl(PR_SET_NAME, "caller");
   for (; calls_sent < CROWD || !has_last_sent; ++calls) {
     const uint64_t sent_before = stats.calls_sent;
+    const time_t began = time(NULL);
     OK(hf_call(own, "count", counter, NULL, 0, &earlier));
+    if (time(NULL) - began >= 10) has_outlasted_timeout = true;
     OK(hf_stats(own, &stats, sizeof stats));
     calls_sent += stats.calls_sent > sent_before;
     if (is_last && stats.calls_sent > 0) has_last_sent = true;
@@ -88,6 +91,7 @@ int main(int argc, char **argv) {
   if (argc == 4) be_a_crowd(argv[1]);
   else in_threads(CALLERS, keep_calling);
   OK(hf_run(space, HF_READ_ONLY, verify, NULL));
+  CHECK(!has_outlasted_timeout);
   hf_detach(space);
   return 0;
 }
