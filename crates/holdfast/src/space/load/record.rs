@@ -43,6 +43,8 @@ impl Rank {
 /// Another live load that holds memory. It compares equal for as long as it stands still.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Rival {
+    /// Of its present try's record.
+    pub id: u64,
     pub rank: Rank,
     pub epoch: Epoch,
     pub bytes: u64,
@@ -285,7 +287,7 @@ async fn read_rivals(section: &mut AsyncSection, sections: &Sections, own: Rank)
         if !is_own && record.owner.has_arenas() && !record.owner.is_over(sections) {
             let bytes = record.arenas(section).await?.iter().map(|it| it.end.saturating_sub(it.start)).sum();
             let [chunks] = read_words(section, record.addr + CHUNKS_AT).await?;
-            rivals.push(Rival { rank, epoch, bytes, chunks });
+            rivals.push(Rival { id, rank, epoch, bytes, chunks });
         }
     }
     Ok(rivals)

@@ -17,18 +17,32 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
 /// A rival that computes cannot be told from one that is left open. It gets so many waits if it holds more than this load did, and else one.
 const WAITS_FOR_LARGER_RIVALS: u32 = 5;
+/// Loads that can never fit would otherwise give way to each other for ever.
+const ROUNDS_OF_YOUNGER_RIVALS: u32 = 3;
 /// After a fence, until every process has heard of it.
 const TIME_TO_HEAR: Duration = Duration::from_secs(2);
 
 /// What a section remembers of its lack of room, through all its tries.
 #[derive(Default)]
 pub(crate) struct Shortages {
-    /// Those that it met first. Later ones could keep a load that never fits trying for ever.
-    rivals: BTreeSet<Rank>,
+    /// The tries of younger loads to which it would give way, and how often it has drawn them up.
+    rivals: BTreeSet<u64>,
+    rounds: u32,
     /// In a row.
     vain_waits: u32,
     /// When a commit first found a home full.
     refused_at: Option<Instant>,
+}
+
+impl Shortages {
+    fn meet(&mut self, rivals: &[Rival]) {
+        if self.rounds < ROUNDS_OF_YOUNGER_RIVALS
+            && rivals.iter().any(|rival| !self.rivals.contains(&rival.id))
+        {
+            self.rivals = rivals.iter().map(|rival| rival.id).collect();
+            self.rounds += 1;
+        }
+    }
 }
 
 /// One step's lack of room.
@@ -51,11 +65,9 @@ impl AsyncSection {
         let others = self.others();
         sweeper::sweep(&others).await?;
         let rivals = record::rivals(&others, self.loading().rank).await?;
-        if self.shortages.rivals.is_empty() {
-            self.shortages.rivals.extend(rivals.iter().map(|rival| rival.rank));
-        }
         // Somebody else may have swept since the step was refused.
         let Some(deadline) = shortage.deadline else {
+            self.shortages.meet(&rivals);
             shortage.deadline = Some(self.wait_for_room_ends(LONGEST_WAIT));
             return Ok(true);
         };
@@ -72,7 +84,7 @@ impl AsyncSection {
             return self.pause().await.map(|()| true);
         }
         let known =
-            Vec::from_iter(rivals.into_iter().filter(|rival| self.shortages.rivals.contains(&rival.rank)));
+            Vec::from_iter(rivals.into_iter().filter(|rival| self.shortages.rivals.contains(&rival.id)));
         self.give_way(&known, deadline).await
     }
 
