@@ -167,20 +167,21 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
 [16-MiB-refused](bug-16-MiB-refused.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
-[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
-[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
-[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [executor-saturates](bug-executor-saturates.md),
-[fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md),
-[handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
-[id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
-[late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md),
-[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
-[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
-[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
-[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [missed-revocation](bug-missed-revocation.md),
-[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
-[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
-[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
+[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md),
+[destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
+[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
+[exception-drops-moved-data](bug-exception-drops-moved-data.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
+[few-busy-lines](bug-few-busy-lines.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
+[homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md),
+[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
+[late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
+[load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
+[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
+[many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
+[missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[node-memory-snapshot](bug-node-memory-snapshot.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
+[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
+[others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md),
 [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-reads-outside](bug-ptr-reads-outside.md),
 [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [read-only-copy-moves](bug-read-only-copy-moves.md),
@@ -189,57 +190,58 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
 [small-homes-move-slowly](bug-small-homes-move-slowly.md), [starved-leader](bug-starved-leader.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
 [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
-[unchecked-closures](bug-unchecked-closures.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
-[unseen-layout-change](bug-unseen-layout-change.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md),
+[unfenced-sleeper](bug-unfenced-sleeper.md), [unseen-layout-change](bug-unseen-layout-change.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
 [versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
 [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
 [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), [array-destroy-late-write](bug-array-destroy-late-write.md),
-[attach-binds-dying-history](bug-attach-binds-dying-history.md), [audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md),
-[backup-after-force](bug-backup-after-force.md), [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md),
-[backup-restore-narrow-link](bug-backup-restore-narrow-link.md), [backup-window-stays-shut](bug-backup-window-stays-shut.md),
-[bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [bad-block-ahead](bug-bad-block-ahead.md), [bad-in-every-last-frame](bug-bad-in-every-last-frame.md),
-[bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md),
-[blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md), [braces-drop-order](bug-braces-drop-order.md),
-[call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md), [call-many-blocks](bug-call-many-blocks.md),
-[calls-behind-a-miss](bug-calls-behind-a-miss.md), [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md), [cancel-loses-to-restart](bug-cancel-loses-to-restart.md),
-[cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md), [captures-split-executors](bug-captures-split-executors.md),
-[catch-up-floods-link](bug-catch-up-floods-link.md), [chaos-picks-in-mid-move](bug-chaos-picks-in-mid-move.md), [chaos-restart-race](bug-chaos-restart-race.md),
-[check-misses-edge](bug-check-misses-edge.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md), [cluster-file-race](bug-cluster-file-race.md),
-[commit-after-last-backup](bug-commit-after-last-backup.md), [commit-in-run](bug-commit-in-run.md), [copies-run-at-once](bug-copies-run-at-once.md),
-[copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md), [copy-inside-a-directory](bug-copy-inside-a-directory.md),
-[copy-reuses-nonces](bug-copy-reuses-nonces.md), [cost-of-empty-space](bug-cost-of-empty-space.md), [crash-kills-executors](bug-crash-kills-executors.md),
-[crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
-[cut-off-without-view](bug-cut-off-without-view.md), [cut-start-leaves-disks](bug-cut-start-leaves-disks.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md),
-[damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md), [dead-callers-batch-late](bug-dead-callers-batch-late.md),
-[demotion-ends-dispute](bug-demotion-ends-dispute.md), [depends-on-skips-fields](bug-depends-on-skips-fields.md), [detach-leaves-executor](bug-detach-leaves-executor.md),
-[discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md),
-[dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md),
-[dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md), [down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md),
-[downtime-moves-homes](bug-downtime-moves-homes.md), [draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md),
-[edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md),
-[empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md),
-[excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md), [executor-static](bug-executor-static.md),
-[executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md),
-[exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md),
-[false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
-[fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md),
-[five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md), [force-drops-last-copy](bug-force-drops-last-copy.md),
-[force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md),
-[forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md),
-[forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md),
-[former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
-[freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
-[full-disks-end-reads](bug-full-disks-end-reads.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md), [full-node-refuses-operator](bug-full-node-refuses-operator.md),
-[gdb-reads-zeros](bug-gdb-reads-zeros.md), [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md),
-[gone-from-the-line](bug-gone-from-the-line.md), [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md),
-[hand-over-stalls](bug-hand-over-stalls.md), [hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
-[hung-home-blocks-start](bug-hung-home-blocks-start.md), [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md),
-[idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md), [idle-readers-block](bug-idle-readers-block.md), [inner-throw-refused](bug-inner-throw-refused.md),
-[inspect-passes-lost-logs](bug-inspect-passes-lost-logs.md), [install-misplaces-prefix](bug-install-misplaces-prefix.md), [large-entry-election](bug-large-entry-election.md),
-[large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md), [last-frame](bug-last-frame.md),
+[attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
+[audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
+[backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md), [backup-restore-narrow-link](bug-backup-restore-narrow-link.md),
+[backup-window-stays-shut](bug-backup-window-stays-shut.md), [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [bad-block-ahead](bug-bad-block-ahead.md),
+[bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md),
+[behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md),
+[braces-drop-order](bug-braces-drop-order.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md),
+[call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md), [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md),
+[cancel-loses-to-restart](bug-cancel-loses-to-restart.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md),
+[captures-split-executors](bug-captures-split-executors.md), [catch-up-floods-link](bug-catch-up-floods-link.md), [chaos-picks-in-mid-move](bug-chaos-picks-in-mid-move.md),
+[chaos-restart-race](bug-chaos-restart-race.md), [check-misses-edge](bug-check-misses-edge.md), [closed-link-passes-for-death](bug-closed-link-passes-for-death.md),
+[cluster-file-race](bug-cluster-file-race.md), [commit-after-last-backup](bug-commit-after-last-backup.md), [commit-in-run](bug-commit-in-run.md),
+[copies-run-at-once](bug-copies-run-at-once.md), [copies-share-hedge](bug-copies-share-hedge.md), [copies-share-ids](bug-copies-share-ids.md),
+[copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md), [cost-of-empty-space](bug-cost-of-empty-space.md),
+[crash-kills-executors](bug-crash-kills-executors.md), [crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md),
+[cut-off-before-order](bug-cut-off-before-order.md), [cut-off-without-view](bug-cut-off-without-view.md), [cut-start-leaves-disks](bug-cut-start-leaves-disks.md),
+[damage-forgets-dispute](bug-damage-forgets-dispute.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
+[dead-callers-batch-late](bug-dead-callers-batch-late.md), [demotion-ends-dispute](bug-demotion-ends-dispute.md), [depends-on-skips-fields](bug-depends-on-skips-fields.md),
+[detach-leaves-executor](bug-detach-leaves-executor.md), [discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md),
+[dispute-ends-unsettled](bug-dispute-ends-unsettled.md), [dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md),
+[dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md), [dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md),
+[down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md), [downtime-moves-homes](bug-downtime-moves-homes.md),
+[draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md), [edited-addresses](bug-edited-addresses.md),
+[edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md), [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md),
+[endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md),
+[executor-float-mode](bug-executor-float-mode.md), [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md),
+[executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
+[exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
+[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md),
+[finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
+[force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
+[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
+[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
+[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md),
+[former-three](bug-former-three.md), [freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md),
+[full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
+[full-node-refuses-backups](bug-full-node-refuses-backups.md), [full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md),
+[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
+[half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md),
+[hedged-copies](bug-hedged-copies.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [hung-home-blocks-start](bug-hung-home-blocks-start.md),
+[hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md),
+[idle-readers-block](bug-idle-readers-block.md), [inner-throw-refused](bug-inner-throw-refused.md), [inspect-passes-lost-logs](bug-inspect-passes-lost-logs.md),
+[install-misplaces-prefix](bug-install-misplaces-prefix.md), [large-entry-election](bug-large-entry-election.md), [large-read-times-out](bug-large-read-times-out.md),
+[large-starved](bug-large-starved.md), [large-thread-locals](bug-large-thread-locals.md), [last-frame](bug-last-frame.md),
 [last-runs-program-writes](bug-last-runs-program-writes.md), [late-machine-failover](bug-late-machine-failover.md),
 [latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [layout-ignores-order](bug-layout-ignores-order.md),
 [layout-refuses-fractions](bug-layout-refuses-fractions.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md), [letters-overtake-output](bug-letters-overtake-output.md),
@@ -262,11 +264,12 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md), [owner-moved-out](bug-owner-moved-out.md),
 [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [peek-leaves-hole](bug-peek-leaves-hole.md),
 [plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md), [plugin-has-other-section](bug-plugin-has-other-section.md),
-[plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [poisson-aborts](bug-poisson-aborts.md),
-[ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
-[program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),
-[ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md),
-[py-set-root-drops-tag](bug-py-set-root-drops-tag.md), [py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md),
+[plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md),
+[poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
+[procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md),
+[ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
+[py-forked-child-hangs](bug-py-forked-child-hangs.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md),
+[py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md),
 [py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md),
 [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
 [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
@@ -305,7 +308,7 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [up-in-a-copy](bug-up-in-a-copy.md), [upgrade-after-large-free](bug-upgrade-after-large-free.md), [vanished-last-segment](bug-vanished-last-segment.md),
 [viewer-holds-up-restart](bug-viewer-holds-up-restart.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
 [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md),
-[wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md), [wide-call-times-out](bug-wide-call-times-out.md),
-[wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md),
-[wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [without-is-ignored](bug-without-is-ignored.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md),
-[writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md), [whole-array-times-out](bug-whole-array-times-out.md),
+[wide-call-times-out](bug-wide-call-times-out.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md),
+[wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [without-is-ignored](bug-without-is-ignored.md),
+[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
