@@ -171,39 +171,40 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
 [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
 [exception-drops-moved-data](bug-exception-drops-moved-data.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
-[homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md),
-[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
-[late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
-[load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
-[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
-[many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
-[missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
-[node-memory-snapshot](bug-node-memory-snapshot.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
-[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
-[others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
-[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md),
-[program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-reads-outside](bug-ptr-reads-outside.md),
-[ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [read-only-copy-moves](bug-read-only-copy-moves.md),
-[reader-forges-time](bug-reader-forges-time.md), [refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md),
-[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
-[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
-[small-homes-move-slowly](bug-small-homes-move-slowly.md), [starved-leader](bug-starved-leader.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
-[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
-[unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md),
-[unfenced-sleeper](bug-unfenced-sleeper.md), [unseen-layout-change](bug-unseen-layout-change.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
-[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
+[few-busy-lines](bug-few-busy-lines.md), [field-sees-zeros](bug-field-sees-zeros.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md),
+[handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
+[id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
+[late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md),
+[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
+[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
+[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
+[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [missed-revocation](bug-missed-revocation.md),
+[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
+[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
+[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
+[output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
+[procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
+[ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
+[read-only-copy-moves](bug-read-only-copy-moves.md), [reader-forges-time](bug-reader-forges-time.md), [refound-from-first-file](bug-refound-from-first-file.md),
+[repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md),
+[slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md),
+[slow-link-never-commits](bug-slow-link-never-commits.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md), [starved-leader](bug-starved-leader.md),
+[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
+[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md),
+[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [unseen-layout-change](bug-unseen-layout-change.md),
+[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
+[very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
 
 **The others:**
-[add-beside-calls](bug-add-beside-calls.md), [added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md),
-[added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
-[alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), [array-destroy-late-write](bug-array-destroy-late-write.md),
-[attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
+[add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
+[added-node-not-named](bug-added-node-not-named.md), [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md),
+[alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),
+[array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
 [audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
 [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md), [backup-restore-narrow-link](bug-backup-restore-narrow-link.md),
-[backup-window-stays-shut](bug-backup-window-stays-shut.md), [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md), [bad-block-ahead](bug-bad-block-ahead.md),
-[bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md), [batched-doubt](bug-batched-doubt.md),
-[behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md),
+[backup-stalls-cells](bug-backup-stalls-cells.md), [backup-window-stays-shut](bug-backup-window-stays-shut.md), [bad-bit-costs-right-side](bug-bad-bit-costs-right-side.md),
+[bad-block-ahead](bug-bad-block-ahead.md), [bad-in-every-last-frame](bug-bad-in-every-last-frame.md), [bad-last-frame-beside-empty](bug-bad-last-frame-beside-empty.md),
+[batched-doubt](bug-batched-doubt.md), [behind-replica-blocks-way-out](bug-behind-replica-blocks-way-out.md), [blank-end](bug-blank-end.md), [block-in-run](bug-block-in-run.md),
 [braces-drop-order](bug-braces-drop-order.md), [call-keeps-lines-ever-longer](bug-call-keeps-lines-ever-longer.md), [call-loses-its-place](bug-call-loses-its-place.md),
 [call-many-blocks](bug-call-many-blocks.md), [calls-behind-a-miss](bug-calls-behind-a-miss.md), [calls-stuck-at-thread-limit](bug-calls-stuck-at-thread-limit.md),
 [cancel-loses-to-restart](bug-cancel-loses-to-restart.md), [cancel-misses-waiting-restart](bug-cancel-misses-waiting-restart.md),
@@ -226,14 +227,14 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [executor-float-mode](bug-executor-float-mode.md), [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md),
 [executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
 [exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
-[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md),
+[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
 [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
-[force-drops-last-copy](bug-force-drops-last-copy.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
-[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
-[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
-[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md),
-[former-three](bug-former-three.md), [freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md),
-[full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
+[force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md), [force-trusts-removed](bug-force-trusts-removed.md),
+[forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md),
+[forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md),
+[forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md),
+[former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md), [freed-by-calls](bug-freed-by-calls.md),
+[freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
 [full-node-refuses-backups](bug-full-node-refuses-backups.md), [full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md),
 [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
 [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md),
@@ -274,22 +275,22 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
 [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
 [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md),
-[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md), [repair-before-comparison](bug-repair-before-comparison.md),
-[repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md),
-[replay-peak](bug-replay-peak.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-tears-input](bug-restart-tears-input.md),
-[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md),
-[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md),
-[rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
-[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md),
-[second-observer](bug-second-observer.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
-[second-root-removed-node](bug-second-root-removed-node.md), [second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md),
-[second-round-keeps-locks](bug-second-round-keeps-locks.md), [set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shared-cursor](bug-shared-cursor.md),
-[short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md), [short-timeout-unavailable](bug-short-timeout-unavailable.md),
-[short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [show-misses-keys](bug-show-misses-keys.md),
-[show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md),
-[slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slow-crash-loop](bug-slow-crash-loop.md), [slow-elections](bug-slow-elections.md), [slow-procedure](bug-slow-procedure.md),
-[slow-reader-starves](bug-slow-reader-starves.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md),
-[stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
+[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
+[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [repair-before-comparison](bug-repair-before-comparison.md), [repair-memory](bug-repair-memory.md),
+[repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
+[resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md),
+[restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
+[results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
+[salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md),
+[same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
+[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
+[second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
+[set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shared-cursor](bug-shared-cursor.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
+[short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md),
+[show-misses-keys](bug-show-misses-keys.md), [show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md),
+[sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slow-crash-loop](bug-slow-crash-loop.md), [slow-elections](bug-slow-elections.md),
+[slow-procedure](bug-slow-procedure.md), [slow-reader-starves](bug-slow-reader-starves.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md),
+[spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
 [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md),
 [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md), [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md),
 [stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md), [stamps-run-out](bug-stamps-run-out.md),
@@ -300,8 +301,8 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),
 [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md), [twin-wipes-marker](bug-twin-wipes-marker.md),
 [twins-under-forced-root](bug-twins-under-forced-root.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md),
-[two-folders-share-disks](bug-two-folders-share-disks.md), [two-old-disks](bug-two-old-disks.md), [typed-pointer-slips](bug-typed-pointer-slips.md),
-[unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
+[two-folders-share-disks](bug-two-folders-share-disks.md), [two-old-disks](bug-two-old-disks.md), [two-plain-plugins](bug-two-plain-plugins.md),
+[typed-pointer-slips](bug-typed-pointer-slips.md), [unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
 [unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchecked-between-steps](bug-unchecked-between-steps.md),
 [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md),
 [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md),
