@@ -200,7 +200,7 @@ fn an_idle_worker_does_not_wait_for_its_own_claims() {
     let queue = run(&space, |section| ShardedQueue::<u32>::create(section, 100));
     let began = Instant::now();
     let pop_after_losses = |section: &mut Section| match section.tries() {
-        ..5 => Err(section.fail(Error::Conflict(None))),
+        ..5 => queue.shard(0)?.push(section, 0, &0).and_then(|()| Err(section.fail(Error::Conflict(None)))),
         _ => queue.pop_wait(section, Duration::from_millis(1)),
     };
     assert_eq!(run(&space, pop_after_losses), None);

@@ -650,9 +650,9 @@ fn a_call_that_reads_a_whole_table_on_a_busy_line_runs_in_its_caller() {
                 || numbers.executed() > 100,
                 |next| numbers.note(next.call(at(COUNTER), &0).unwrap()),
             );
-            let began = Instant::now();
-            numbers.note(next.call(at(COUNTER), &100_000).unwrap());
-            assert!(began.elapsed() < space.timeout());
+            let [number, was_executed] = next.call(at(COUNTER), &16_000).unwrap();
+            assert_eq!(was_executed, 0, "the executor has fetched the records one by one");
+            numbers.note([number, was_executed]);
         },
     );
     numbers.assert_each_came_once(&space);
