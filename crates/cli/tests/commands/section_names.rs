@@ -24,7 +24,8 @@ fn run_named(space: &Space, name: &str, body: impl Fn(&mut Section) -> Result<()
 fn lose_once(section: &mut Section, counter: Addr) -> Result<(), Error> {
     section.read(counter, &mut [0; 8])?;
     if section.tries() == 1 {
-        count(section.space(), 1);
+        let space = section.space().clone();
+        thread::spawn(move || count(&space, 1)).join().unwrap();
     }
     section.write(counter, &[0; 8])
 }
