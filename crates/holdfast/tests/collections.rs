@@ -201,9 +201,10 @@ fn an_idle_worker_does_not_wait_for_its_own_claims() {
     let began = Instant::now();
     let pop_after_losses = |section: &mut Section| match section.tries() {
         ..5 => queue.shard(0)?.push(section, 0, &0).and_then(|()| Err(section.fail(Error::Conflict(None)))),
-        _ => queue.pop_wait(section, Duration::from_millis(1)),
+        _ => Ok((queue.pop_wait(section, Duration::from_millis(1))?, section.footprint().pages)),
     };
-    assert_eq!(run(&space, pop_after_losses), None);
+    let (popped, pages) = run(&space, pop_after_losses);
+    assert!(popped.is_none() && pages <= 3, "it has not made the queue quiet, and watches {pages} pages");
     assert!(began.elapsed() < bound);
 }
 

@@ -46,7 +46,6 @@ pub(crate) struct Load {
     rank: Rank,
     /// Those to which it last gave way, as they were then.
     last_rivals: Vec<Rival>,
-    was_crowded_out: bool,
     /// Its thread can do nothing else while it waits.
     is_blocking: bool,
 }

@@ -28,6 +28,8 @@ pub(crate) struct Shortages {
     /// The tries of younger loads to which it would give way, and how often it has drawn them up.
     rivals: BTreeSet<u64>,
     rounds: u32,
+    /// How often it has started again only because rivals had been in its way a moment before.
+    fresh_starts: u32,
     /// In a row.
     vain_waits: u32,
     /// When a commit first found a home full.
@@ -35,6 +37,11 @@ pub(crate) struct Shortages {
 }
 
 impl Shortages {
+    fn take_fresh_start(&mut self) -> bool {
+        self.fresh_starts += 1;
+        self.fresh_starts <= ROUNDS_OF_YOUNGER_RIVALS
+    }
+
     fn meet(&mut self, rivals: &[Rival]) {
         if self.rounds < ROUNDS_OF_YOUNGER_RIVALS
             && rivals.iter().any(|rival| !self.rivals.contains(&rival.id))
@@ -49,6 +56,7 @@ impl Shortages {
 #[derive(Default)]
 pub(super) struct Shortage {
     deadline: Option<Instant>,
+    has_met_rivals: bool,
 }
 
 impl AsyncSection {
@@ -65,6 +73,7 @@ impl AsyncSection {
         let others = self.others();
         sweeper::sweep(&others).await?;
         let rivals = record::rivals(&others, self.loading().rank).await?;
+        shortage.has_met_rivals |= !rivals.is_empty();
         // Somebody else may have swept since the step was refused.
         let Some(deadline) = shortage.deadline else {
             self.shortages.meet(&rivals);
@@ -79,12 +88,18 @@ impl AsyncSection {
             return self.give_way(&elders, deadline).await;
         }
         // The homes take a moment to drop what was freed.
-        let may_get_room = !self.shortages.rivals.is_empty() || others.space.0.sweeper.has_just_freed();
+        let may_get_room = shortage.has_met_rivals
+            || !self.shortages.rivals.is_empty()
+            || others.space.0.sweeper.has_just_freed();
         if may_get_room && Instant::now() < deadline {
             return self.pause().await.map(|()| true);
         }
         let known =
             Vec::from_iter(rivals.into_iter().filter(|rival| self.shortages.rivals.contains(&rival.id)));
+        // They may have let go only just now.
+        if known.is_empty() && shortage.has_met_rivals && self.shortages.take_fresh_start() {
+            return Err(Error::Conflict(None));
+        }
         self.give_way(&known, deadline).await
     }
 
@@ -145,18 +160,22 @@ impl AsyncSection {
     }
 
     /// A commit has found a home full. Returns what the try has failed with.
-    pub(crate) async fn explain_full_home(&mut self, error: Error) -> Error {
-        let may_have_room = match self.load.as_mut() {
-            // Rivals may have taken the last of the room after its chunks were saved.
-            Some(load) => {
-                !self.shortages.rivals.is_empty() && !std::mem::replace(&mut load.was_crowded_out, true)
-            }
-            // Loads that keep failing would always seem to be making room.
-            None => {
-                self.shortages.refused_at.get_or_insert_with(Instant::now).elapsed() < LONGEST_WAIT
-                    && self.reclaim_room().await
-            }
-        };
-        if may_have_room { self.error.insert(Error::Conflict(None)).clone() } else { error }
+    pub(crate) fn explain_full_home(&mut self, error: Error) -> BoxFuture<'_, Error> {
+        Box::pin(async move {
+            let may_have_room = match self.load.as_ref().map(|load| load.rank) {
+                // Rivals may have taken the last of the room after its chunks were saved.
+                Some(rank) => {
+                    let has_rivals =
+                        record::rivals(&self.others(), rank).await.is_ok_and(|it| !it.is_empty());
+                    (has_rivals || !self.shortages.rivals.is_empty()) && self.shortages.take_fresh_start()
+                }
+                // Loads that keep failing would always seem to be making room.
+                None => {
+                    self.shortages.refused_at.get_or_insert_with(Instant::now).elapsed() < LONGEST_WAIT
+                        && self.reclaim_room().await
+                }
+            };
+            if may_have_room { self.error.insert(Error::Conflict(None)).clone() } else { error }
+        })
     }
 }
