@@ -12,11 +12,16 @@ const LEAST_BYTES: usize = 256 << 10;
 const STEPS_PER_TIMEOUT: u32 = 5;
 /// The window grows only while a step queues for less than this, which is well within a failover's time.
 const MOST_QUEUEING: Duration = Duration::from_millis(50);
+/// With cells, a packet that a burst has lost holds up everybody's messages on that connection. So bursts are shorter there.
+const MOST_QUEUEING_IN_CELLS: Duration = Duration::from_millis(10);
+const LEAST_BYTES_PER_NODE_IN_CELLS: usize = 12 << 10;
 
 /// The bytes that a bulk transfer may have under way.
 pub struct Window {
     bytes: usize,
+    least_bytes: usize,
     most_bytes: usize,
+    most_queueing: Duration,
     /// Of the steps that have carried a fair load.
     quickest: Duration,
 }
@@ -24,7 +29,19 @@ pub struct Window {
 impl Window {
     /// It never grows past `most_bytes`.
     pub fn new(most_bytes: usize) -> Window {
-        Window { bytes: LEAST_BYTES.min(most_bytes), most_bytes, quickest: Duration::MAX }
+        Window {
+            bytes: LEAST_BYTES.min(most_bytes),
+            least_bytes: LEAST_BYTES,
+            most_bytes,
+            most_queueing: MOST_QUEUEING,
+            quickest: Duration::MAX,
+        }
+    }
+
+    /// A new one, for a transfer through the gateways of a cluster of so many nodes.
+    pub fn through_cells(self, nodes: usize) -> Window {
+        let least_bytes = self.most_bytes.min(nodes * LEAST_BYTES_PER_NODE_IN_CELLS);
+        Window { bytes: least_bytes, least_bytes, most_queueing: MOST_QUEUEING_IN_CELLS, ..self }
     }
 
     /// Its present size.
@@ -36,18 +53,17 @@ impl Window {
     pub fn note_step(&mut self, carried_bytes: usize, took: Duration, timeout: Duration) {
         let aim = timeout / STEPS_PER_TIMEOUT;
         let fit_in = |time: Duration| carried_bytes as u128 * time.as_micros() / took.as_micros().max(1);
-        if 2 * carried_bytes >= LEAST_BYTES {
+        if 2 * carried_bytes >= self.least_bytes {
             self.quickest = self.quickest.min(took);
         }
         let present = self.bytes as u128;
         // A step may have had little to carry, or have met a busy node. Neither says anything against the link.
         let bytes = match took <= aim {
-            true => {
-                fit_in(aim.min(self.quickest.min(took) * 3 / 2 + MOST_QUEUEING)).clamp(present, 2 * present)
-            }
+            true => fit_in(aim.min(self.quickest.min(took) * 3 / 2 + self.most_queueing))
+                .clamp(present, 2 * present),
             false => fit_in(aim).min(present),
         } as usize;
-        self.bytes = bytes.max(LEAST_BYTES).min(self.most_bytes);
+        self.bytes = bytes.max(self.least_bytes).min(self.most_bytes);
     }
 }
 
@@ -88,6 +104,7 @@ mod tests {
     #[test]
     fn no_step_fills_a_link_of_50_mbit_for_as_long_as_a_failover() {
         assert!(carry(&mut Window::new(MOST), 50e6 / 8.0, 50) < Duration::from_millis(150));
+        assert!(carry(&mut Window::new(MOST).through_cells(6), 50e6 / 8.0, 50) < Duration::from_millis(40));
     }
 
     #[test]

@@ -153,6 +153,9 @@ fn copy(
 ) -> Result<(), BackupError> {
     let round_bytes = space.0.layout.nodes.len() * ROUND_BYTES_PER_NODE;
     let mut copier = Copier::new(round_bytes.clamp(*ROUND_BYTES.start(), *ROUND_BYTES.end()));
+    if space.0.layout.cells > 0 {
+        copier = copier.through_cells(space.0.layout.nodes.len());
+    }
     let (mut section, mut helpers) = space.begin_on_all_lanes();
     let mut fetched_at = Instant::now();
     let mut has_failed = false;

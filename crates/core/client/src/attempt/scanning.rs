@@ -86,6 +86,11 @@ impl Copier {
         Copier { window, passes_ended: 0, since: Time::ZERO, listed: PageSet::new(), pass: None }
     }
 
+    /// A new one, for a cluster of so many nodes that has cells.
+    pub fn through_cells(self, nodes: usize) -> Copier {
+        Copier { window: self.window.through_cells(nodes), ..self }
+    }
+
     /// The number of the present pass, from 0.
     pub fn pass(&self) -> u32 {
         self.passes_ended
