@@ -196,6 +196,13 @@ fn a_copy_has_finished_only_by_an_exit_of_its_own_that_slurm_did_not_ask_for() {
         lab.assert_ends(stopped, 75, "Slurm has stopped copy");
         assert!(!lab.read(&format!("{stopped}.out")).contains("have ended"), "the nodes obeyed too");
 
+        // As when a machine is shut down in order.
+        let shut_down =
+            lab.submit("m1,m2,m3", "--copies 1", &obeys.replace("echo >>begun", "echo $PPID $$ >pids"));
+        lab.wait("the copy runs", || lab.read("pids").ends_with('\n'));
+        lab.shell(&format!("kill -TERM $(cat pids); until [ -e {shut_down}.exit ]; do sleep 0.1; done"));
+        lab.assert_ends(shut_down, 75, "has stopped copy");
+
         let ends_its_group = r#"trap "" TERM; kill -TERM $PPID $$"#;
         lab.assert_ends(lab.submit("m1,m2,m3", "", ends_its_group), 0, "saved the space");
 

@@ -167,7 +167,9 @@ impl<'a> Copies<'a> {
         let mut is_stopped = false;
         for rank in 0..self.copies.len() {
             let State::Ended(end) = self.copies[rank].state else { continue };
-            if end.was_stopped && (is_limit_near || end.exit.is_some_and(|it| it.success())) {
+            if end.was_stopped && !self.site.has(&self.copies[rank].machine) {
+                self.judge_one(rank, None, silent);
+            } else if end.was_stopped && (is_limit_near || end.exit.is_some_and(|it| it.success())) {
                 tracing::info!("Slurm has stopped copy {rank}");
                 is_stopped = true;
             } else {

@@ -187,7 +187,9 @@ impl Stream {
             thread::sleep(pause);
             pause = TICK.min(2 * pause);
         }
-        (&self.source).take(shown - ioctl_fionread(&sink.pipe)?).read_to_end(&mut self.kept)?;
+        // What is unread may begin with some of what was kept.
+        let taken = shown.saturating_sub(ioctl_fionread(&sink.pipe)?);
+        (&self.source).take(taken).read_to_end(&mut self.kept)?;
         Ok(())
     }
 }

@@ -6,7 +6,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::os::unix::process::{CommandExt, ExitStatusExt, parent_id};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -15,6 +15,7 @@ use std::{io, thread};
 use anyhow::Context;
 use holdfast_admin::local::tie_to_starter;
 use libc::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
+use rustix::process::{Pid, getppid};
 use serde::{Deserialize, Serialize};
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
@@ -43,7 +44,7 @@ pub struct Args {
 pub struct Report {
     /// Rises while the witness lives. It is 0 before its start.
     pub beats: u64,
-    /// Slurm has told the copy to stop, so its exit does not show that its work is done.
+    /// Slurm, or a machine that shuts down, has told the copy to stop, so its exit does not show that its work is done.
     pub was_stopped: bool,
     /// As `waitpid` gave it.
     status: Option<i32>,
@@ -95,9 +96,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         for signal in signals.pending() {
             // SAFETY: the kernel has filled in the whole record, and any bits make a number.
-            let sender = unsafe { signal.si_pid() } as u32;
-            // Slurm is our parent, or outside our namespace. A program may signal its own group as it ends.
-            report.was_stopped |= STOPS.contains(&signal.si_signo) && [0, parent_id()].contains(&sender);
+            let sender = unsafe { signal.si_pid() };
+            report.was_stopped |= STOPS.contains(&signal.si_signo) && is_outsider(sender);
         }
         if let Some(exit) = exit {
             report.status = Some(exit.into_raw());
@@ -112,4 +112,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         thread::sleep(TICK);
     }
+}
+
+/// Whether a signal's sender is no process of the copy, which may signal its own group as it ends.
+fn is_outsider(sender: i32) -> bool {
+    // One outside our namespace has no number.
+    let Some(sender) = Pid::from_raw(sender.max(0)) else { return true };
+    // So may a session, which `getsid` of rustix does not allow for.
+    // SAFETY: the call has no conditions.
+    let [ours, theirs] = [0, sender.as_raw_pid()].map(|pid| unsafe { libc::getsid(pid) });
+    Some(sender) == getppid() || theirs != -1 && theirs != ours
 }

@@ -58,3 +58,19 @@ fn a_copys_predecessor_is_shut_out_before_it_starts() {
     assert_contains(&Space::attach(folder.path().join("old.toml")).err().unwrap().to_string(), "revoked");
     assert_eq!(count(&Space::attach(file).unwrap(), 1), 1);
 }
+
+#[test]
+fn a_copy_that_is_killed_again_before_it_reads_leaves_its_successor_the_whole_pipe() {
+    let folder = tempfile::tempdir().unwrap();
+    let script =
+        "if mkdir 1; then read line; kill -9 $$; elif mkdir 2; then sleep 1; kill -9 $$; fi; head -n 2";
+    assert_eq!(
+        in_shell(
+            folder.path(),
+            "{ seq 9; while echo; do sleep 0.1; done; } | timeout -s KILL 90 RUN",
+            script
+        )
+        .stdout,
+        b"1\n2\n"
+    );
+}
