@@ -200,7 +200,7 @@ fn a_copy_has_finished_only_by_an_exit_of_its_own_that_slurm_did_not_ask_for() {
         let shut_down =
             lab.submit("m1,m2,m3", "--copies 1", &obeys.replace("echo >>begun", "echo $PPID $$ >pids"));
         lab.wait("the copy runs", || lab.read("pids").ends_with('\n'));
-        lab.shell(&format!("kill -TERM $(cat pids); until [ -e {shut_down}.exit ]; do sleep 0.1; done"));
+        lab.shell("kill -TERM $(cat pids); flock -w 240 state/up.pid true; true");
         lab.assert_ends(shut_down, 75, "has stopped copy");
 
         let ends_its_group = r#"trap "" TERM; kill -TERM $PPID $$"#;
