@@ -3,7 +3,8 @@
 **Found by.** The model that fixed [flexible-array-lost](bug-flexible-array-lost.md).
 
 **How it shows.** A method reaches past its object by `this + 1`, by a `reinterpret_cast`, or by a cast to a class that the program never shows to Holdfast or that derives privately. No `->` or `borrow` of the try has covered those bytes.
-A read there gives a filler. A write is refused if it is on the object's page or within 256 bytes after it, and is lost if it is further off. The same holds beyond 64 KiB for an array of one in the middle of a block, and beyond a page for one in no block.
+A read there may give nonsense. A write is refused if it is on the object's page or within 4 MiB after it, and is lost if it is elsewhere. Without a mirror, or with pages larger than 4 KiB, only the nearest bytes are watched.
+So it is for a last array of one in a class that hides its fields. The same holds beyond 64 KiB for an array of one in the middle of a block, and beyond a page for one in no block.
 
 **Cause.** `->` hands out an ordinary pointer, and the library does not see what is done with it.
 

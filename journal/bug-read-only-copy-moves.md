@@ -14,7 +14,7 @@
 
 ## read-only-whole-apart
 
-If a part comes first, and then a whole that crosses pages, each keeps its address but the whole does not lie around the part. The values are right; only a comparison of `&part->x` with `&whole->part.x` is wrong.
+If a part comes first, and then a whole that crosses pages, each keeps its address but the whole does not lie around the part. Nor may it lie around a part that ends in a flexible array or one of one, or whose derived classes add over 512 bytes. The values are right; only a comparison of `&part->x` with `&whole->part.x` is wrong.
 A mirror of the space, as writing sections have, would cure it. An earlier attempt at these fixes made a read-only `->` cost 5 to 16 times the CPU, and a mirror has such a price: system calls for each section, and a fault for each page.
 
 **Test.** `cpp::a_read_only_whole_across_pages_lies_around_its_part`, expected to fail.

@@ -75,7 +75,12 @@ class Copies {
     write_back(0, SIZE_MAX);
     // So that a change to one is refused, like any other.
     read_only_.each([this](hf_addr addr, std::size_t len, unsigned char *now, const unsigned char *before) { write_changes(addr, len, {now, before}); });
-    for (const auto &entry : pages_) look_for_overrun(*entry.second, 0, HF_PAGE_SIZE);
+    hf_addr next = HF_SPACE_BASE + space_bytes_;
+    for (auto entry = pages_.rbegin(); entry != pages_.rend(); next = (entry++)->first) {
+      look_for_overrun(*entry->second, 0, HF_PAGE_SIZE);
+      const hf_addr end = entry->first + HF_PAGE_SIZE;
+      if (mirror_ && mirror_->was_touched(end - HF_SPACE_BASE, next - end)) refuse_overrun();
+    }
   }
 
  private:
@@ -119,6 +124,7 @@ class Copies {
   // What a Page has where it holds no copy, so that a write there shows. This much after each copy is always watched so.
   static constexpr unsigned char filler = 0xa5;
   static constexpr std::size_t watched_bytes = 256;
+  static constexpr std::size_t neighbourhood_bytes = 1 << 20;
 
   // The range is the program's, and may be anything.
   static hf_addr end_of(hf_addr addr, std::size_t len) { return addr + std::min<hf_addr>(len, UINT64_MAX - addr); }
@@ -167,6 +173,7 @@ class Copies {
       after_free(0, SIZE_MAX);
       return;
     }
+    if (mirror_ && !pages_.empty()) mirror_->clear();
     page_table_.clear();
     pages_.clear();
     apart_.clear();
@@ -230,8 +237,13 @@ class Copies {
     return found.now ? found : copy_apart(addr, len, alignment);
   }
 
+  struct Reader {
+    Copies &copies;
+    void operator()(hf_addr from, void *into, std::size_t len) const { check(copies.read_own(from, into, len)); }
+  };
+
   View lend_read_only(hf_addr addr, std::size_t len, std::size_t alignment) {
-    const auto read = [this](hf_addr from, void *into, std::size_t count) { check(read_own(from, into, count)); };
+    const Reader read{*this};
     const auto borrow = [&] {
       unsigned char first;
       read(addr, &first, 1);
@@ -247,12 +259,32 @@ class Copies {
     Span span{addr - reach.before, addr + len + reach.after};
     // No block begins or ends within a granule.
     const bool leaves_granules = span.start / granule_bytes != addr / granule_bytes || (span.end - 1) / granule_bytes != (addr + len - 1) / granule_bytes;
-    if (reach.tail != Tail::none || leaves_granules) {
-      span = extents_.around(section_, {addr, addr + len}, reach, {HF_SPACE_BASE, HF_SPACE_BASE + space_bytes_});
-      span.start += (addr - span.start) % alignment;
+    const Span space{HF_SPACE_BASE, HF_SPACE_BASE + space_bytes_};
+    if (reach.tail != Tail::none || leaves_granules) span = extents_.around(section_, {addr, addr + len}, reach, space);
+    if (is_read_only_ && reach.tail == Tail::none) {
+      if (read_only_.has_margin(std::max(addr - span.start, span.end - addr - len))) {
+        const View view = find_or_make(addr, len, alignment);
+        read_only_.fill_margins(addr, view.now, span.start, span.end, Reader{*this});
+        return view;
+      }
+      // Neighbours share their copy, or each element of an array would have a long one.
+      span = extents_.widen(section_, addr, span, (reach.before + reach.after + len + HF_PAGE_SIZE) / HF_PAGE_SIZE * HF_PAGE_SIZE, space);
     }
+    if (!is_read_only_) ask_for_mirror();
+    if (!is_read_only_ && !mirror_ && leaves_granules) span = with_neighbours(addr, span, space);
+    // Packed records overlap each other's reach, and so must stay in their places.
+    if (!is_read_only_ && addr % alignment != 0 && alignment <= sizeof(long)) alignment = 1;
+    span = {span.start + (addr - span.start) % alignment, std::max(span.end, addr + len)};
     const View view = lend_span(span, alignment);
     return is_read_only_ ? View{view.now + (addr - span.start), nullptr} : view + (addr - span.start);
+  }
+
+  // With no mirror, overlapping spans cannot be copied one by one across pages. So the first takes much of its block along.
+  Span with_neighbours(hf_addr addr, Span span, Span space) {
+    const Span wide = extents_.widen(section_, addr, {span.start - neighbourhood_bytes, span.end + neighbourhood_bytes}, 1, space);
+    bool meets_copies = false;
+    each_piece(wide.start, wide.end - wide.start, [&](Piece) { meets_copies = true; });
+    return meets_copies ? span : wide;
   }
 
   View lend_span(Span span, std::size_t alignment) {
@@ -263,10 +295,14 @@ class Copies {
     return known;
   }
 
+  void ask_for_mirror() {
+    if (!mirror_ && pages_.empty() && apart_.empty()) mirror_ = Mirror::make(space_bytes_);
+  }
+
   // Adds what the copies so far lack.
   View copy_in_place(hf_addr addr, std::size_t len, std::size_t alignment) {
     if (addr - HF_SPACE_BASE > space_bytes_ - len) return {};
-    if (!mirror_ && pages_.empty() && apart_.empty()) mirror_ = Mirror::make(space_bytes_);
+    ask_for_mirror();
     unsigned char *const mirrored = mirror_ ? mirror_->at(addr - HF_SPACE_BASE) : nullptr;
     View view{mirrored, mirrored};
     if (is_in_one_page(addr, len)) {
@@ -396,10 +432,14 @@ class Copies {
   // Nothing would save such a write, so it fails the try.
   void look_for_overrun(const Page &page, std::size_t from, std::size_t end) noexcept {
     page.ever_held.each_run(false, from, end, [&](std::size_t at, std::size_t len) {
-      if (*is_over_ || (page.now[at] == filler && std::memcmp(page.now + at, page.now + at + 1, len - 1) == 0)) return;
-      hf_refuse(section_, "a write through a holdfast::Ptr's `->` or `borrow` went outside the object; follow a Ptr to the whole object "
-                          "first, or end the struct with a flexible array");
+      if (page.now[at] != filler || std::memcmp(page.now + at, page.now + at + 1, len - 1) != 0) refuse_overrun();
     });
+  }
+
+  void refuse_overrun() noexcept {
+    if (*is_over_) return;
+    hf_refuse(section_, "an access through a holdfast::Ptr's `->` or `borrow` went outside the object; follow a Ptr to the whole object "
+                        "first, or end the struct with a flexible array and list its fields with HOLDFAST_FIELDS");
   }
 
   __attribute__((noinline)) void end_loan(hf_addr addr, std::size_t len) noexcept {

@@ -44,6 +44,9 @@ class __attribute__((visibility("default"))) KnownClass {
     if (*link) *link = older_;
   }
 
+  // Of any class, on either side.
+  static inline std::atomic<std::size_t> longest_overhang{0};
+
  private:
   void enter() noexcept {
     for (const KnownClass *other = older_; other; other = other->older_) {
@@ -60,6 +63,7 @@ class __attribute__((visibility("default"))) KnownClass {
     base.overhang_->tail = std::max(base.overhang_->tail.load(), derived.tail_);
     base.overhang_->before = std::max(base.overhang_->before.load(), offset);
     base.overhang_->after = std::max(base.overhang_->after.load(), derived.size_ - offset - base.size_);
+    longest_overhang = std::max(longest_overhang.load(), derived.size_ - base.size_);
   }
 
   static inline KnownClass *newest_ = nullptr;

@@ -4,10 +4,12 @@
 
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 
 namespace holdfast::detail {
@@ -36,7 +38,21 @@ class Mirror {
   // Where a copy of the byte at this offset belongs.
   unsigned char *at(std::uint64_t offset) const noexcept { return static_cast<unsigned char *>(start_) + offset; }
 
+  // Whether the program has read or written any of these pages, or of the first 4 MiB of them.
+  bool was_touched(std::uint64_t offset, std::uint64_t len) const noexcept {
+    // Under `mlockall`, and in some sandboxes, every page seems so.
+    return len > 0 && has_memory(offset, len) && !has_memory(len_ / 2 / HF_PAGE_SIZE * HF_PAGE_SIZE - HF_PAGE_SIZE, HF_PAGE_SIZE);
+  }
+  void clear() noexcept { madvise(start_, len_, MADV_DONTNEED); }
+
  private:
+  bool has_memory(std::uint64_t offset, std::uint64_t len) const noexcept {
+    static const unsigned char none[1024] = {};
+    unsigned char resident[sizeof none];
+    const std::size_t count = std::min<std::uint64_t>(len / HF_PAGE_SIZE, sizeof none);
+    return getpagesize() == HF_PAGE_SIZE && mincore(at(offset), count * HF_PAGE_SIZE, resident) == 0 && std::memcmp(resident, none, count) != 0;
+  }
+
   explicit Mirror(std::uint64_t len) noexcept : len_(len) { len_of_all_ += len; }
 
   // The program needs room too: mirrors get half of a process's addresses, or a quarter of `ulimit -v` or `ulimit -d`.

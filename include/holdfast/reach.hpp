@@ -69,10 +69,26 @@ struct Reach {
   __attribute__((always_inline)) bool is_beyond_size() const { return tail != Tail::none || (before | after) != 0; }
 };
 
+// HOLDFAST_FIELDS may list the fields in any order.
+template <class T, class... Fields>
+Tail tail_by_place(Types<Fields...>) {
+  constexpr auto is_reference = as_array(decltype(references_among_fields<T>()){});
+  constexpr Tail tails[] = {tail_of<Fields, true>()...};
+  const auto places = Specimen(sizeof(T), [](Visit &visit) { visit_fields<T>(visit); }, is_reference.data()).places();
+  const auto is_before = [](const FieldPlace &one, const FieldPlace &other) { return one.first_bit < other.first_bit; };
+  return tails[std::max_element(places.begin(), places.end(), is_before) - places.begin()];
+}
+
 template <class T>
-__attribute__((always_inline)) inline Reach reach_of() noexcept {
+__attribute__((always_inline, visibility("hidden"))) inline Reach reach_of() {
   Reach reach;
   reach.tail = std::integral_constant<Tail, tail_of<T>()>::value;
+  if constexpr (std::is_class_v<T> && lists_fields<T> && tail_of<T>() == Tail::none) {
+    if constexpr (tail_among<true, true>(FieldTypes<T>{}) != Tail::none) {
+      static const Tail last = tail_by_place<T>(FieldTypes<T>{});
+      reach.tail = last;
+    }
+  }
   if constexpr (std::is_class_v<T> && !std::is_final_v<T>) {
     reach.tail = std::max(reach.tail, overhang_of<T>().tail.load(std::memory_order_relaxed));
     reach.before = overhang_of<T>().before.load(std::memory_order_relaxed);
@@ -97,6 +113,13 @@ class Extents {
     }
     const Span bounds = block.value_or(space);
     return {std::max(wanted.start, bounds.start), std::max(object.end, std::min(wanted.end, bounds.end))};
+  }
+
+  // To whole units, within the block that has `addr`.
+  Span widen(hf_section *section, hf_addr addr, Span span, std::size_t unit, Span space) {
+    const Span bounds = block_at(section, addr).value_or(space);
+    const hf_addr end = std::min((span.end + unit - 1) / unit * unit, bounds.end);
+    return {std::max(span.start / unit * unit, bounds.start), end};
   }
 
   void forget(Span freed) noexcept { start_by_end_.erase(start_by_end_.upper_bound(freed.start), start_by_end_.upper_bound(freed.end)); }

@@ -11,6 +11,7 @@
 #include <memory>
 #include <vector>
 
+#include "derived.hpp"
 #include "pages.hpp"
 
 namespace holdfast::detail {
@@ -26,8 +27,10 @@ inline bool is_ordinary(hf_addr addr, std::size_t len, std::size_t alignment) {
 class Buffer {
  public:
   Buffer() = default;
-  Buffer(std::size_t len, std::size_t alignment)
-      : memory_(new unsigned char[len + alignment]), start_(memory_.get() + -reinterpret_cast<std::uintptr_t>(memory_.get()) % alignment) {}
+  // It may also be used for `margin` bytes on either side.
+  Buffer(std::size_t len, std::size_t alignment, std::size_t margin = 0)
+      : memory_(new unsigned char[len + alignment + 2 * margin]),
+        start_(memory_.get() + margin + -reinterpret_cast<std::uintptr_t>(memory_.get() + margin) % alignment) {}
   unsigned char *start() const { return start_; }
 
  private:
@@ -56,18 +59,40 @@ class ReadOnlyCopies {
       if (const unsigned char *const original = borrow()) copy_page(addr, original);
       if (unsigned char *const found = find(addr, len)) return found;
     }
-    Buffer both(2 * len, std::max(alignment, line_bytes));
+    Buffer both(2 * len + margin_, std::max(alignment, line_bytes), margin_);
     read(addr, both.start(), len);
-    std::memcpy(both.start() + len, both.start(), len);
-    apart_.push_front({addr, len, std::move(both)});
+    std::memcpy(both.start() + len + margin_, both.start(), len);
+    apart_.push_front({addr, len, std::move(both), {addr, addr + len}});
     enter(apart_.front());
     return apart_.front().both.start();
+  }
+
+  // Each copy has room around it for what a derived class adds, so that this does not decide where an object lies.
+  bool has_margin(std::size_t len) const noexcept { return len <= margin_; }
+
+  // Gives the copy in which `addr` was lent at `now` all the bytes from `start` to `end`.
+  template <class Read>
+  void fill_margins(hf_addr addr, unsigned char *now, hf_addr start, hf_addr end, Read read) {
+    Page &page = *table_.find(addr)->page;
+    Filled *filled = &page.filled;
+    for (Apart *const object : page.apart) {
+      if (addr - object->addr < object->len && object->both.start() + (addr - object->addr) == now) filled = &object->filled;
+    }
+    const auto fill = [&](hf_addr from, hf_addr to) {
+      unsigned char *const place = now + static_cast<std::ptrdiff_t>(from - addr);
+      read(from, place, to - from);
+      margins_.push_front({from, place, {place, place + (to - from)}});
+    };
+    if (start < filled->start) fill(start, filled->start);
+    if (end > filled->end) fill(filled->end, end);
+    *filled = {std::min(start, filled->start), std::max(end, filled->end)};
   }
 
   // The visitor gets each copy's address, length and bytes, and those that it should still have.
   template <class Visit>
   void each(Visit visit) const {
-    for (const Apart &object : apart_) visit(object.addr, object.len, object.both.start(), object.both.start() + object.len);
+    for (const Apart &object : apart_) visit(object.addr, object.len, object.both.start(), object.both.start() + object.len + margin_);
+    for (const Margin &margin : margins_) visit(margin.addr, margin.before.size(), margin.now, margin.before.data());
     for (const Page &page : pages_) {
       if (page.original) visit(page.addr, HF_PAGE_SIZE, page.copy.start(), page.original);
     }
@@ -76,6 +101,7 @@ class ReadOnlyCopies {
   // For the next try. An expression that is not over yet needs its memory.
   void clear(bool keeps_memory) noexcept {
     table_.clear();
+    margins_.clear();
     old_pages_.splice_after(old_pages_.before_begin(), pages_);
     old_apart_.splice_after(old_apart_.before_begin(), apart_);
     if (keeps_memory) return;
@@ -84,20 +110,33 @@ class ReadOnlyCopies {
   }
 
  private:
+  // The bytes that a copy has, with its margins.
+  struct Filled {
+    hf_addr start, end;
+  };
+
+  struct Margin {
+    hf_addr addr;
+    unsigned char *now;
+    std::vector<unsigned char> before;
+  };
+
   struct Apart {
     hf_addr addr;
     std::size_t len;
     Buffer both;
+    Filled filled;
   };
 
   struct Page {
     hf_addr addr = 0;
     const unsigned char *original = nullptr;
     Buffer copy;
+    Filled filled{};
     // Where each byte was lent first. None is in both.
     ByteSet lent, lent_apart;
     // Those that overlap it, the oldest first.
-    std::vector<const Apart *> apart;
+    std::vector<Apart *> apart;
   };
 
   struct Entry {
@@ -114,7 +153,8 @@ class ReadOnlyCopies {
 
   void copy_page(hf_addr addr, const unsigned char *original) {
     Entry &entry = entry_at(addr);
-    entry.page->copy = Buffer(HF_PAGE_SIZE, line_bytes);
+    entry.page->copy = Buffer(HF_PAGE_SIZE, line_bytes, margin_);
+    entry.page->filled = {entry.page->addr, entry.page->addr + HF_PAGE_SIZE};
     entry.page->original = original;
     entry.copy = entry.page->copy.start();
     std::memcpy(entry.copy, original, HF_PAGE_SIZE);
@@ -131,7 +171,7 @@ class ReadOnlyCopies {
     return nullptr;
   }
 
-  void enter(const Apart &object) {
+  void enter(Apart &object) {
     for (std::size_t done = 0, part; done < object.len; done += part) {
       const std::size_t offset = (object.addr + done) % HF_PAGE_SIZE;
       part = std::min<std::size_t>(object.len - done, HF_PAGE_SIZE - offset);
@@ -143,9 +183,13 @@ class ReadOnlyCopies {
     }
   }
 
+  static constexpr std::size_t longest_margin = 512;
+
+  const std::size_t margin_ = std::min(KnownClass::longest_overhang.load(), longest_margin);
   PageTable<Entry> table_;
   std::forward_list<Page> pages_, old_pages_;
   std::forward_list<Apart> apart_, old_apart_;
+  std::forward_list<Margin> margins_;
 };
 
 }  // namespace holdfast::detail

@@ -17,6 +17,14 @@ struct Van {
   Load load;
 };
 
+struct Point {
+  long x, y;
+};
+struct Stop : Point {
+  long due[6];
+  HOLDFAST_FIELDS(Stop, x, y, due);
+};
+
 // Returns two pages.
 static hf_addr limit_addresses() {
   ours();
@@ -46,6 +54,11 @@ static void most_objects_need_no_mirror() {
     across->parcels = load.weight;
   });
   CHECK(peek(across.addr()) == 5);
+  const Ptr<Point> points(fresh(1000 * sizeof(Point)));
+  ours().run([&](Section &) {
+    for (int nth = 0; nth < 1000; ++nth) (points + nth)->x = nth;
+  });
+  CHECK(peek((points + 999).addr()) == 999);
 }
 
 static void a_whole_across_pages_follows_its_part() {

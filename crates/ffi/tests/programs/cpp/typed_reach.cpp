@@ -1,4 +1,6 @@
 // `->` to objects that do not end at their `sizeof`, and the addresses that it gives.
+#include <malloc.h>
+
 #include <array>
 #include <random>
 
@@ -14,6 +16,10 @@ struct Flexible {
 };
 struct OfOne {
   long count, stops[1];
+};
+struct ListedFirst {
+  long count, stops[1];
+  HOLDFAST_FIELDS(ListedFirst, stops, count);
 };
 struct EndsInOne {
   long plate;
@@ -47,6 +53,7 @@ static void a_last_array_goes_on_to_the_end_of_its_block() {
   }
   check_tail<Flexible>(40000, 20000);
   check_tail<OfOne>(700, 20000);
+  check_tail<ListedFirst>(700, 0);
   const Ptr<EndsInOne> truck(fresh(64));
   ours().run([=](Section &) { truck->route.count = 5, (&truck->route.stops[0])[truck->route.count] = 7; });
   CHECK(peek(truck.addr() + 56) == 7);
@@ -151,6 +158,59 @@ static void any_other_write_outside_an_object_is_refused() {
     ours().run([=](Section &) { header.borrow(4)->word(2) = 9; });
     CHECK(peek(header.addr() + 24) == 9);
   }
+  const Ptr<Header> header(fresh(MIB));
+  THROWS(holdfast::Invalid, ours().run([=](Section &) { header->word(9000) = 0; }));
+  // What an earlier try has touched is no overrun.
+  bool is_first = true;
+  ours().run([&](Section &) {
+    if (std::exchange(is_first, false)) (header + 9000)->count = 1, throw holdfast::Retry(HF_CONFLICT, "once");
+    header->count = 1;
+  });
+}
+
+struct Point {
+  long x, y;
+};
+struct Stop : Point {
+  long due[6];
+  HOLDFAST_FIELDS(Stop, x, y, due);
+};
+struct Leg {
+  long id;
+  Point to;
+};
+struct Spot {
+  long x;
+};
+struct Depot : Spot {
+  long docks[1024];
+  HOLDFAST_FIELDS(Depot, x, docks);
+};
+struct Record {
+  int len;
+  char text[1];
+};
+
+static void neighbours_may_lie_within_each_others_reach() {
+  const Ptr<Leg> legs(fresh(1000 * sizeof(Leg)));
+  ours().run([=](Section &) { std::fill_n(legs, 1000, Leg{1, {2, 3}}); });
+  ours().run_read_only([=](Section &) {
+    for (Ptr<Leg> leg = legs; leg != legs + 1000; ++leg) {
+      const long *const in_whole = &leg->to.x;
+      CHECK(in_whole == &leg.field(&Leg::to)->x);
+    }
+  });
+  const Ptr<Spot> spots(fresh(20000 * sizeof(Spot)));
+  ours().run_read_only([=](Section &) {
+    const std::size_t before = mallinfo2().uordblks;
+    for (int nth = 0; nth < 20000; ++nth) CHECK((spots + nth)->x == 0);
+    CHECK(mallinfo2().uordblks < before + 100 * MIB);
+  });
+  const hf_addr records = fresh(KIB);
+  ours().run([=](Section &) {
+    for (int nth = 0; nth < 20; ++nth) Ptr<Record>(records + 13 * nth)->len = nth;
+  });
+  CHECK(peek(records + 13) == 1);
 }
 
 struct Convoy {
@@ -207,5 +267,5 @@ static void a_read_only_whole_across_pages_lies_around_its_part() {
 MAIN(CASE(a_read_outside_an_object_is_right_or_refused), CASE(a_read_only_whole_across_pages_lies_around_its_part))
 #else
 MAIN(CASE(a_last_array_goes_on_to_the_end_of_its_block), CASE(an_array_of_one_may_be_just_that), CASE(a_base_may_be_cast_to_its_real_type),
-     CASE(any_other_write_outside_an_object_is_refused), CASE(a_read_only_object_keeps_its_address))
+     CASE(any_other_write_outside_an_object_is_refused), CASE(a_read_only_object_keeps_its_address), CASE(neighbours_may_lie_within_each_others_reach))
 #endif

@@ -103,6 +103,16 @@ static void check_owners() {
 static void no_exception_leaves_a_block_with_two_owners_or_none() {
   check_owners<std::unique_ptr<Job>>();
   check_owners<Box>();
+  const Shared<std::unique_ptr<Job>> queued;
+  atomically([&] { queued->reset(new (plain::shared) Job{1}); });
+  for (const bool releases : {false, true}) {
+    const auto take = [&] { return releases ? std::shared_ptr<Job>(queued->release()) : std::shared_ptr<Job>(std::move(*queued)); };
+    CHECK(is_refused("two owners or none", [&] {
+      std::shared_ptr<Job> job;
+      declined([&] { job = take(); });
+    }));
+    atomically([&] { declined(take); });
+  }
 }
 
 static void no_raw_pointer_to_a_dropped_block_is_saved() {
