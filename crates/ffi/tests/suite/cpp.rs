@@ -54,6 +54,13 @@ fn a_read_only_whole_across_pages_lies_around_its_part() {
     known_issue("read-only-whole-apart", "== members", || run_open_bug_of_arrows(case));
 }
 
+#[test]
+fn the_first_of_many_structs_that_end_in_an_array_of_one_is_read_alone() {
+    known_issue("first-element-reads-all", "has_committed", || {
+        run_open_bug_of_arrows("the_first_element_meets_no_other")
+    });
+}
+
 fn run_with_few_addresses(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "g++ -std=c++17 -O0", &program("cpp/typed_few_addresses.cpp"), "holdfast");

@@ -264,7 +264,17 @@ static void a_read_only_whole_across_pages_lies_around_its_part() {
   });
 }
 
-MAIN(CASE(a_read_outside_an_object_is_right_or_refused), CASE(a_read_only_whole_across_pages_lies_around_its_part))
+static void the_first_element_meets_no_other() {
+  const Ptr<OfOne> all(fresh(MIB));
+  Section section(ours());
+  const holdfast::Using scope(section);
+  ++all->count;
+  poke(all.addr() + MIB - 8, 1);
+  const bool has_committed = hf_commit(section.handle()) == HF_OK;
+  CHECK(has_committed);
+}
+
+MAIN(CASE(the_first_element_meets_no_other), CASE(a_read_outside_an_object_is_right_or_refused), CASE(a_read_only_whole_across_pages_lies_around_its_part))
 #else
 MAIN(CASE(a_last_array_goes_on_to_the_end_of_its_block), CASE(an_array_of_one_may_be_just_that), CASE(a_base_may_be_cast_to_its_real_type),
      CASE(any_other_write_outside_an_object_is_refused), CASE(a_read_only_object_keeps_its_address), CASE(neighbours_may_lie_within_each_others_reach))
