@@ -171,13 +171,13 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
 [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
 [exception-drops-moved-data](bug-exception-drops-moved-data.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [field-sees-zeros](bug-field-sees-zeros.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md),
-[handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
-[id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
-[late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md), [limping-program-starves](bug-limping-program-starves.md),
-[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
-[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
-[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
+[few-busy-lines](bug-few-busy-lines.md), [field-sees-zeros](bug-field-sees-zeros.md), [first-element-reads-all](bug-first-element-reads-all.md),
+[half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md),
+[huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
+[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
+[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
+[local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
+[lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
 [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [missed-revocation](bug-missed-revocation.md),
 [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
 [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
