@@ -338,3 +338,31 @@ fn a_salvage_does_not_carry_on_a_restart() {
     world.run_for(15 * SECOND);
     assert_eq!(processes(&world), started, "a node has restarted");
 }
+
+#[test]
+fn a_home_that_is_led_from_an_old_disk_answers_the_census() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 1));
+    write(&mut world, a, Y, 7);
+    let host = world.leader(GroupId::Home(1)).unwrap();
+    let image = world.disk(host).copy();
+    for _ in 0..4 {
+        lose_all_power(&mut world);
+        start_all(&mut world, 0..3);
+        await_whole(&mut world);
+        world.run_for(SECOND);
+    }
+    world.dismiss_oracle();
+    world.kill(a, Death::Killed);
+    lose_all_power(&mut world);
+    world.drive(host).disk = image;
+    world.forget_the_past();
+    world.begin_salvage();
+    let other = world.nodes().find(|&node| node != host).unwrap();
+    start_all(&mut world, [host, other]);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    let has_a_map = |world: &World| {
+        world.view().is_some_and(|it| it.history.generation() > 0 && !it.forcing.is_in_census)
+    };
+    assert!(world.run_until(20 * SECOND, has_a_map), "{}", world.describe());
+}

@@ -6,9 +6,10 @@
 //! Any two digests that differ [halt](super::halt) the group.
 //!
 //! A replica that leaves a home may be the only one that is right, and its heir a copy of a wrong one. So it is removed only after a
-//! [last pass](LastPass), whose samples follow each other without a pause.
+//! [last pass](LastPass), whose samples follow each other without a pause. Pages that leave for another group wait for [a pass](Export) too.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use holdfast_wire::comparison::{Digest, Divergence, Sample};
 use holdfast_wire::ids::{NodeId, Position};
@@ -37,6 +38,7 @@ pub(super) struct Comparison {
     next_at: Option<Now>,
     /// A replica that loses the lead keeps it, so that a move ends however often the lead changes.
     last_pass: Option<LastPass>,
+    export: Option<Export>,
     passes: u64,
 }
 
@@ -49,6 +51,15 @@ struct Round {
     needed: usize,
     /// Those that answered the sample before. A last pass waits for them too, so that it does not outrun a slow leaver.
     expected: Vec<NodeId>,
+    is_for_export: bool,
+}
+
+/// The pass over pages that the leader has sent to another group from its own state. A quorum must agree on them, since all of this
+/// group's copies are about to be dropped.
+struct Export {
+    number: u64,
+    /// What is still to be compared.
+    rest: Range<Place>,
 }
 
 /// The pass that a home's leavers wait for. It begins anew with each change of members, since a fresh copy may have come with that.
@@ -79,6 +90,11 @@ impl Comparison {
         core.policy.is_kept_after_leaving || self.last_pass == Some(ended)
     }
 
+    /// The number of the machine's export, once a quorum has agreed on all of it.
+    pub fn compared_export(&self) -> Option<u64> {
+        self.export.as_ref().filter(|it| it.rest.is_empty()).map(|it| it.number)
+    }
+
     /// Ends the sample under way, if its digests differ.
     #[inline]
     pub fn take_divergence(&mut self) -> Option<Divergence> {
@@ -86,9 +102,15 @@ impl Comparison {
         Some(Divergence { sample, digests })
     }
 
-    /// Whether a leaver waits for the next sample, and this one has all the answers that it can expect.
+    /// Whether a leaver or an export waits for the next sample, and this one has all the answers that it can expect.
     #[inline]
-    pub fn may_hurry(&self) -> bool {
+    pub fn may_hurry(&self, core: &Core) -> bool {
+        if self.page_that_export_awaits().is_some() {
+            let is_open = |it: &Round| {
+                it.is_for_export && !core.members().has_quorum(|voter| it.digests.contains_key(&voter))
+            };
+            return !self.round.as_ref().is_some_and(is_open);
+        }
         let is_answered = |Round { digests, needed, expected, .. }: &Round| {
             digests.len() >= *needed && expected.iter().all(|node| digests.contains_key(node))
         };
@@ -98,6 +120,22 @@ impl Comparison {
     /// Whether some member has yet to answer the sample under way.
     pub fn awaits_answers(&self, core: &Core) -> bool {
         self.round.as_ref().is_some_and(|round| round.digests.len() < core.members().all().count())
+    }
+
+    fn page_that_export_awaits(&self) -> Option<Place> {
+        self.export.as_ref()?.rest.clone().next()
+    }
+
+    /// Takes what [`StateMachine::export`] says.
+    #[inline]
+    pub fn follow_export(&mut self, core: &Core, export: Option<(u64, Range<Place>)>) {
+        if self.export.as_ref().map(|it| it.number) != export.as_ref().map(|it| it.0) {
+            self.export = export.map(|(number, rest)| Export { number, rest });
+            self.round.take_if(|it| it.is_for_export && self.export.is_some());
+        }
+        if let Some(export) = self.export.as_mut().filter(|_| core.members().voters == [core.me]) {
+            export.rest = 0..0;
+        }
     }
 
     fn page_that_leavers_await(&self) -> Option<Place> {
@@ -118,7 +156,8 @@ impl Comparison {
             return;
         }
         self.follow_members(core, cx);
-        if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) && !self.may_hurry() {
+        if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) && !self.may_hurry(core)
+        {
             return;
         }
         self.next_at = Some(cx.clock.now + CHORE_INTERVAL);
@@ -129,18 +168,27 @@ impl Comparison {
             }
             None => core.members().all().collect(),
         };
-        let sample = Sample { at: core.last(), from: self.page_that_leavers_await().unwrap_or(self.from) };
+        let awaited = self.page_that_export_awaits().or(self.page_that_leavers_await());
+        let walked_to = self.from;
+        // An export need not wait for a flush. No follower has heard of a later commit.
+        let committed =
+            self.page_that_export_awaits().and_then(|_| core.log().position(core.raft.committed()));
+        let sample = Sample { at: committed.unwrap_or(core.last()), from: awaited.unwrap_or(walked_to) };
         self.round = Some(Round {
             sample,
             digests: BTreeMap::new(),
             has_diverged: false,
             needed: witnesses_needed(core, cx),
             expected,
+            is_for_export: self.page_that_export_awaits().is_some(),
         });
         let others = core.members().all().filter(|&node| node != core.me);
         self.outbox = others.map(|node| (node, CompareMessage::Ask(sample))).collect();
         self.handle_message(core, machine, core.me, CompareMessage::Ask(sample));
-        if self.page_that_leavers_await().is_some() {
+        if self.page_that_export_awaits().is_some() {
+            self.from = walked_to;
+        }
+        if awaited.is_some() {
             core.raft.send_heartbeats();
         }
     }
@@ -155,10 +203,17 @@ impl Comparison {
         }
     }
 
-    fn note_agreement(&mut self, core: &Core, Round { sample, digests, has_diverged, needed, .. }: &Round) {
+    fn note_agreement(&mut self, core: &Core, round: &Round) {
+        let Round { sample, digests, has_diverged, needed, .. } = round;
         let Some(&digest) = digests.values().next() else { return };
         assert!(!has_diverged, "a group whose replicas differ has halted");
         if !core.members().has_quorum(|voter| digests.contains_key(&voter)) {
+            return;
+        }
+        if round.is_for_export {
+            if let Some(Export { rest, .. }) = &mut self.export {
+                rest.start = if digest.next == 0 { rest.end } else { digest.next };
+            }
             return;
         }
         self.from = digest.next;

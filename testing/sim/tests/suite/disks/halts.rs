@@ -1096,3 +1096,19 @@ fn it_outlasts_an_old_disk_beside_cuts_moves_and_the_operators_word() {
         scene.assert_has_every_page();
     }
 }
+
+#[test]
+fn a_slot_does_not_leave_with_the_bytes_of_a_leader_that_differs() {
+    let mut scene = Scene::with(Setup::new(3, 2, 3));
+    scene.commit_wrongly_at(&[1]);
+    scene.world.dismiss_oracle();
+    let cut = scene.world.isolate(&[Peer::Node(2)]);
+    scene.commit(1);
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    scene.world.mend(&cut);
+    let has_leaders = |world: &World| world.leader(HOME) == Some(1) && world.leader(GroupId::Root).is_some();
+    assert!(scene.world.run_until(5 * SECOND, has_leaders));
+    scene.world.order_move(0, 1);
+    assert!(scene.world.run_until(10 * SECOND, |world| has_halted(world, 2)));
+    assert_eq!(scene.world.view().unwrap().slots[0], 0);
+}

@@ -1,6 +1,7 @@
 //! Taking and losing the lead, and changing the members.
 
 use holdfast_wire::disk::Members;
+use holdfast_wire::identity::generation;
 use holdfast_wire::ids::NodeId;
 
 use crate::host::Host;
@@ -10,6 +11,9 @@ use crate::replica::{Mode, Replica, admission, election, force, membership, trus
 
 impl<M: StateMachine> Replica<M> {
     pub(in crate::replica) fn advance_election(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
+        if cx.identity.is_copy {
+            self.overtake_the_known_term(cx);
+        }
         if !self.core.is_leader() {
             self.election.note_not_leading();
         } else if tick
@@ -24,6 +28,18 @@ impl<M: StateMachine> Replica<M> {
         let may_greet = tick && !self.core.is_dormant;
         self.election.advance(&mut self.core, may_greet, cx);
         self.core.is_dormant &= self.core.raft.leader().is_some();
+    }
+
+    /// In a salvage, a home may be led from old disks, in a term that the root takes for a deposed leader's. It is then elected anew.
+    fn overtake_the_known_term(&mut self, cx: &mut Host<M::Shared>) {
+        if let Some((_, known)) = cx.view.group(self.core.group).and_then(|group| group.leader)
+            && self.leading.is_some_and(|term| term < known && generation(term) == generation(known))
+            && !self.core.policy.makes_views
+        {
+            self.core.raft.vote_for(cx.me(), known);
+            self.election.forget_leader();
+            self.sync_role(cx);
+        }
     }
 
     /// Keeps the machine's role in step with Raft's.

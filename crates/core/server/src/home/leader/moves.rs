@@ -2,7 +2,7 @@
 //!
 //! 1. The root lists the move in the view.
 //! 2. The old home streams the slot's pages, and then the writes to them, into the new home's log.
-//! 3. When the stream has caught up, it refuses new prepares on the slot until the open ones are decided and
+//! 3. When the stream has caught up, and its replicas agree on the slot, it refuses new prepares on the slot until the open ones are decided and
 //!    shipped. Then it logs that the slot is given, and from which time.
 //! 4. It reports that to the root, which issues no lower stamp from then on and changes the map.
 //! 5. The new home sees the map, and logs that it holds the slot.
@@ -50,6 +50,8 @@ struct Departure {
     progressed_at: Now,
     /// The proposal of a try that has outlasted a freeze. It may be in doubt for long, and another freeze would be of no use meanwhile.
     held_up_by: Option<Time>,
+    /// The stream has caught up once.
+    has_shipped: bool,
     phase: Phase,
 }
 
@@ -71,6 +73,8 @@ pub(super) struct Neighbours<'a> {
     pub log: &'a mut Unapplied,
     pub interests: &'a mut Interests,
     pub locks: &'a Locks,
+    /// The attempt whose slot a quorum of this home has agreed on.
+    pub compared_shipment: Option<u64>,
 }
 
 pub(super) struct Moves {
@@ -127,6 +131,12 @@ impl Moves {
     #[cfg(test)]
     pub fn is_shipping(&self) -> bool {
         self.departure.is_some()
+    }
+
+    /// The slot whose pages have all been read for the new home, and in which attempt. They came from this replica alone.
+    #[inline]
+    pub fn shipped_slot(&self) -> Option<(u64, SlotId)> {
+        self.departure.as_ref().filter(|it| it.has_shipped).map(|it| (it.shipment.attempt, it.slot))
     }
 
     /// Whether new prepares on the slot must be refused.
@@ -229,6 +239,7 @@ impl Moves {
             resend_at: cx.clock.now + cx.timers.failover,
             progressed_at: cx.clock.now,
             held_up_by: None,
+            has_shipped: false,
             phase: Phase::Streaming { freeze_after: self.next_freeze_at },
         });
     }
@@ -264,13 +275,17 @@ impl Moves {
             caught_up = ended;
         }
         if caught_up {
+            it.has_shipped = true;
             // The new home would not know that those pages count as zeroed. Their patches follow as they are emptied.
             caught_up = !state.pages.is_zeroing(it.slot);
             it.pace.next_at = it.pace.next_at.max(cx.clock.now + cx.timers.tick / 12);
         }
         match it.phase {
             Phase::Streaming { freeze_after }
-                if caught_up && cx.clock.now >= freeze_after && it.receiver.is_some() =>
+                if caught_up
+                    && cx.clock.now >= freeze_after
+                    && it.receiver.is_some()
+                    && leader.compared_shipment == Some(it.shipment.attempt) =>
             {
                 let later = cx.clock.now + cx.timers.stall / 2;
                 it.held_up_by =
