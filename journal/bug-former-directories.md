@@ -18,6 +18,9 @@
 | A former directory holds up an election, as an empty one does | Built first. A pair then needed `give-up` when a volume came back beside a running partner, which had worked by itself. |
 | A new tenure at each start, to catch copies | It would refuse directories that were all put back on purpose. The inode tells an original from its copy instead. |
 
+A model that read the fix found two faults around the upgrade, where a directory has no record of its own. The original of one that was copied at the upgrade still counted (`moved-at-upgrade`). And a disk that was replaced after going back to 0.2.0 was condemned by the stale marker (`rollback-condemns-new-disks`).
+Such a directory is now former exactly if its logs know of no view after the takeover.
+
 **Cost.** A write of the markers for each takeover, and none on a commit's path or at a plain restart. A replaced disk counts only once a marker can be written. Where most directories are former, the cluster waits for the operator.
 
 **What is left.** The logs alone protect where all of a node's markers are lost or hidden with the directory, and where 0.2.0 left the directory and the first upgraded start is in it. They cannot for a single replica, or for directories that name each other: nothing on those machines then differs from an ordinary restart.

@@ -26,7 +26,7 @@ const NAMES: [&str; 2] = ["note", "note.copy"];
 pub struct Noted {
     pub note: Note,
     pub tenures: Tenures,
-    /// In a marker, for the operator: where the last of those began.
+    /// For the operator: where the last of those began, or in a note, where it was written.
     pub last_path: String,
 }
 
@@ -58,6 +58,13 @@ impl NoteFile {
     /// The directory's own takeovers.
     pub fn tenures(&self) -> &Tenures {
         &self.wanted.tenures
+    }
+
+    /// Notes where the directory is. Returns whether its last note was written by a release that kept no tenures.
+    pub fn note_path(&mut self, path: &str) -> bool {
+        let was_older = self.wanted.note.history.is_founded() && self.wanted.last_path.is_empty();
+        self.wanted.last_path = path.into();
+        was_older
     }
 
     pub fn record(&mut self, tenures: &Tenures) {

@@ -42,6 +42,9 @@ impl Records {
         let path = dir.canonicalize().as_deref().unwrap_or(dir).display().to_string();
         let mut records = Records { note, markers, tenant, path, takeover: None, is_noted: false };
         if let Some(markers) = &mut records.markers {
+            if records.note.note_path(&records.path) {
+                records.note.record(&tenant.presumed_tenures(markers.tenures(), node.newest_view_version()));
+            }
             // They may be lost, or old.
             markers.record(records.note.tenures(), &records.path);
             node.handle_tenancies(tenancies(tenant, &records.note, markers));

@@ -40,6 +40,15 @@ impl Tenant {
         }
     }
 
+    /// The record of a directory that last ran under a release which kept none. Its logs know of the view of this version.
+    pub fn presumed_tenures(self, marked: &Tenures, view_version: u64) -> Tenures {
+        marked.zip(marked, |marked, _| match marked? {
+            // It has served since, and that release has left the marker as it was.
+            marked if marked.view_version < view_version => Some(marked),
+            _ => Some(Tenure { view_version: 0, serial: 0, tenant: self }),
+        })
+    }
+
     /// Tenures that come after all the `known` ones: of these groups, or with `None` of all.
     pub fn take_over(self, groups: Option<Vec<GroupId>>, known: &Tenures, view_version: u64) -> Tenures {
         let last = known.values().flatten().max().map_or((0, 0), |it| (it.view_version, it.serial));
@@ -59,6 +68,17 @@ mod tests {
     use Tenancy::*;
 
     use super::*;
+
+    #[test]
+    fn an_earlier_releases_directory_is_former_unless_it_has_served_since_the_takeover() {
+        let own = Tenant { id: 1, inode: 1 };
+        for other in [Tenant { id: 1, inode: 2 }, Tenant { id: 2, inode: 2 }] {
+            let marked = other.take_over(None, &Tenures::default(), 10);
+            let tenancy = |version| own.tenancy(own.presumed_tenures(&marked, version).rest, marked.rest);
+            assert_eq!([9, 10, 11].map(tenancy), [Former, Former, Unmarked]);
+        }
+        assert_eq!(own.presumed_tenures(&Tenures::default(), 9), Tenures::default());
+    }
 
     #[test]
     fn only_a_later_takeover_makes_a_directory_former() {

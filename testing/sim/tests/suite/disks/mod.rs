@@ -1663,3 +1663,21 @@ fn an_earlier_log_does_not_pass_for_the_last_while_the_disk_refuses_that() {
         scene.assert_all_served();
     }
 }
+
+#[test]
+fn a_lent_part_that_is_slow_to_come_is_asked_for_ever_more_seldom() {
+    use holdfast_wire::message::{RepairMessage, ReplicaBody};
+    let mut scene = Scene::new();
+    let commit = scene.commit_to_all();
+    scene.checkpoint(0);
+    lose_all_power(&mut scene.world);
+    scene.flip(0, "checkpoint", commit);
+    scene.world.intercept(|it| {
+        matches!(&it.message, holdfast_wire::Message::Replica(it) if matches!(it.body, ReplicaBody::Repair(RepairMessage::Part { .. })))
+    });
+    start_all(&mut scene.world, 0..3);
+    scene.world.run_for(3 * SECOND);
+    let parts = scene.world.stop_intercepting().len();
+    assert!((1..8).contains(&parts), "{parts} parts");
+    scene.assert_all_served();
+}
