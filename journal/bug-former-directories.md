@@ -20,6 +20,7 @@
 
 A model that read the fix found two faults around the upgrade, where a directory has no record of its own. The original of one that was copied at the upgrade still counted (`moved-at-upgrade`). And a disk that was replaced after going back to 0.2.0 was condemned by the stale marker (`rollback-condemns-new-disks`).
 Such a directory is now former exactly if its logs know of no view after the takeover.
+The same model mounted empty volumes faster than the nodes could refill them, which left the root in the new directories and the homes in the old (`mounts-split-the-groups`). A node now stays while a peer of its groups catches up.
 
 **Cost.** A write of the markers for each takeover, and none on a commit's path or at a plain restart. A replaced disk counts only once a marker can be written. Where most directories are former, the cluster waits for the operator.
 

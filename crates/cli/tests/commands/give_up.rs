@@ -67,9 +67,7 @@ fn status_names_the_nodes_that_a_group_cannot_do_without() {
 fn the_word_is_not_called_done_while_a_group_waits_for_a_hung_disk() {
     let mut cluster = Cluster::start(5, 1);
     let folder = cluster.folder().to_owned();
-    let [hung, restarted, _] = cluster.wait_healthy().homes[0].replicas[..] else {
-        panic!("it has three replicas")
-    };
+    let [hung, _, _] = cluster.wait_healthy().homes[0].replicas[..] else { panic!("it has three replicas") };
     let flushes = "#include <unistd.h>\nint fdatasync(int fd) { while (!access(\"hung\", F_OK)) sleep(1); return 0; }\n\
                    int fsync(int fd) { return fdatasync(fd); }";
     fs::write(folder.join("hang.c"), flushes).unwrap();
@@ -86,6 +84,9 @@ fn the_word_is_not_called_done_while_a_group_waits_for_a_hung_disk() {
 
     fs::write(folder.join("hung"), "").unwrap();
     assert_eq!(count(&attach(&folder), 7), 7);
+    // Either follower may take over, and only the restart of that one leaves the home without a leader.
+    let led = cluster.wait_for("a hand-over", |it| it.homes[0].leader.is_some_and(|it| it != hung));
+    let restarted = led.homes[0].leader.unwrap();
     cluster.kill(restarted);
     cluster.start_node(restarted);
     cluster.wait_for("the home to wait", |status| {

@@ -99,7 +99,7 @@ impl Keeper {
 
     /// Does all that is due. Batches that were waiting may be able to go on afterwards.
     pub fn tend(&mut self, now: Now) -> Result<Vec<DiskEvent>> {
-        if self.directory.disk.is_displaced() {
+        if self.directory.disk.is_displaced() && !self.ledger.lock().keeps_directory {
             return Err(Error::Displaced);
         }
         let mut full = false;

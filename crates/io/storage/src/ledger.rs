@@ -80,6 +80,8 @@ pub(crate) struct Ledger {
     /// The keeper may have work.
     pub untended: bool,
     pub usage: Usage,
+    /// See [`Meter::keep_directory`].
+    pub keeps_directory: bool,
     /// What the neighbours were last told.
     pub note: Note,
     /// Set while the log would otherwise use up its room before the checkpoint that trims it is written.
@@ -198,6 +200,11 @@ impl Meter {
         let mut ledger = self.0.lock();
         ledger.demand = demand;
         ledger.has_demand = true;
+    }
+
+    /// While this is set, the node stays in its directory even if the path leads to another.
+    pub fn keep_directory(&self, keeps: bool) {
+        self.0.lock().keeps_directory = keeps;
     }
 
     /// What the node may still write. None until the keeper has looked at the disk, and knew what to [expect](Meter::expect).

@@ -68,6 +68,13 @@ impl<M: StateMachine> Replica<M> {
         self.core.is_confirmed()
     }
 
+    /// Whether its group is serving, and counts on it while another member catches up.
+    pub fn covers_for_a_newcomer(&self, cx: &Host<M::Shared>) -> bool {
+        self.is_confirmed()
+            && self.election.has_live_leader(&self.core, cx)
+            && self.core.latest_members().admitted.iter().any(|it| it.at.index > self.all_hold)
+    }
+
     /// The flushed entry that admits this incarnation.
     pub fn admitted_at(&self) -> Option<Position> {
         self.core.admission.admitted_at()

@@ -37,6 +37,11 @@ impl Node {
             && self.replicas.iter().all(|(group, replica)| replica.has_caught_up() || !is_needed(group))
     }
 
+    /// Whether a group would lose its quorum if this node went to another directory now, since a peer has only just done so.
+    pub fn covers_for_a_newcomer(&self) -> bool {
+        self.replicas.values().any(|replica| replica.covers_for_a_newcomer(&self.cx))
+    }
+
     /// The newest view that this node or any of its logs knows of.
     pub fn newest_view_version(&self) -> u64 {
         self.replicas.values().map(|it| it.members().view_version).fold(self.cx.view.version, u64::max)
