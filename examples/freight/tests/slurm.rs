@@ -209,7 +209,7 @@ fn a_copy_has_finished_only_by_an_exit_of_its_own_that_slurm_did_not_ask_for() {
         // This `srun` reports success for whatever becomes of a step, as the real one does after a reboot.
         lab.shell(r#"mkdir bin; printf '#!/bin/sh\ncase "$*" in *witness*) %s "$@"; exit 0; esac\nexec %s "$@"\n' $(which srun srun) >bin/srun"#);
         lab.shell("chmod +x bin/srun");
-        let vanishes = "if mkdir once; then kill -9 $PPID; sleep 600; fi; echo finished";
+        let vanishes = "if mkdir once; then kill -9 $PPID; exec sleep 600; fi; echo finished";
         lab.assert_ends(lab.submit("m1,m2,m3", "--copies 1", vanishes), 0, "finished");
     });
 }
