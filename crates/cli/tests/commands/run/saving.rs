@@ -25,11 +25,40 @@ fn the_backup_has_every_commit_of_a_program_with_another_key_that_never_stops() 
     count(&stranger, 0);
     let at = stranger.run(|section| section.root_get("counter")).unwrap();
     let writer = thread::spawn(move || write_until_refused(&stranger, at));
+    let reader = attach(&folder.join("state"));
+    eventually("it has had a write confirmed", || {
+        let mut bytes = [0; 8];
+        reader.run_read_only(|section| section.read(at, &mut bytes)).is_ok() && u64::from_le_bytes(bytes) > 1
+    });
     assert!(run.0.wait().unwrap().success());
     fs::remove_dir_all(folder.join("disks")).unwrap();
     let saved = count_in_run(folder, "", 0);
     let confirmed = writer.join().unwrap();
     assert!((confirmed..=confirmed + 1).contains(&saved), "{saved} of {confirmed}");
+}
+
+#[test]
+fn no_program_can_attach_during_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let real = holdfast_testbed::binary();
+    std::os::unix::fs::symlink(real, folder.join("holdfast")).unwrap();
+    let mut command = Command::new(folder.join("holdfast"));
+    tie_to_starter(command.args(["run", "--dir", "state", "--", "sh", "-c", "touch begun; exec cat"]));
+    command.current_dir(folder).env("REAL", real).env_remove("SLURM_JOB_ID").stdin(Stdio::piped());
+    let mut run = Background(command.spawn().unwrap());
+    eventually("its program runs", || folder.join("begun").exists());
+    count(&attach(&folder.join("state")), 1);
+    // The run takes its backup by its own path, where this now holds it up.
+    let script =
+        r#"if [ $1 = backup ]; then touch held; until [ -e go ]; do sleep 0.1; done; fi; exec "$REAL" "$@""#;
+    shell(folder, &format!("printf '%s\\n' '#!/bin/sh' '{script}' >slow; chmod +x slow; mv slow holdfast"));
+    drop(run.0.stdin.take());
+    eventually("the backup has begun", || folder.join("held").exists());
+    assert_contains(&Space::attach(folder.join("state/cluster.toml")).err().unwrap().to_string(), "closed");
+    shell(folder, "touch go");
+    assert_eq!(run.exit_code(), Some(0));
+    assert_eq!(count_in_run(folder, "--disks others", 0), 1);
 }
 
 #[test]
