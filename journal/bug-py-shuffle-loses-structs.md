@@ -6,6 +6,8 @@ Found by a model testing the clients. `random.shuffle` of an array of 20 structs
 
 **Fix.** Storing another object or a list over a struct, a span or its elements marks the live objects that show them. Storing such an object is refused. Copying at each read would make the swap work, but fetch every struct whole.
 
-**Cost.** One entry in a weak dictionary for each live struct. A struct that is replaced only as a field of a larger one is not marked.
+**Cost.** One entry in a weak dictionary for each live struct.
 
-**Test.** `test_a_swap_that_would_lose_a_struct_is_refused`.
+**What stays.** A dict or a record marks nothing, since it usually changes the same struct, and nothing tells that from a swap. Nor is a field of a replaced struct marked, or an overlapping slice while over 100 objects are live.
+
+**Test.** `test_a_swap_that_would_lose_a_struct_is_refused`, and `test_a_swap_with_one_record_loses_no_struct`, which is expected to fail.

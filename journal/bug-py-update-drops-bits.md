@@ -18,6 +18,8 @@ A record in the type's own dtype is copied, not converted. `update` encodes ever
 | Add the hidden bytes to the dtype | Changes what every reader of records sees. |
 | Keep them where a map's key names the entry, and refuse elsewhere | Taken. An unlisted field that lies where padding would cannot be seen, so padding is always kept. |
 
+A first fix took a pair by name if either name fitted. A model reading it found that this swapped `Bin(value, count)` (py-update-swaps-pair), so it now takes both.
+
 **Cost.** Storing a dict or a record with padding reads its place, and so can conflict. `update` holds all its entries in memory, and takes records with padding one by one.
 
 **Tests.** `test_fields.py` stores each kind of C++ field back in twelve ways, and compares every byte. `test_storing.py` has the rest.

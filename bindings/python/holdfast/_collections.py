@@ -30,7 +30,7 @@ def _key_size(of: Type) -> int | None:
 
 
 def _pair(entry: Any) -> tuple[Any, Any]:
-    """A key and a value: by name if the entry calls either of them so, and else in this order."""
+    """A key and a value: by name if the entry calls both so, and else in this order."""
     if type(entry) is tuple:
         key, value = entry
         return key, value
@@ -39,7 +39,7 @@ def _pair(entry: Any) -> tuple[Any, Any]:
         names = tuple(entry.keys())
         entry = [entry[name] for name in names]
     first, second = entry
-    return (second, first) if names and (names[0] == "value" or names[1] == "key") else (first, second)
+    return (second, first) if names == ("value", "key") else (first, second)
 
 
 def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:

@@ -143,14 +143,14 @@ class Type:
         """Whether its `dtype` lacks something: a bit-field, or what lies in a gap that alignment does not explain."""
         if self.kind != "struct":
             return self.kind == "array" and self.element.hides_fields
-        end = 0
+        # A layout shows `alignas` only if it is over 8, and then as its struct's `align`.
+        end, declared = 0, max(self.align, min(8, self.size & -self.size))
         for each in sorted(self.fields.values(), key=lambda each: each.offset):
-            # `alignas` on a field shows only in its struct's `align`.
-            alignment = min(max(each.type.alignment, self.align), each.offset & -each.offset or 1)
+            alignment = min(max(each.type.alignment, declared), each.offset & -each.offset or 1)
             if each.bits or each.type.hides_fields or each.offset - end >= alignment:
                 return True
             end = max(end, each.offset + each.size)
-        return self.size - max(end, 1) >= self.alignment
+        return self.size - max(end, 1) >= max(self.alignment, declared)
 
     @property
     def is_signed(self) -> bool:
@@ -243,9 +243,10 @@ def parse(layout: bytes) -> Type:
         each.align = entry.get("align", 1)
         each.marks = {key: entry[key] for key in ("arguments", "lambdas", "enumerators") if key in entry}
         each.holds = [types[index] for index in entry.get("holds", [])]
+        names = {member.get("name") for member in entry.get("fields", [])}
         for nth, member in enumerate(entry.get("fields", [])):
             bits = member.get("bits")
-            each.fields[member.get("name", f"f{nth}")] = Field(
+            each.fields[member.get("name", f"f{nth}_" if f"f{nth}" in names else f"f{nth}")] = Field(
                 member["offset"],
                 types[member["type"]],
                 bits=bits and range(bits["first"], bits["first"] + bits["count"]),

@@ -9,6 +9,9 @@ from weakref import WeakValueDictionary
 from ._layout import Type
 from ._native import Try
 
+# Searching more live objects at each store would make a loop over them quadratic.
+_MOST_SEARCHED = 100
+
 
 class Occupant:
     """What lies at one place, until another value is stored over all of it. The objects that show it keep it alive."""
@@ -29,12 +32,17 @@ def occupant_at(attempt: Try, addr: int, of: Type) -> Occupant:
 
 
 def note_replaced(attempt: Try, addr: int, of: Type) -> None:
-    """A new value lies there, and if it is an array, in each of its elements."""
-    known, places = _thread.by_place, [(attempt, addr, of.size, of.nesting)]
-    if of.kind == "array" and of.size:
-        elements = range(addr, addr + of.size, of.element.size)
-        starts = elements if len(elements) < len(known) else [start for _, start, *_ in known if start in elements]
-        places += [(attempt, start, of.element.size, of.element.nesting) for start in starts]
+    """A new value lies there, and if it is an array, in its elements and the slices that overlap it."""
+    known, end = _thread.by_place, addr + of.size
+    places = [(attempt, addr, of.size, of.nesting)]
+    if of.kind == "array" and len(known) <= max(of.count, _MOST_SEARCHED):
+        for place in known:
+            owner, start, size, nesting = place
+            encloses = start <= addr and end <= start + size and nesting >= of.nesting
+            if owner is attempt and start < end and addr < start + size and not encloses:
+                places.append(place)
+    elif of.kind == "array" and of.size:
+        places += [(attempt, at, of.element.size, of.element.nesting) for at in range(addr, end, of.element.size)]
     for place in places:
         if occupant := known.pop(place, None):
             occupant.is_replaced = True

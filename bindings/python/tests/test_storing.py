@@ -78,7 +78,8 @@ def test_an_update_may_read_its_own_map_and_name_a_key_twice(space):
     "entries",
     [
         np.array([(100, 1)], [("value", "i8"), ("key", "i8")]),
-        np.rec.array([(100, 1)], [("value", "i4"), ("id", "i4")]),
+        np.rec.array([(100, 1)], [("value", "i4"), ("key", "i4")]),
+        [namedtuple("Bin", "value count")(1, 100)],
         list(np.array([(100, 1)], [("value", "i8"), ("key", "i8")])),
         [namedtuple("Row", "value key")(100, 1)],
         [{"value": 100, "key": 1}],
@@ -177,9 +178,12 @@ def test_a_swap_that_would_lose_a_struct_is_refused(space):
     def rotate(jobs):
         jobs[:3], jobs[3] = jobs[1:], jobs[0]
 
+    def rotate_slices(jobs):
+        jobs[:3], jobs[3:] = jobs[1:], jobs[:1]
+
     def body(section):
         jobs = section.create(Array[Job], 4)
-        for lossy in swap, swap_halves, rotate:
+        for lossy in swap, swap_halves, rotate, rotate_slices:
             with pytest.raises(ValueError, match="replaced"):
                 lossy(jobs)
         jobs[:] = [Job(id=nth) for nth in range(4)]
@@ -192,3 +196,17 @@ def test_a_swap_that_would_lose_a_struct_is_refused(space):
         assert section.new(slot).job.id == 2
 
     space.run(body)
+
+
+@pytest.mark.xfail(strict=True, reason="py-shuffle-loses-structs: a record does not count as replacing a struct")
+def test_a_swap_with_one_record_loses_no_struct(space):
+    class Job(Struct):
+        id: i64
+
+    def body(section):
+        jobs = section.new_span(Job, 2)
+        jobs[1].id = 1
+        jobs[0], jobs[1] = holdfast.record(jobs[1]), jobs[0]
+        return [job.id for job in jobs]
+
+    assert space.run(body) == [1, 0]

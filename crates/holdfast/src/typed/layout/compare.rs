@@ -20,6 +20,10 @@ impl Layout {
         // A struct that has grown moves all that follows it. So a move is reported only if no cause is found.
         let mut moved = None;
         while let Some((pair, place)) = unchecked.pop_front() {
+            let pair = Pair {
+                ours: self.counterpart(pair.ours, &stored[pair.stored]),
+                stored: stored.counterpart(pair.stored, &self[pair.ours]),
+            };
             if !seen.insert(pair) {
                 continue;
             }
@@ -176,7 +180,7 @@ fn between_marks(type_name: &str, place: &str, ours: &Type, stored: &Type) -> Op
     })
 }
 
-pub(super) fn enumerators_of(of: &Type) -> impl Iterator<Item = (&str, &str)> {
+fn enumerators_of(of: &Type) -> impl Iterator<Item = (&str, &str)> {
     of.marks.enumerators.as_deref().unwrap_or_default().split(' ').filter_map(|each| each.split_once('='))
 }
 

@@ -2,7 +2,6 @@
 
 use rustc_hash::FxHashMap;
 
-use super::compare::enumerators_of;
 use super::{Kind, Layout, Type, TypeIndex};
 
 impl Layout {
@@ -16,7 +15,11 @@ impl Layout {
         while let Some(&(ours, theirs)) = pairs.get(types.len()) {
             let mut merged = self[ours].with_marks_of(&other[theirs]);
             has_gained |= merged != self[ours];
-            for (link, their_link) in links_of(&mut merged.kind).into_iter().zip(other[theirs].kind.links()) {
+            let their_links = match self.counterpart(ours, &other[theirs]) == ours {
+                true => other[other.counterpart(theirs, &self[ours])].kind.links(),
+                false => vec![theirs],
+            };
+            for (link, their_link) in links_of(&mut merged.kind).into_iter().zip(their_links) {
                 let pair = (*link, their_link);
                 *link = *indices.entry(pair).or_insert_with(|| {
                     pairs.push(pair);
@@ -32,14 +35,9 @@ impl Layout {
 impl Type {
     fn with_marks_of(&self, other: &Type) -> Type {
         let mut merged = Type { tag: self.tag.or(other.tag), ..self.clone() };
-        if self.marks == Default::default() {
+        // An enum may have gained or renamed some values.
+        if self.marks == Default::default() || other.marks.enumerators.is_some() {
             merged.marks = other.marks.clone();
-        } else if let Some(list) = &mut merged.marks.enumerators {
-            for (name, value) in enumerators_of(other) {
-                if enumerators_of(self).all(|(known, _)| known != name) {
-                    *list += &format!(" {name}={value}");
-                }
-            }
         }
         merged
     }

@@ -229,9 +229,8 @@ impl Layout {
                 fields.sort_by_key(|field| (field.offset, field.bits.map(|bits| bits.first)));
             }
         }
-        let mut layout = Layout { types };
+        let layout = Layout { types };
         layout.check().map_err(invalid)?;
-        layout.unwrap_cursors();
         Ok(layout)
     }
 
@@ -274,17 +273,17 @@ impl Layout {
         }
     }
 
-    /// C++'s `Cursor` has C's as its only field. Without that wrapping, it is Rust's.
-    fn unwrap_cursors(&mut self) {
-        for index in 0..self.types.len() {
-            if let Kind::Struct { fields } = &self[index].kind
-                && let [only] = &fields[..]
-                && (self[index].name.as_str(), self[only.of].name.as_str(), only.offset)
-                    == ("Cursor", "hf_cursor", 0)
-            {
-                self.types[index].kind = self[only.of].kind.clone();
-            }
-        }
+    /// C++'s `Cursor` has C's as its only field. That one is like Rust's.
+    fn wrapped_cursor(&self, index: TypeIndex) -> Option<TypeIndex> {
+        let Kind::Struct { fields } = &self[index].kind else { return None };
+        let [only] = &fields[..] else { return None };
+        (self[index].name == "Cursor" && self[only.of].name == "hf_cursor").then_some(only.of)
+    }
+
+    /// The type here that is compared with `other`.
+    fn counterpart(&self, index: TypeIndex, other: &Type) -> TypeIndex {
+        let is_bare = matches!(&other.kind, Kind::Struct { fields } if fields.len() > 1);
+        self.wrapped_cursor(index).filter(|_| is_bare).unwrap_or(index)
     }
 
     fn check(&self) -> Result<(), String> {

@@ -129,6 +129,12 @@ fn the_cursor_of_cpp_is_that_of_rust() {
     );
     let (cpp, rust) = (wrapped.unwrap(), Layout::of::<crate::collections::Cursor>());
     assert_eq!((cpp.difference_from(&rust), rust.difference_from(&cpp)), (None, None));
+    for (stored, mut tagged) in [(&cpp, rust.clone()), (&rust, cpp.clone())] {
+        tagged.types[0].tag = Some(1);
+        let merged = stored.with_marks_of(&tagged).unwrap();
+        assert_eq!(merged.to_json().replace(r#""tag":1,"#, ""), stored.to_json());
+    }
+    assert!(cpp.to_json().contains("place"), "release 0.2.0 needs the wrapping");
 }
 
 #[test]
