@@ -12,8 +12,9 @@ Had they been fixed at the definition, like the floating-point mode, all calls o
 An executor compares the locale and the zone before and after each run, and ends when it needs a larger stack. A thread with a locale of its own runs its calls itself.
 The machine's default zone counts too, and whether its processor has FMA, by which the C library picks its `sin` and `exp`. Clang's pass declines before a thread-local's initialiser.
 
-No executor can match a stack with no limit, or know a fiber's. It has 1 GiB for those.
+No executor can match a stack with no limit, or know a fiber's. It has 1 GiB for those, or about a 64th of `ulimit -v`.
+At first it read `TZ` itself, and crashed beside `setenv`. So it knows the zone as of its process's last definition or busy call, and misses a later change until the next.
 
 **Tests.** `a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack`, `no_executor_initialises_a_thread_local_for_a_block`.
 
-**Cost.** One system call for each call that is sent, and two looks at the locale and the environment for each run. Processes that differ in any of this take turns at a busy line.
+**Cost.** One system call for each call that is sent, and two looks at the locale for each run. Processes that differ in any of this take turns at a busy line.

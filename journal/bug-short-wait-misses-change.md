@@ -6,8 +6,10 @@
 
 **Cause.** The timeout passed before any home had answered, and silence counted as no change.
 
-**Fix.** A wait that is shorter than the failover time first confirms the reads at a new stamp. It gives silent homes a second for that.
+**Fix.** A try's first wait, if it is shorter than the failover time, confirms the reads at a new stamp. It gives silent homes a second for that.
 
-**Test.** `the_shortest_wait_sees_a_change_that_was_made_before_it`.
+**What is left.** A later short wait, or one on over 1,024 pages, may leave the change to the next. Confirming before each was tried. It flooded a narrow link, and beside a lost home it kept a polling try from hearing of a change.
+
+**Tests.** `the_shortest_wait_sees_a_change_that_was_made_before_it`; `so_does_a_trys_second_one`, which is expected to fail.
 
 **Cost.** Such a wait takes at least two round trips.

@@ -7,10 +7,12 @@
 **Cause.** A read-only retry read exactly as the try before it had.
 
 **Fix.** After such a loss, a retry begins by fetching all that earlier tries wanted, up to 64 MiB. So each try gets at least one read farther, and holds nobody up.
-After three, the section reads as a writing one does, with claims, and still may not write. A snapshot expires as before.
+A snapshot expires as before.
 
-A read-only key gets only the first remedy, since it may not hold writers up. If its body wants other pages at each try, nothing short of that can end it.
+**Tried, and undone.** After three such losses the section read as a writing one does, with claims. But faults cost readers their versions too. In a recorded run with readers of 28 s, writers then waited for 28 s.
 
-**Tests.** `a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key`, and the one after it.
+**What is left.** A body that wants other pages at each try can still lose for ever (`roaming-reader-starves`).
 
-**Cost.** A reader that has lost three times can make writers wait.
+**Tests.** `a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key`; `so_does_one_that_reads_elsewhere_each_time`, which is expected to fail.
+
+**Cost.** A retry may fetch pages that it no longer needs.

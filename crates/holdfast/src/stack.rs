@@ -17,9 +17,18 @@ thread_local! {
 
 /// What `ulimit -s` allows.
 pub(crate) fn limit_bytes() -> usize {
+    soft_limit(libc::RLIMIT_STACK)
+}
+
+/// What `ulimit -v` and `ulimit -d` allow. Stacks count toward both.
+pub(crate) fn address_limit_bytes() -> usize {
+    soft_limit(libc::RLIMIT_AS).min(soft_limit(libc::RLIMIT_DATA))
+}
+
+fn soft_limit(resource: libc::__rlimit_resource_t) -> usize {
     let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: libc::RLIM_INFINITY };
     // SAFETY: it writes only the struct.
-    unsafe { libc::getrlimit(libc::RLIMIT_STACK, &raw mut limit) };
+    unsafe { libc::getrlimit(resource, &raw mut limit) };
     limit.rlim_cur as usize
 }
 

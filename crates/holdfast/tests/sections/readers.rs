@@ -52,21 +52,33 @@ fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
 }
 
 #[test]
-fn so_does_one_that_reads_elsewhere_each_time_and_it_still_cannot_write() {
+fn so_does_one_that_reads_elsewhere_each_time() {
     let (_cluster, space) = start_with_little_room_for_versions();
     let body = |section: &mut Section| {
-        assert!(section.tries() < 12, "it keeps losing");
+        assert!(section.tries() < 5, "it keeps losing");
         get(section, at(TABLE_MIBS * MIB))?;
         rewrite(&space, 1 + section.tries() as u8);
         thread::sleep(Duration::from_millis(300));
-        get(section, at(u64::from(section.tries()) * STRIPE))?;
-        put(section, at(0), 1)
+        get(section, at(u64::from(section.tries()) * STRIPE))
     };
-    assert_eq!(space.run_read_only(body), Err(Error::Invalid("a read-only section cannot write".into())));
+    holdfast_known::known_race("roaming-reader-starves", "it keeps losing", || {
+        _ = space.run_read_only(body).unwrap()
+    });
 }
 
 #[test]
 fn the_shortest_wait_sees_a_change_that_was_made_before_it() {
+    assert_short_wait_sees_change(0);
+}
+
+#[test]
+fn so_does_a_trys_second_one() {
+    holdfast_known::known_race("short-wait-misses-change", "no home was silent", || {
+        assert_short_wait_sees_change(1)
+    });
+}
+
+fn assert_short_wait_sees_change(earlier_waits: usize) {
     let (cluster, space) = start();
     let writer = attach(&cluster);
     let reader = attach_read_only(&cluster);
@@ -75,6 +87,7 @@ fn the_shortest_wait_sees_a_change_that_was_made_before_it() {
         while get(&mut section, at(0)).is_err() {
             section.retry().unwrap();
         }
+        (0..earlier_waits).for_each(|_| _ = section.wait_for_change(Duration::ZERO));
         set(&writer, at(0), value);
         let began = std::time::Instant::now();
         let is_unchanged = section.wait_for_change(Duration::ZERO) == Ok(false);

@@ -19,6 +19,8 @@ use super::{Mode, Try};
 use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, News, Note, Port, Query, Question, Role, Task};
 
 const MAX_LINES_PER_QUESTION: usize = 1 << 15;
+/// A longer list may take a narrow link more time than a look has.
+const MAX_PAGES_TO_LOOK_AT: usize = 1024;
 
 impl<P: Port> Try<P> {
     /// Brings everything that is at hand up to the start of the newest piece, and what is unread up to the last leap too.
@@ -125,9 +127,11 @@ impl<P: Port> Try<P> {
             )));
         }
         let end = self.port.now().saturating_add(timeout);
-        // It might end before any home has answered.
-        let is_short = timeout < self.shared.timers.failover;
-        let looked = if is_short { Box::pin(self.look_once(&watches)).await } else { Ok(()) };
+        // A short wait might end before any home has answered. A try that polls takes its watches over from one wait to the next.
+        let is_first = !std::mem::replace(&mut self.this.has_watched, true);
+        let is_small = self.this.reads.page_count() + self.this.pinned.len() <= MAX_PAGES_TO_LOOK_AT;
+        let looks_first = is_first && is_small && timeout < self.shared.timers.failover;
+        let looked = if looks_first { Box::pin(self.look_once(&watches)).await } else { Ok(()) };
         let watched = match looked {
             Ok(()) => self.watch(watches, end).await,
             Err(failure) => failure,

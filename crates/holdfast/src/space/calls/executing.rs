@@ -321,7 +321,7 @@ impl Procedures for Runner {
         let pace = self.with_pace(place, |pace| *pace);
         let is_unfit = pace.declined_until > Some(began) || self.overran.contains(&call.id);
         let Offer { procedure, surroundings } = &self.offers[place];
-        let has_callers_conventions = || Conventions::of_this_thread() == surroundings.conventions;
+        let has_callers_conventions = || Conventions::of_executor() == surroundings.conventions;
         if is_unfit
             || self.is_dismissed()
             || !procedure.has_this_threads_float_mode()

@@ -3,15 +3,29 @@
 //! A program may change them at any time, so a call looks when it is sent, and an executor at each run.
 
 use std::ffi::{CStr, c_char, c_int};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::stack::{ThreadStack, limit_bytes};
+use crate::stack::{ThreadStack, address_limit_bytes, limit_bytes};
 
 /// As much as the thread of a C program usually has. Smaller stacks count as this, so that they share an executor.
 const LEAST_STACK_BYTES: usize = 8 << 20;
 /// What an executor has for a stack with no limit, or for a fiber's, whose size cannot be told.
 const MOST_STACK_BYTES: usize = 1 << 30;
+
+/// A process with few addresses needs them for itself.
+fn most_stack_bytes() -> usize {
+    static KNOWN: AtomicUsize = AtomicUsize::new(0);
+    if KNOWN.load(Relaxed) == 0 {
+        KNOWN.store(
+            (address_limit_bytes() / 64).clamp(LEAST_STACK_BYTES, MOST_STACK_BYTES).next_power_of_two(),
+            Relaxed,
+        );
+    }
+    KNOWN.load(Relaxed)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Surroundings {
@@ -29,8 +43,8 @@ impl Surroundings {
     pub fn of_this_thread() -> Option<Surroundings> {
         let stack = ThreadStack::get();
         let limit = stack.map_or_else(limit_bytes, |it| it.limit_then);
-        let stack_bytes = stack.filter(|it| it.is_in_use()).map_or(MOST_STACK_BYTES, |it| it.bytes);
-        let can_match = !has_own_locale() && (stack_bytes <= MOST_STACK_BYTES || limit == usize::MAX);
+        let stack_bytes = stack.filter(|it| it.is_in_use()).map_or(most_stack_bytes(), |it| it.bytes);
+        let can_match = !has_own_locale() && (stack_bytes <= most_stack_bytes() || limit == usize::MAX);
         can_match.then(|| Surroundings::with_stack(stack_bytes.max(limit)))
     }
 
@@ -39,7 +53,7 @@ impl Surroundings {
     }
 
     fn with_stack(bytes: usize) -> Surroundings {
-        let stack_bytes = bytes.clamp(LEAST_STACK_BYTES, MOST_STACK_BYTES).next_power_of_two();
+        let stack_bytes = bytes.clamp(LEAST_STACK_BYTES, most_stack_bytes()).next_power_of_two();
         Surroundings { conventions: Conventions::of_this_thread(), stack_bytes }
     }
 }
@@ -48,19 +62,27 @@ impl Surroundings {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Conventions(u64);
 
+/// As of the program's last definition or busy call. An executor must not read the environment, which `setenv` may be freeing.
+static LAST_ZONE: AtomicU64 = AtomicU64::new(0);
+
 impl Conventions {
-    pub fn of_this_thread() -> Conventions {
+    /// Only for the program's own threads.
+    fn of_this_thread() -> Conventions {
+        // SAFETY: it returns null or a C string.
+        LAST_ZONE.store(unsafe { add_text(0, libc::getenv(c"TZ".as_ptr())) }, Relaxed);
+        Conventions::of_executor()
+    }
+
+    pub fn of_executor() -> Conventions {
         /// `LC_IDENTIFICATION`, in the GNU C library.
         const LAST_CATEGORY: c_int = 12;
         // `_NL_LOCALE_NAME` of each category. Two machines may define one name differently.
         let names =
             (0..=LAST_CATEGORY).filter(|&it| it != libc::LC_ALL).map(|category| category << 16 | 0xffff);
         let items = names.chain([libc::CODESET, libc::RADIXCHAR, libc::THOUSEP]);
-        // SAFETY: both functions take any such argument, and return null or a C string.
-        unsafe {
-            let locale = items.fold(0, |digest, item| add_text(digest, libc::nl_langinfo(item)));
-            Conventions(add_text(locale, libc::getenv(c"TZ".as_ptr())))
-        }
+        // SAFETY: it takes any item, and returns a C string.
+        let add_item = |digest, item| unsafe { add_text(digest, libc::nl_langinfo(item)) };
+        Conventions(items.fold(LAST_ZONE.load(Relaxed), add_item))
     }
 }
 
