@@ -15,6 +15,6 @@ The machine's default zone counts too, and whether its processor has FMA, by whi
 No executor can match a stack with no limit, or know a fiber's. It has 1 GiB for those, or about a 64th of `ulimit -v`.
 At first it read `TZ` itself, and crashed beside `setenv`. So it knows the zone as of its process's last definition or busy call, and misses a later change until the next.
 
-**Tests.** `a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack`, `no_executor_initialises_a_thread_local_for_a_block`.
+**Tests.** `a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack`, `no_executor_initialises_a_thread_local_for_a_block`, and the case `setenv-crashes-executor`.
 
 **Cost.** One system call for each call that is sent, and two looks at the locale for each run. Processes that differ in any of this take turns at a busy line.
