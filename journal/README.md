@@ -185,15 +185,16 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
-[read-only-copy-moves](bug-read-only-copy-moves.md), [reader-forges-time](bug-reader-forges-time.md), [refound-from-first-file](bug-refound-from-first-file.md),
-[repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md),
+[py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-forges-time](bug-reader-forges-time.md),
+[refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
+[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [short-wait-misses-change](bug-short-wait-misses-change.md),
 [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md),
-[slow-link-never-commits](bug-slow-link-never-commits.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md), [starved-leader](bug-starved-leader.md),
-[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
-[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md),
-[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [unseen-layout-change](bug-unseen-layout-change.md),
-[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
-[very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
+[slow-link-never-commits](bug-slow-link-never-commits.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md), [stalled-link-tail](bug-stalled-link-tail.md),
+[starved-leader](bug-starved-leader.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
+[twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md),
+[undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
+[unseen-layout-change](bug-unseen-layout-change.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
@@ -270,32 +271,33 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md),
 [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
 [py-forked-child-hangs](bug-py-forked-child-hangs.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md),
-[py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md),
-[py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md),
-[reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
-[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
-[rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md),
-[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
-[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [repair-before-comparison](bug-repair-before-comparison.md), [repair-memory](bug-repair-memory.md),
-[repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
-[resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md),
-[restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
-[results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
-[salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md),
-[same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
+[py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md), [py-write-in-reader](bug-py-write-in-reader.md),
+[readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
+[rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
+[reference-fields](bug-reference-fields.md), [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md),
+[removal-costs-right-side](bug-removal-costs-right-side.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
+[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [repair-before-comparison](bug-repair-before-comparison.md),
+[repair-floods-link](bug-repair-floods-link.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),
+[replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
+[restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md),
+[restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md),
+[roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
+[salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md),
+[salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
 [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
 [second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
 [set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shared-cursor](bug-shared-cursor.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
-[short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md),
-[show-misses-keys](bug-show-misses-keys.md), [show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md),
-[sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slow-crash-loop](bug-slow-crash-loop.md), [slow-elections](bug-slow-elections.md),
-[slow-procedure](bug-slow-procedure.md), [slow-reader-starves](bug-slow-reader-starves.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md),
-[spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
-[stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md),
-[stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md), [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md),
-[stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md), [stamps-run-out](bug-stamps-run-out.md),
-[start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md),
-[started-elsewhere](bug-started-elsewhere.md), [steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
+[short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [show-misses-keys](bug-show-misses-keys.md),
+[show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md),
+[slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slot-move-drops-right-copies](bug-slot-move-drops-right-copies.md), [slow-crash-loop](bug-slow-crash-loop.md),
+[slow-elections](bug-slow-elections.md), [slow-procedure](bug-slow-procedure.md), [slow-reader-starves](bug-slow-reader-starves.md),
+[spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stable-sort-dangles](bug-stable-sort-dangles.md),
+[staging-hangs-on-placement](bug-staging-hangs-on-placement.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
+[stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md), [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md),
+[stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md), [stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md),
+[stamps-run-out](bug-stamps-run-out.md), [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md),
+[start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md),
+[steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
 [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md),
 [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md),
 [thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),

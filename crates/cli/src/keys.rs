@@ -157,6 +157,11 @@ fn retire_old_keys(file: &ClusterFile, force: bool) -> anyhow::Result<()> {
     let is_done =
         |it: &KeySurvey| has_asked.replace(true) && is_unused(it) && (force || it.silent.is_empty());
     let survey = surveyor.reload_keys(ROTATE_PATIENCE, is_done)?;
+    let was_finished = survey.reports.values().any(|report| report.saved.contains(&old));
+    ensure!(
+        !was_finished || survey.in_use().keys().all(|key| [old, newest].contains(&key.authority)),
+        "nothing was retired: this file's rotation has been finished, and a later one has begun. Use the operator's newest file"
+    );
     let renewed = survey.reports.values().filter(|report| !is_old(&report.own)).count();
     ensure!(
         2 * renewed > survey.reports.len() + survey.silent.len(),

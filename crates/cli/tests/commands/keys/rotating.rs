@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::{Granted, assert_denied};
+use crate::fails;
 
 fn grant_nodes(granted: &Granted) {
     (0..3).for_each(|node| drop(granted.grant_node(node)));
@@ -13,6 +14,22 @@ fn rotate_does_not_pass_an_unfinished_rotation_off_as_a_new_one() {
     let granted = Granted::start(1, 1);
     granted.run("rotate");
     granted.refuses("rotate", "no new secret was drawn");
+}
+
+#[test]
+fn a_copy_from_an_earlier_rotation_retires_no_later_secret() {
+    let mut granted = Granted::start(3, 1);
+    granted.run("rotate");
+    fs::copy(granted.path("cluster"), granted.path("stale")).unwrap();
+    grant_nodes(&granted);
+    granted.run("rotate --finish");
+    granted.run("rotate");
+    granted.grant_node(0);
+    granted.start_node(0);
+    granted.wait_healthy();
+    fails(granted.folder(), "rotate --finish --force --cluster stale.toml", "a later one has begun");
+    grant_nodes(&granted);
+    granted.run("rotate --finish");
 }
 
 #[test]
