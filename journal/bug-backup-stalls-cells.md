@@ -6,7 +6,7 @@ This covers backup-stalls-cells and restore-fails-as-link-narrows. Models testin
 
 **Cause.** The window grew until a step took a fifth of the timeout, and heartbeats waited behind that. Sections that timed out together were all sent again together.
 
-**Fix.** The [window](../crates/core/client/src/window.rs) grows only while a step takes less than one and a half times the quickest, plus 50 ms. It still shrinks only at the old bound: otherwise busy nodes would pass for a narrow link, and a backup would fall behind its writers. A restore repeats its sections one at a time.
+**Fix.** The [window](../crates/core/client/src/window.rs) grows only while a step takes less than one and a half times the quickest, plus 50 ms. It still shrinks only at the old bound: otherwise busy nodes would pass for a narrow link, and a backup would fall behind its writers. Such a step also resets the quickest, or the window would never regain its size on a longer way. A restore repeats its sections one at a time.
 
 With cells that was not enough, since a packet that a burst loses holds up a connection which all share. So a backup there allows 10 ms, and starts at 12 KiB for each node. Single runs with six nodes, on a crowded machine:
 

@@ -6,8 +6,10 @@
 
 **Cause.** Every start inherited the same open input.
 
-**Fix.** [A file](../crates/cli/src/run/input.rs) is opened again where it first stood. The first 64 MiB of a pipe are kept and given again; beyond that the bytes are spliced, and a restart is refused. At first the pipe is only shown to the copy, with `tee`, so a program that reads nothing takes nothing from a loop around the run.
+**Fix.** [A file](../crates/cli/src/run/input.rs) is opened again where it first stood. The first 64 MiB of a pipe are kept and given again; beyond that the bytes are spliced, and a restart is refused. The first MiB is only shown to the copy, with `tee`, so what it does not read is left for a loop around the run.
 
-**Cost.** Up to 64 MiB of memory. A copy that reads all that a pipe held at first makes the run read up to 2 MiB ahead.
+**Cost.** Up to 64 MiB of memory. A copy that reads over 1 MiB makes the run read up to 2 MiB ahead.
 
-**Tests.** The first three in `run::copies::`.
+**Bugs of the first fix,** which a model reading it reported. run-eats-later-input: only a pipe's first piece was shown, and later ones were consumed unread. restart-swallows-input: a count of unread bytes underflowed after a restart, and the run hung.
+
+**Tests.** Those of input in `run::copies::`.

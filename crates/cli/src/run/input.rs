@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionbio, ioctl_fionread};
+use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
 
 use crate::folder::TICK;
@@ -157,10 +158,13 @@ impl Sink {
 impl Stream {
     fn feed(&mut self, sink: &Sink) -> io::Result<()> {
         sink.write(&self.kept)?;
-        if self.source.metadata()?.file_type().is_fifo() {
-            self.offer(sink)?;
-            let _ = fcntl_setpipe_size(&self.source, PIPE_BYTES);
+        while self.kept.len() < PIPE_BYTES {
+            if self.offer(sink)? == 0 {
+                return Ok(());
+            }
         }
+        // Waiting for the copy after each piece would slow a long input down.
+        let _ = fcntl_setpipe_size(&self.source, PIPE_BYTES);
         let mut buffer = vec![0; PIPE_BYTES];
         while self.kept.len() <= MOST_KEPT_MIB << 20 {
             sink.wait_for(&self.source, PollFlags::IN)?;
@@ -178,10 +182,11 @@ impl Stream {
         Ok(())
     }
 
-    /// Shows the copy what the pipe holds, and takes from it only what the copy reads. The rest may be for a loop around the run.
-    fn offer(&mut self, sink: &Sink) -> io::Result<()> {
-        let show = || tee(&self.source, &sink.pipe, PIPE_BYTES, SpliceFlags::NONBLOCK);
-        let shown = sink.transfer(&self.source, show)? as u64;
+    /// Shows the copy what the source holds, and takes from it only what the copy reads. The rest may be for a loop around the run.
+    ///
+    /// Returns how much it has shown, which is nothing at the input's end.
+    fn offer(&mut self, sink: &Sink) -> io::Result<u64> {
+        let shown = self.show(sink)? as u64;
         let mut pause = Duration::from_micros(100);
         while ioctl_fionread(&sink.pipe)? > 0 && !sink.stop.load(Ordering::Relaxed) {
             thread::sleep(pause);
@@ -190,6 +195,18 @@ impl Stream {
         // What is unread may begin with some of what was kept.
         let taken = shown.saturating_sub(ioctl_fionread(&sink.pipe)?);
         (&self.source).take(taken).read_to_end(&mut self.kept)?;
-        Ok(())
+        Ok(shown)
+    }
+
+    fn show(&self, sink: &Sink) -> io::Result<usize> {
+        if self.source.metadata()?.file_type().is_fifo() {
+            return sink
+                .transfer(&self.source, || tee(&self.source, &sink.pipe, PIPE_BYTES, SpliceFlags::NONBLOCK));
+        }
+        sink.wait_for(&self.source, PollFlags::IN)?;
+        let mut buffer = vec![0; PIPE_BYTES];
+        let (count, _) = recv(&self.source, &mut buffer[..], RecvFlags::PEEK)?;
+        sink.write(&buffer[..count])?;
+        Ok(count)
     }
 }

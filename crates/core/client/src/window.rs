@@ -22,7 +22,7 @@ pub struct Window {
     least_bytes: usize,
     most_bytes: usize,
     most_queueing: Duration,
-    /// Of the steps that have carried a fair load.
+    /// Of the steps that have carried a fair load, since the last that took too long.
     quickest: Duration,
 }
 
@@ -53,7 +53,10 @@ impl Window {
     pub fn note_step(&mut self, carried_bytes: usize, took: Duration, timeout: Duration) {
         let aim = timeout / STEPS_PER_TIMEOUT;
         let fit_in = |time: Duration| carried_bytes as u128 * time.as_micros() / took.as_micros().max(1);
-        if 2 * carried_bytes >= self.least_bytes {
+        if took > aim {
+            // The way may have become longer.
+            self.quickest = Duration::MAX;
+        } else if 2 * carried_bytes >= self.least_bytes {
             self.quickest = self.quickest.min(took);
         }
         let present = self.bytes as u128;

@@ -74,3 +74,12 @@ fn a_copy_that_is_killed_again_before_it_reads_leaves_its_successor_the_whole_pi
         b"1\n2\n"
     );
 }
+
+#[test]
+fn input_that_comes_after_the_copys_last_read_is_left_for_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let line =
+        "{ echo 1; until [ -e read ]; do sleep 0.1; done; echo 2; touch sent; } | { RUN; touch read; cat; }";
+    let script = "read line; touch read; until [ -e sent ]; do sleep 0.1; done; sleep 0.5";
+    assert_eq!(in_shell(folder.path(), line, script).stdout, b"2\n");
+}
