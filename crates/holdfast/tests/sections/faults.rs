@@ -175,7 +175,7 @@ fn a_block_that_fits_goes_round_an_allocation_in_doubt() {
                     in_doubt = Some((id, block.unwrap()));
                     break;
                 }
-                Err(Error::Unavailable(_) | Error::Conflict(None) | Error::Fenced) => cluster.resume(leader),
+                Err(Error::Unavailable(_)) => cluster.resume(leader),
                 other => panic!("{other:?}"),
             }
         }
