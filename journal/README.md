@@ -166,12 +166,13 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at `b30b8ef7` has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
-[16-MiB-refused](bug-16-MiB-refused.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
-[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md),
-[destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
-[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
-[exception-drops-moved-data](bug-exception-drops-moved-data.md), [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [field-sees-zeros](bug-field-sees-zeros.md), [first-element-reads-all](bug-first-element-reads-all.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [call-takes-cpp-locale](bug-call-takes-cpp-locale.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md),
+[caps-exceed-budget](bug-caps-exceed-budget.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md),
+[dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
+[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
+[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
+[executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md),
+[fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [field-sees-zeros](bug-field-sees-zeros.md), [first-element-reads-all](bug-first-element-reads-all.md),
 [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md),
 [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
 [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
@@ -179,14 +180,15 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
 [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [missed-revocation](bug-missed-revocation.md),
-[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
-[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
-[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
-[output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
-[procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
-[ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
-[py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-forges-time](bug-reader-forges-time.md),
-[refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
+[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md),
+[node-memory-snapshot](bug-node-memory-snapshot.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
+[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
+[others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
+[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md),
+[program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-reads-outside](bug-ptr-reads-outside.md),
+[ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md),
+[read-only-copy-moves](bug-read-only-copy-moves.md), [reader-forges-time](bug-reader-forges-time.md), [refound-from-first-file](bug-refound-from-first-file.md),
+[repairs-raise-pairs](bug-repairs-raise-pairs.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [short-wait-misses-change](bug-short-wait-misses-change.md),
 [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md),
 [slow-link-never-commits](bug-slow-link-never-commits.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md), [stalled-link-tail](bug-stalled-link-tail.md),
