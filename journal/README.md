@@ -176,13 +176,13 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md), [homes-never-age](bug-homes-never-age.md),
 [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
 [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
-[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
-[local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
-[lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
-[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [missed-revocation](bug-missed-revocation.md),
-[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md),
-[node-memory-snapshot](bug-node-memory-snapshot.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
-[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
+[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [live-copy-put-back](bug-live-copy-put-back.md),
+[load-causes-failover](bug-load-causes-failover.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
+[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
+[many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md),
+[missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [old-roots-unchecked](bug-old-roots-unchecked.md),
+[one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
 [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md),
 [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-reads-outside](bug-ptr-reads-outside.md),
@@ -191,11 +191,11 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [repairs-raise-pairs](bug-repairs-raise-pairs.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [short-wait-misses-change](bug-short-wait-misses-change.md),
 [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md),
-[slow-link-never-commits](bug-slow-link-never-commits.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md), [stalled-link-tail](bug-stalled-link-tail.md),
-[starved-leader](bug-starved-leader.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
-[twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md),
-[undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
-[unseen-layout-change](bug-unseen-layout-change.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md),
+[stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
+[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
+[unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md),
+[unfenced-sleeper](bug-unfenced-sleeper.md), [unseen-layout-change](bug-unseen-layout-change.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
 [versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
 
 **The others:**
@@ -292,14 +292,13 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [show-misses-keys](bug-show-misses-keys.md),
 [show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md),
 [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slot-move-drops-right-copies](bug-slot-move-drops-right-copies.md), [slow-crash-loop](bug-slow-crash-loop.md),
-[slow-elections](bug-slow-elections.md), [slow-procedure](bug-slow-procedure.md), [slow-reader-starves](bug-slow-reader-starves.md),
-[spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stable-sort-dangles](bug-stable-sort-dangles.md),
-[staging-hangs-on-placement](bug-staging-hangs-on-placement.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
-[stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md), [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md),
-[stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md), [stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md),
-[stamps-run-out](bug-stamps-run-out.md), [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md),
-[start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md),
-[steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
+[slow-elections](bug-slow-elections.md), [slow-procedure](bug-slow-procedure.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md),
+[spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md), [stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
+[stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md),
+[stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md), [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md),
+[stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md), [stamps-run-out](bug-stamps-run-out.md),
+[start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md),
+[started-elsewhere](bug-started-elsewhere.md), [steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
 [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md),
 [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md),
 [thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),

@@ -392,6 +392,20 @@ static void a_pointer_that_is_saved_as_bytes() {
   CHECK(!is_pointer_saved);
 }
 
+struct AddressWords {
+  std::uintptr_t word[6];
+};
+__attribute__((noinline)) void assign_words(AddressWords &to, const AddressWords &from) { to = from; }
+
+static void a_new_blocks_address_in_a_structs_numbers() {
+  AddressWords *const words = in_space<AddressWords>();
+  is_refused("", [&] {
+    atomically([&] { assign_words(*words, AddressWords{{reinterpret_cast<std::uintptr_t>(new long(1))}}); });
+  });
+  const bool is_pointer_saved = peek(at(words)) != 0;
+  CHECK(!is_pointer_saved);
+}
+
 // The first try of a section that has read `*bait` loses.
 static bool has_lost;
 HOLDFAST_PURE static void lose_once(long *bait) {
@@ -417,6 +431,7 @@ static void a_pure_function_reads_what_a_failed_try_wrote() {
 }
 
 MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
+     CASE(a_new_blocks_address_in_a_structs_numbers),
      CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(one_in_an_array_that_is_copied),
      CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),
      CASE(one_in_a_class_with_padding_at_its_end), CASE(one_that_a_loop_copies), CASE(one_that_ranges_copy_copies),
