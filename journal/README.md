@@ -193,10 +193,11 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md),
 [slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md),
 [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
-[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
-[unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md),
-[unfenced-sleeper](bug-unfenced-sleeper.md), [unseen-layout-change](bug-unseen-layout-change.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
-[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
+[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md),
+[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md),
+[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [unseen-layout-change](bug-unseen-layout-change.md),
+[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
+[very-late-machine-failover](bug-very-late-machine-failover.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
