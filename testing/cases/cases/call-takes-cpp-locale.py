@@ -2,7 +2,9 @@
 names no variable formats a number. Each must get what it would compute itself. Without the trigger all set that locale."""
 from lab import *
 
-KNOWN, RACE = ("call-takes-cpp-locale", "another program's locale"), True
+SHARE = 0.4
+KNOWN = ("call-takes-cpp-locale", "another program's locale")
+RACE = True
 
 
 def main(turn):

@@ -2,7 +2,8 @@
 tables. Without the trigger it has them."""
 from lab import *
 
-KNOWN, RACE = ("fiber-refuses-scheduler", "outside any body was refused"), True
+KNOWN = ("fiber-refuses-scheduler", "outside any body was refused")
+RACE = True
 
 
 def main(turn):

@@ -11,6 +11,7 @@ ABOUT_DAMAGE = r"(?i)damage|unreadable|cannot be read|corrupt"
 def main(turn):
     cluster = Cluster(3, homes=1).found()
     write_labelled(cluster, MIBS)
+    need(within(60, lambda: len(labels_in(cluster.dir(0))) == MIBS * MIB // PAGE), "node 0 lacks data")
     time.sleep(1.5)
     cluster.stop_all()
     cluster.wipe(1, 2)

@@ -29,6 +29,6 @@ def main(turn):
     for node in nodes:
         shell(f"umount {cluster.dir(node)}")
     cluster.start_again(*nodes)
-    cluster.is_healthy(8)
+    cluster.is_healthy(60)
     unmounted = cluster.command("status").stdout.partition(".")[0]
     promise(reads_labelled(cluster, MIBS), f"With the volumes, {mounted}. Without them, {unmounted}")

@@ -2,6 +2,8 @@
 variables, which a program with one thread may do. None may crash. Without the trigger they set none."""
 from lab import *
 
+SHARE = 0.4
+
 
 def main(turn):
     cluster = Cluster(3, homes=1).found()

@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
+use holdfast_wire::layout::Timing;
+
 /// A link of 1 Mbit/s carries this in a fifth of the default timeout.
 const LEAST_BYTES: usize = 256 << 10;
 /// A step should take the timeout divided by this. The rest is for a failover, or for a link that gets worse.
 const STEPS_PER_TIMEOUT: u32 = 5;
-/// The window grows only while a step queues for less than this, which is well within a failover's time.
-const MOST_QUEUEING: Duration = Duration::from_millis(50);
 /// With cells, a packet that a burst has lost holds up everybody's messages on that connection. So bursts are shorter there.
-const MOST_QUEUEING_IN_CELLS: Duration = Duration::from_millis(10);
+const TIMES_SHORTER_IN_CELLS: u32 = 5;
 const LEAST_BYTES_PER_NODE_IN_CELLS: usize = 12 << 10;
 
 /// The bytes that a bulk transfer may have under way.
@@ -21,6 +21,7 @@ pub struct Window {
     bytes: usize,
     least_bytes: usize,
     most_bytes: usize,
+    /// It grows only while a step queues for less than this, which is well within a failover's time.
     most_queueing: Duration,
     /// Of the steps that have carried a fair load, since the last that took too long.
     quickest: Duration,
@@ -28,12 +29,12 @@ pub struct Window {
 
 impl Window {
     /// It never grows past `most_bytes`.
-    pub fn new(most_bytes: usize) -> Window {
+    pub fn new(most_bytes: usize, timing: &Timing) -> Window {
         Window {
             bytes: LEAST_BYTES.min(most_bytes),
             least_bytes: LEAST_BYTES,
             most_bytes,
-            most_queueing: MOST_QUEUEING,
+            most_queueing: timing.timers().heartbeat,
             quickest: Duration::MAX,
         }
     }
@@ -41,7 +42,12 @@ impl Window {
     /// A new one, for a transfer through the gateways of a cluster of so many nodes.
     pub fn through_cells(self, nodes: usize) -> Window {
         let least_bytes = self.most_bytes.min(nodes * LEAST_BYTES_PER_NODE_IN_CELLS);
-        Window { bytes: least_bytes, least_bytes, most_queueing: MOST_QUEUEING_IN_CELLS, ..self }
+        Window {
+            bytes: least_bytes,
+            least_bytes,
+            most_queueing: self.most_queueing / TIMES_SHORTER_IN_CELLS,
+            ..self
+        }
     }
 
     /// Its present size.
@@ -89,7 +95,7 @@ mod tests {
 
     #[test]
     fn a_quick_link_has_the_whole_window_after_six_steps() {
-        let mut window = Window::new(MOST);
+        let mut window = Window::new(MOST, &Default::default());
         carry(&mut window, 1e9, 6);
         assert_eq!(window.bytes(), MOST);
         window.note_step(0, Duration::from_millis(1), TIMEOUT);
@@ -98,7 +104,7 @@ mod tests {
 
     #[test]
     fn a_link_that_narrows_gets_what_it_carries_in_a_fifth_of_the_timeout() {
-        let mut window = Window::new(MOST);
+        let mut window = Window::new(MOST, &Default::default());
         carry(&mut window, 1e9, 6);
         carry(&mut window, 1e6, 1);
         assert_eq!(carry(&mut window, 1e6, 50).as_millis().next_multiple_of(10), 2_000);
@@ -106,13 +112,18 @@ mod tests {
 
     #[test]
     fn no_step_fills_a_link_of_50_mbit_for_as_long_as_a_failover() {
-        assert!(carry(&mut Window::new(MOST), 50e6 / 8.0, 50) < Duration::from_millis(150));
-        assert!(carry(&mut Window::new(MOST).through_cells(6), 50e6 / 8.0, 50) < Duration::from_millis(40));
+        assert!(
+            carry(&mut Window::new(MOST, &Default::default()), 50e6 / 8.0, 50) < Duration::from_millis(150)
+        );
+        assert!(
+            carry(&mut Window::new(MOST, &Default::default()).through_cells(6), 50e6 / 8.0, 50)
+                < Duration::from_millis(40)
+        );
     }
 
     #[test]
     fn it_starts_afresh_after_a_timeout() {
-        let mut window = Window::new(MOST);
+        let mut window = Window::new(MOST, &Default::default());
         carry(&mut window, 1e8, 6);
         window.note_step(0, TIMEOUT, TIMEOUT);
         assert_eq!(window.bytes(), LEAST_BYTES);

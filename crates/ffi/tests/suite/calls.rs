@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use holdfast_known::known_issue;
+use holdfast_known::known_race;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{Running, compile, program, run, shell};
@@ -48,9 +48,9 @@ fn a_process_that_cannot_start_an_executor_runs_its_calls_itself() {
 fn no_call_times_out_among_dozens_of_processes_that_cannot_start_an_executor() {
     let cluster = Cluster::start(1, 1);
     let program = compile(&cluster, "gcc -O1 -Wextra", &program("c/no_threads.c"), "holdfast");
-    holdfast_known::known_race("many-programs-at-thread-limit", "!has_outlasted_timeout", || {
+    known_race("many-programs-at-thread-limit", "!has_outlasted_timeout", || {
         // Only the first runs while the bug shows.
-        for barren in ["holdfast-watch", "caller"] {
+        for barren in ["holdfast-watch", "caller"].repeat(3) {
             run(&cluster, &program, &[barren, "crowd"]);
         }
     });
@@ -199,7 +199,7 @@ fn so_does_one_that_declares_them() {
 
 #[test]
 fn so_does_one_whose_declaration_leaves_a_variable_out() {
-    known_issue("undeclared-state", "got.where.build == BUILD", || {
+    known_race("undeclared-state", "got.where.build == BUILD", || {
         run_other_bodies("-Wl,--build-id", "omitted_variables")
     });
 }

@@ -152,7 +152,8 @@ fn copy(
     keep: impl Fn(u32, Vec<Changes>) -> bool,
 ) -> Result<(), BackupError> {
     let round_bytes = space.0.layout.nodes.len() * ROUND_BYTES_PER_NODE;
-    let mut copier = Copier::new(round_bytes.clamp(*ROUND_BYTES.start(), *ROUND_BYTES.end()));
+    let mut copier =
+        Copier::new(round_bytes.clamp(*ROUND_BYTES.start(), *ROUND_BYTES.end()), &space.0.layout.timing);
     if space.0.layout.cells > 0 {
         copier = copier.through_cells(space.0.layout.nodes.len());
     }

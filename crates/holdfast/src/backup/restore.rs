@@ -169,7 +169,7 @@ impl Restore {
             progress(all.min(done.fetch_add(bytes, Relaxed) + bytes), all);
             Ok(())
         };
-        writers::run(space.timeout(), put, |writers| {
+        writers::run(space.timeout(), &space.0.layout.timing, put, |writers| {
             let mut send = |pages: Pages| {
                 let next = Stage { pass: pages.pass.into(), ..stage };
                 if next != stage {

@@ -36,13 +36,14 @@ pub struct Writers<J> {
 /// Has `write` do each job that `feed` sends, and returns when all are done or one has failed.
 pub fn run<J: Send>(
     timeout: Duration,
+    timing: &holdfast_wire::layout::Timing,
     write: impl Fn(J) -> Outcome + Sync,
     feed: impl FnOnce(&mut Writers<J>) -> Outcome,
 ) -> Outcome {
     let ((jobs, unwritten), (written, results)) = (channel::<(J, Load)>(), channel());
     let unwritten = Mutex::new(unwritten);
     thread::scope(|scope| {
-        let window = Window::new(MOST_BYTES_UNDER_WAY);
+        let window = Window::new(MOST_BYTES_UNDER_WAY, timing);
         let mut writers = Writers { jobs, results, window, timeout, under_way: 0, bytes_under_way: 0 };
         for _ in 0..WRITERS {
             thread::Builder::new().spawn_scoped(scope, || {

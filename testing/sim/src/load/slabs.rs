@@ -144,7 +144,8 @@ pub async fn visit(program: Program, load: Load, mut rng: SmallRng) {
 /// must be in the copy as the last try's ordinary reads find it.
 pub async fn back_up(program: Program, load: Load, mut rng: SmallRng) {
     join(&program).await;
-    let (mut copier, mut copy) = (Copier::new(ROUND_BYTES), BTreeMap::<u64, Page>::new());
+    let (mut copier, mut copy) =
+        (Copier::new(ROUND_BYTES, &Default::default()), BTreeMap::<u64, Page>::new());
     while !is_closing(&program) {
         program.nap(rng.random_range(1..8 * load.think)).await;
         let mut attempt = program.begin(Mode::ReadOnly);
@@ -166,7 +167,7 @@ pub async fn back_up(program: Program, load: Load, mut rng: SmallRng) {
                         }
                     }
                     program.note(if copier.pass() > 0 { Seen::BackedUpInPasses } else { Seen::BackedUp });
-                    (copier, copy) = (Copier::new(ROUND_BYTES), BTreeMap::new());
+                    (copier, copy) = (Copier::new(ROUND_BYTES, &Default::default()), BTreeMap::new());
                     break;
                 }
             }

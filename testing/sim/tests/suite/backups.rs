@@ -21,7 +21,8 @@ impl Backup {
     /// Its first pass is over, and was mixed.
     fn after_one_pass(world: &mut World, peer: Peer) -> Backup {
         world.perform(peer, async |program| {
-            let mut backup = Backup { copier: Copier::new(1 << 20), pages: BTreeMap::new() };
+            let mut backup =
+                Backup { copier: Copier::new(1 << 20, &Default::default()), pages: BTreeMap::new() };
             backup.copier.advance(&mut program.begin(Mode::ReadOnly)).await.unwrap();
             assert!(!backup.end_pass(&program).await);
             backup

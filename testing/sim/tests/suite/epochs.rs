@@ -194,7 +194,8 @@ fn a_node_that_is_full_of_outcomes_keeps_no_backup_out_and_nobody_once_it_is_sto
         let backup = world.attach_for(Purpose::Backup);
         assert!(joins(&mut world, backup), "a backup is refused");
         let pages = world.perform(backup, async |program| {
-            let (mut copier, mut attempt) = (Copier::new(1 << 20), program.begin(Mode::ReadOnly));
+            let (mut copier, mut attempt) =
+                (Copier::new(1 << 20, &Default::default()), program.begin(Mode::ReadOnly));
             let mut pages = 0;
             while let Copied::Some(changes) = copier.advance(&mut attempt).await.unwrap() {
                 pages += changes.iter().flat_map(|it| it.pages()).count() as u64;

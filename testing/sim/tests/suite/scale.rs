@@ -174,7 +174,7 @@ fn hundreds_of_machines_in_a_square_lose_a_whole_row_at_once() {
 #[test]
 fn a_busy_link_that_stalls_holds_up_nobody_for_long() {
     let slowest = stall_links(8_000, 300 * MILLI, 150 * MILLI);
-    holdfast_known::known_race("stalled-link-tail", "beside the stall", || {
+    holdfast_known::known_issue("stalled-link-tail", "beside the stall", || {
         assert!(slowest < 100 * MILLI, "a section took {slowest} us beside the stall");
     });
 }

@@ -435,7 +435,8 @@ fn a_backup_crosses_a_narrow_link() {
         let copied_bytes = std::rc::Rc::new(Cell::new(0));
         let copied = copied_bytes.clone();
         let backup = world.spawn(a, async move |program| {
-            let (mut copier, mut attempt) = (Copier::new(16 << 20), program.begin(Mode::ReadOnly));
+            let (mut copier, mut attempt) =
+                (Copier::new(16 << 20, &Default::default()), program.begin(Mode::ReadOnly));
             let mut failures = 0;
             while failures <= failures_allowed {
                 match copier.advance(&mut attempt).await {

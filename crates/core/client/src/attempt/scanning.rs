@@ -81,8 +81,8 @@ struct Pass {
 
 impl Copier {
     /// It asks for up to `round_bytes` at once, over all homes, and never gets much more than twice what it has asked for.
-    pub fn new(round_bytes: usize) -> Copier {
-        let window = Window::new(round_bytes);
+    pub fn new(round_bytes: usize, timing: &holdfast_wire::layout::Timing) -> Copier {
+        let window = Window::new(round_bytes, timing);
         Copier { window, passes_ended: 0, since: Time::ZERO, listed: PageSet::new(), pass: None }
     }
 

@@ -22,7 +22,7 @@ type Pieces<'a> = &'a [(u64, &'a [u8])];
 pub(super) async fn save(sections: &Sections, record: &Record, unsaved: &mut Pieces<'_>) -> Result<()> {
     let pieces = *unsaved;
     let mut unsent = pieces;
-    let mut window = Window::new(MAX_BYTES_UNDER_WAY);
+    let mut window = Window::new(MAX_BYTES_UNDER_WAY, &sections.space.0.layout.timing);
     let mut under_way = FuturesUnordered::new();
     let mut starts_under_way = BTreeSet::new();
     let mut bytes_under_way = 0;
