@@ -103,3 +103,16 @@ To repeat a round, run this in a checkout of each version:
 
 ## Formats
 The wire is version 38, the disk format 19 (a directory of 18 is read, and there is no way back), the cluster file 3, backups 3, and the collections' layout 2. Data from `b30b8ef7` is carried over by a backup with the former version, and a restore into a new cluster.
+
+## Release 0.3.0
+The main job, as `bench/box --seconds 12`, in turn on one machine of 32 cores that ran nothing else. Every run verified.
+
+| | sections a second | p99, ms |
+|---|---|---|
+| `34c91f82` | 40,629; 41,919; 47,520; 47,681 | 46, 42, 42, 44 |
+| `1e0375ff` | 57,395; 41,160; 40,745; 39,137 | 45, 39, 47, 48 |
+
+The median is 8% lower and the mean the same. The runs spread too widely to show or rule out a cost of that size.
+
+Other costs, from single runs on a crowded machine: a read-only `->` takes 13 ns and not 6.5, `run` pipes 1.0 GB a second and not 3.4, and Python's `Map.update` of 50,000 padded records takes 1 s and not 0.1.
+Backups, restores and loads keep less under way on links below 1 GB a second. Their speed was not measured.
