@@ -1,8 +1,9 @@
 //! A node that moves between directories.
 
 use holdfast_model::tenures::{A_WHOLE_DISK_IS_LEFT, Rule, Scope, WHOLE_DISKS_ARE_CURRENT};
+use stateright::{Checker, Model};
 
-use crate::{fails, holds};
+use crate::holds;
 
 #[test]
 fn exactly_the_current_directory_counts() {
@@ -17,6 +18,8 @@ fn every_rule_is_needed() {
         (Rule::CaughtUpBeforeMarked, A_WHOLE_DISK_IS_LEFT),
         (Rule::MarkedByGroup, A_WHOLE_DISK_IS_LEFT),
     ] {
-        assert_eq!(fails(Scope { without: Some(rule) }).property, property, "{rule:?}");
+        // Without some rules both properties break, in either order.
+        let checked = Scope { without: Some(rule) }.checker().spawn_bfs().join();
+        assert!(checked.discovery(property).is_some(), "{rule:?}");
     }
 }
