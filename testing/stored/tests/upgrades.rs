@@ -343,6 +343,10 @@ fn this_release_cannot_read_a_log_of_the_next_level() {
     let mut site = Site::start(Next, 1, 0);
     site.settle_on(Next, Next);
     outcome(&mut site.program(Next, "fill")).unwrap();
+    // A start applies only the entries that later ones show to be committed. Without any, the root's level refuses it first.
+    site.start_job(Next);
+    site.settle("further commits", |_| true);
+    site.jobs.clear();
     site.cluster.kill_all();
     let dir = site.cluster.dir(0);
     ["note", "note.copy"].into_iter().try_for_each(|name| fs::remove_file(dir.join(name))).unwrap();
