@@ -855,6 +855,7 @@ On `57d207e5`, with seeds 1240001 to 1240005 and a less crowded machine, all fiv
 | `a_busy_link_that_stalls_holds_up_nobody_for_long` | It takes 107 ms against 100, and is marked as `stalled-link-tail`, with a ceiling of 150. | **rejected:** the test was right, and no fix was tried |
 | `programs_go_round_a_closed_port` | It fails now and then under the narrower excuse, and is marked as `walled-program-slows-others`. | not read |
 | `this_release_cannot_read_a_log_of_the_next_level` | It makes more commits first. Once, the root's level had refused the node before it read the home's entry. | not read |
+| `a_restore_that_gives_up_does_not_open_the_cluster` | It lets the paused restore's writes land before it measures. Once they seem to have passed for its rival's. | not read |
 | `a_quick_link_has_the_whole_window_after_six_steps` | A quick link is 1 GB a second, not 100 MB. | **weaker,** as a cost of the fix |
 | The planted bug `TwinRecovers` | It removes two guards. | accepted, but it no longer shows that the first alone is needed |
 | `a_narrow_link_gets_what_it_carries_in_a_fifth_of_the_timeout` | Now `a_link_that_narrows_gets_…` and `no_step_fills_a_link_of_50_mbit_…`. It demanded the steps that stalled others. | accepted |

@@ -199,6 +199,8 @@ fn a_restore_that_gives_up_does_not_open_the_cluster() {
     let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
     let folder = target.folder();
     let first = Stepped::until_status(&target, &ones.restore(), |status| status.restoring);
+    // Its writes that are under way must not pass for the second's.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     let before = target.status().used_bytes;
     Stepped::until_status(&target, &ones.restore(), |status| status.used_bytes >= before + MIB).kill();
     assert!(!first.wake());
