@@ -19,4 +19,13 @@ Only the test of a full node failed there. The other causes come from reading, o
 **Afterwards.** Beside 45 spinners the test of a full node took 47 to 50 s and passed three times of three. Before, it took 205 and 214 s, and failed once of two.
 The tests of restores, the note and the forced root passed four times of four beside 30.
 
-**What is left.** A stopped cluster of `up` or `run` holds no reservation, so another cluster can draw its ports before it starts again.
+## A second pass
+These causes come from reading.
+
+| test | cause | change |
+|---|---|---|
+| `a_restore_that_gives_up_*` | It took one more MiB in the space for the second restore's work. But the first's last section could land after the count, and the second was then killed while it still waited. If the stepping thread ran late, the first had written everything, and no MiB could be added. | It waits for the second's epoch, and for any change at the homes. |
+| all that step by the status | A look that missed a slow node let the command go on. A look could also begin before the command had stopped. | Looks wait for both. |
+| `a_backup_that_wakes_late_*` | A backup says nothing, so it could end within one late step. | The kernel stops it as it makes its draft. |
+| `attaching::*` with few files | An attach that got no answer in its 10 s was taken for the refusal. | It is tried again, and the refusal must still name the files. |
+| the case `force-outruns-repair` | It slept for its checkpoints, and for the salvage's nodes. | It waits for them. |

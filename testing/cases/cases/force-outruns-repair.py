@@ -1,6 +1,7 @@
 """One disk of three is gone, and the other two have damage in different pages, so every page is intact somewhere. The operator follows the guide
 to a salvage. The narrow link stands for a large home. The backup must have every page. Without the trigger the root is forced on first, by itself,
 and the homes get time to repair each other."""
+from contextlib import suppress
 from lab import *
 
 MIBS, LIMIT_S = 128, 240
@@ -16,13 +17,27 @@ def damage(folder, pages):
             path.write_bytes(data)
 
 
+def answering(cluster: Cluster) -> list[int]:
+    with suppress(json.JSONDecodeError):
+        return [node["id"] for node in cluster.status()["nodes"] if node["state"] == "up"]
+    return []
+
+
+def is_checkpointed(folder: Path) -> bool:
+    """Whether a checkpoint has the last page, and no log has any."""
+    with suppress(FileNotFoundError):
+        holders = [(path.name, data) for path, data in files_in(folder) if b"<kept " in data]
+        return all(name.startswith("checkpoint") for name, _ in holders) and any(label(MIBS * MIB // PAGE - 1) in data for _, data in holders)
+    return False
+
+
 def main(turn):
     cluster = Cluster(3, homes=1, options=["--log-limit", "16MiB"]).found()
     write_labelled(cluster, MIBS)
     with Space(cluster.file, 20_000) as space:
         for _ in range(200):  # until only checkpoints have that data
             space.write([MIBS * MIB], os.urandom(MIB))
-    time.sleep(3)
+    need(within(60, lambda: all(is_checkpointed(cluster.dir(node)) for node in (1, 2))), "the logs still have the data")
     cluster.stop_all()
     damage(cluster.dir(1), range(0, 16000))
     damage(cluster.dir(2), range(16384, 32384))
@@ -33,7 +48,7 @@ def main(turn):
     for node in 1, 2:
         shell(f"{' '.join(on(node))} tc qdisc add dev eth0 root tbf rate 100mbit burst 256k latency 100ms")
         cluster.start(node)
-    time.sleep(20)
+    need(within(120, lambda: answering(cluster) == [1, 2], every=0.5), "the salvage's nodes did not start")
     if not FAULT:
         cluster.command("force --root --without 0 --accept-loss")
         need(within(90, lambda: "seeks" not in cluster.command("status").stdout, every=3), "the repair did not end")

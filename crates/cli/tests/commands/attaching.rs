@@ -106,6 +106,7 @@ fn assert_refused_before_files_run_out<T>(attach_one: impl Fn(&Path) -> Result<T
     cluster.wait_healthy();
 
     let first = attach(&folder);
+    first.set_timeout(TIMEOUT);
     let fill = |mebibytes: u64| {
         for nth in 0..mebibytes {
             let addr = Addr(holdfast::SPACE_BASE + ((1 + nth % 8) << 20));
@@ -113,11 +114,17 @@ fn assert_refused_before_files_run_out<T>(attach_one: impl Fn(&Path) -> Result<T
         }
     };
     fill(1);
-    let mut others = Vec::new();
+    let (mut others, mut attached_at) = (Vec::new(), Instant::now());
     let refusal = loop {
         assert!(others.len() < FILES);
         match attach_one(cluster.cluster_file()) {
-            Ok(idler) => others.push(idler),
+            Ok(idler) => {
+                others.push(idler);
+                attached_at = Instant::now();
+            }
+            // A program that got no answer was neither let in nor refused.
+            Err(why)
+                if why.contains("did not answer within the timeout") && attached_at.elapsed() < TIMEOUT => {}
             Err(refusal) => break refusal,
         }
     };

@@ -17,6 +17,8 @@ use crate::*;
 /// More than a restore has under way at once.
 const MIBS: u64 = 48;
 const MIB: u64 = 1 << 20;
+const F_SETSIG: i32 = 10;
+const DN_CREATE: i32 = 4;
 const STEP: Duration = Duration::from_millis(1);
 
 /// A command that is stopped, as by Ctrl-Z.
@@ -27,10 +29,9 @@ pub struct Stepped {
 
 impl Stepped {
     /// The kernel stops it whenever it says something. So it gets no further than that, however late this thread runs.
-    fn start(folder: &Path, words: &str) -> Stepped {
-        const F_SETSIG: i32 = 10;
+    fn start(mut command: Command) -> Stepped {
         let (said, stderr) = std::io::pipe().unwrap();
-        let (pipe, mut command) = (said.as_raw_fd(), command(folder, words));
+        let pipe = said.as_raw_fd();
         // SAFETY: the closure only makes system calls, on a pipe that is open until the exec.
         unsafe {
             command.stderr(stderr).pre_exec(move || {
@@ -47,38 +48,69 @@ impl Stepped {
     }
 
     /// Runs it a millisecond at a time, so that it is stopped just after `reached` has come true.
-    pub fn until(folder: &Path, words: &str, mut reached: impl FnMut() -> bool) -> Stepped {
-        let mut stepped = Stepped::start(folder, words);
+    pub fn until(folder: &Path, words: &str, reached: impl FnMut() -> bool) -> Stepped {
+        Stepped::start(command(folder, words)).step_until(words, reached)
+    }
+
+    fn step_until(mut self, words: &str, mut reached: impl FnMut() -> bool) -> Stepped {
         let deadline = Instant::now() + TIMEOUT;
         loop {
-            stepped.signal(Signal::STOP);
+            self.signal(Signal::STOP);
+            self.await_stop();
             if reached() {
-                return stepped;
+                return self;
             }
             assert!(Instant::now() < deadline, "`holdfast {words}` did not get far enough");
-            assert!(stepped.command.0.try_wait().unwrap().is_none(), "`holdfast {words}` ended too soon");
-            stepped.step();
+            assert!(self.command.0.try_wait().unwrap().is_none(), "`holdfast {words}` ended too soon");
+            self.step();
         }
     }
 
     /// The same, by the cluster's status. It keeps its connections, or the command would stand still for a handshake in each step.
     pub fn until_status(cluster: &Cluster, words: &str, reached: impl Fn(Status) -> bool) -> Stepped {
         let mut surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
+        // A look that has missed a slow node would let the command go on too far.
+        surveyor.patience = TIMEOUT;
         Stepped::until(cluster.folder(), words, || reached(surveyor.status().unwrap()))
     }
 
     /// Runs it until just after it has said this.
     pub fn until_it_says(folder: &Path, words: &str, part: &str) -> Stepped {
-        let mut stepped = Stepped::start(folder, words);
+        let mut stepped = Stepped::start(command(folder, words));
         let mut text = [0; 1 << 16];
         loop {
             let len = stepped.said.read(&mut text).unwrap();
             assert!(len > 0, "`holdfast {words}` ended too soon");
-            eventually("it has stopped", || stepped.states().all(|state| matches!(state, 'T' | 'Z')));
+            stepped.await_stop();
             if String::from_utf8_lossy(&text[..len]).contains(part) {
                 return stepped;
             }
             stepped.signal(Signal::CONT);
+        }
+    }
+
+    /// Runs it until just after it has made a file in `folder`, where nobody else may make one.
+    fn until_it_makes_a_file(folder: &Path, words: &str) -> Stepped {
+        let mut command = command(folder, words);
+        // SAFETY: the closure only makes system calls.
+        unsafe {
+            command.pre_exec(|| {
+                let folder = libc::open(c".".as_ptr(), libc::O_RDONLY);
+                // A kernel that cannot do this leaves it to the steps.
+                if libc::fcntl(folder, F_SETSIG, libc::SIGSTOP) == 0 {
+                    libc::fcntl(folder, libc::F_NOTIFY, DN_CREATE);
+                }
+                Ok(())
+            })
+        };
+        Stepped::start(command).step_until(words, || fs::read_dir(folder).unwrap().next().is_some())
+    }
+
+    fn await_stop(&self) {
+        let deadline = Instant::now() + TIMEOUT;
+        while !self.states().all(|state| matches!(state, 'T' | 'Z')) {
+            assert!(Instant::now() < deadline, "it has not stopped");
+            std::thread::sleep(STEP / 10);
         }
     }
 
@@ -199,10 +231,15 @@ fn a_restore_that_gives_up_does_not_open_the_cluster() {
     let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
     let folder = target.folder();
     let first = Stepped::until_status(&target, &ones.restore(), |status| status.restoring);
-    // Its writes that are under way must not pass for the second's.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    let before = target.status().used_bytes;
-    Stepped::until_status(&target, &ones.restore(), |status| status.used_bytes >= before + MIB).kill();
+    // The first may have written any part by now, and more of it may yet land. So only the epoch tells whose turn it is.
+    let is_second =
+        |status: &Status| status.computes.iter().any(|it| it.epochs.iter().any(|&epoch| epoch > 1));
+    let progress =
+        |status: &Status| Vec::from_iter(status.homes.iter().map(|home| (home.pages, home.commits)));
+    let before = progress(&target.status());
+    let has_written =
+        |status: Status| is_second(&status) && status.used_bytes >= MIB && progress(&status) != before;
+    Stepped::until_status(&target, &ones.restore(), has_written).kill();
     assert!(!first.wake());
     assert!(target.status().restoring);
     assert!(matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(_))));
@@ -272,21 +309,22 @@ fn await_vacancy(target: &Cluster) {
 
 #[test]
 fn a_backup_that_wakes_late_does_not_replace_a_later_one() {
-    const BACKUP: &str = "backup --cluster cluster.toml --out nightly";
+    const BACKUP: &str = "backup --cluster ../cluster.toml --out nightly";
     let source = Cluster::start(1, 1);
     let folder = source.folder();
-    let is_draft = |entry: fs::DirEntry| entry.file_name().to_string_lossy().starts_with("unfinished");
+    let backups = &folder.join("backups");
+    fs::create_dir(backups).unwrap();
     let ones = vec![1; MIB as usize];
     let space = attach(folder);
     (0..MIBS).for_each(|mib| space.run(|it| it.write(Addr(SPACE_BASE + mib * MIB), &ones)).unwrap());
-    let first = Stepped::until(folder, BACKUP, || fs::read_dir(folder).unwrap().flatten().any(is_draft));
+    let first = Stepped::until_it_makes_a_file(backups, BACKUP);
     put(folder, 2);
-    succeeds(folder, BACKUP);
-    let later = fs::read(folder.join("nightly")).unwrap();
+    succeeds(backups, BACKUP);
+    let later = fs::read(backups.join("nightly")).unwrap();
     put(folder, 3);
     assert!(!first.wake());
-    assert!(fs::read(folder.join("nightly")).unwrap() == later);
-    succeeds(folder, BACKUP);
+    assert!(fs::read(backups.join("nightly")).unwrap() == later);
+    succeeds(backups, BACKUP);
 }
 
 #[test]
