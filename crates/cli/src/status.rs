@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use holdfast_admin::{Status, Surveyor};
+use holdfast_wire::Layout;
 
 use crate::options::ClusterOption;
 
@@ -42,22 +43,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(seconds) => surveyor.wait_open(Duration::from_secs(seconds))?,
         None => surveyor.status()?,
     };
-    status.allocated_bytes =
-        holdfast::allocated_bytes(&cluster.layout, |extents| surveyor.peek(extents, &status));
-    let deadline = Instant::now() + LONGEST_SEARCH;
-    status.refused_block_bytes = holdfast::least_refused_bytes(&cluster.layout, |extents| {
-        if Instant::now() < deadline && status.allocated_bytes.is_some() {
-            surveyor.peek(extents, &status)
-        } else {
-            None
-        }
-    });
+    look_at_heap(&mut surveyor, &cluster.layout, &mut status);
     status.file_name = args.cluster.path.display().to_string();
     crate::print(&match (args.json, args.all) {
         (true, _) => format!("{}\n", json_of(&status)?),
         (false, true) => format!("{status:#}"),
         (false, false) => format!("{status}"),
     })
+}
+
+/// Fills in how much of the space is allocated, and which blocks no longer fit.
+pub fn look_at_heap(surveyor: &mut Surveyor, layout: &Layout, status: &mut Status) {
+    status.allocated_bytes = holdfast::allocated_bytes(layout, |extents| surveyor.peek(extents, status));
+    let deadline = Instant::now() + LONGEST_SEARCH;
+    status.refused_block_bytes = holdfast::least_refused_bytes(layout, |extents| {
+        if Instant::now() < deadline && status.allocated_bytes.is_some() {
+            surveyor.peek(extents, status)
+        } else {
+            None
+        }
+    });
 }
 
 /// Scripts go by `healthy`, so it is false while programs are refused room, like the verdict.

@@ -25,7 +25,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Err(error) = holdfast_admin::Surveyor::new(&cluster)?.reach() {
         holdfast_cli::say!("warning: {error}");
     }
-    let address = holdfast_watch::watch(&cluster, args.listen)?;
+    let address = holdfast_watch::watch(&cluster, args.listen, crate::status::look_at_heap)?;
     crate::announce(format!("Live page: http://{address}/\nMetrics:   http://{address}/metrics\n"));
     loop {
         std::thread::park();

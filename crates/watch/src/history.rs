@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Instant, SystemTime};
 
 use holdfast_admin::{Status, Survey};
+use holdfast_wire::NodeId;
 use holdfast_wire::activity::Activity;
 use holdfast_wire::troubles::Trouble;
-use holdfast_wire::{Layout, NodeId};
 use serde::Serialize;
 
 use crate::timeline::Timeline;
@@ -43,8 +43,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(layout: &Layout, survey: &Survey) -> History {
-        let status = Status::new(layout, survey);
+    pub fn new(status: Status, survey: &Survey) -> History {
         let mut history = History {
             verdict: status.verdict(),
             samples: VecDeque::new(),
@@ -60,8 +59,12 @@ impl History {
         history
     }
 
-    pub fn add(&mut self, layout: &Layout, survey: &Survey, began: Instant) {
-        let status = Status::new(layout, survey);
+    /// If the `status` says nothing of the heap, that counts as unchanged.
+    pub fn add(&mut self, mut status: Status, survey: &Survey, began: Instant) {
+        if status.allocated_bytes.is_none() {
+            status.allocated_bytes = self.status.allocated_bytes;
+            status.refused_block_bytes = self.status.refused_block_bytes;
+        }
         let unix_ms = unix_ms();
         let seconds = (began - self.surveyed_at).as_secs_f64();
         let lately = self.take_activity(survey);

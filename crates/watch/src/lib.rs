@@ -16,15 +16,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use holdfast_admin::Surveyor;
+use holdfast_admin::{Status, Surveyor};
 use holdfast_transport::{ClusterFile, EndpointError};
-use holdfast_wire::NodeId;
+use holdfast_wire::{Layout, NodeId};
 use parking_lot::Mutex;
 
 use crate::history::History;
 use crate::http::Response;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// A search for gaps in a crowded heap can take a second.
+const SURVEYS_PER_LOOK_AT_HEAP: u64 = 5;
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why watching could not begin.
@@ -40,11 +42,20 @@ pub enum Error {
 
 /// Serves the live page at `/` and the cluster's metrics at `/metrics`, on threads of its own, for as long as
 /// the process lives. Returns the address, whose port is new if 0 was asked for.
-pub fn watch(cluster: &ClusterFile, address: SocketAddr) -> Result<SocketAddr, Error> {
+///
+/// `look_at_heap` fills in the parts of a status that only the library can read.
+pub fn watch(
+    cluster: &ClusterFile,
+    address: SocketAddr,
+    look_at_heap: fn(&mut Surveyor, &Layout, &mut Status),
+) -> Result<SocketAddr, Error> {
     let (listener, address) = listen(address)?;
     let mut surveyor = Surveyor::new(cluster)?;
     let layout = cluster.layout.clone();
-    let history = Arc::new(Mutex::new(History::new(&layout, &surveyor.survey())));
+    let survey = surveyor.survey();
+    let mut status = Status::new(&layout, &survey);
+    look_at_heap(&mut surveyor, &layout, &mut status);
+    let history = Arc::new(Mutex::new(History::new(status, &survey)));
     let shown = history.clone();
     http::serve(listener, move |path| match path {
         "/" => Some(Response::new("text/html; charset=utf-8", include_str!("page/index.html"))),
@@ -55,12 +66,16 @@ pub fn watch(cluster: &ClusterFile, address: SocketAddr) -> Result<SocketAddr, E
         _ => None,
     });
     thread::spawn(move || {
-        loop {
+        for surveys in 1u64.. {
             let due = history.lock().surveyed_at + SURVEY_INTERVAL;
             thread::sleep(due.saturating_duration_since(Instant::now()));
             let began = Instant::now();
             let survey = surveyor.survey();
-            history.lock().add(&layout, &survey, began);
+            let mut status = Status::new(&layout, &survey);
+            if surveys.is_multiple_of(SURVEYS_PER_LOOK_AT_HEAP) {
+                look_at_heap(&mut surveyor, &layout, &mut status);
+            }
+            history.lock().add(status, &survey, began);
         }
     });
     Ok(address)

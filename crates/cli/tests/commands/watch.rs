@@ -22,7 +22,7 @@ pub fn get(address: &str, path: &str) -> String {
     response.split_once("\r\n\r\n").unwrap().1.into()
 }
 
-fn metric(address: &str, name: &str) -> f64 {
+pub fn metric(address: &str, name: &str) -> f64 {
     let metrics = get(address, "/metrics");
     let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("holdfast_{name} ")));
     value.unwrap_or_else(|| panic!("no {name} in:\n{metrics}")).parse().unwrap()
