@@ -215,6 +215,14 @@ impl LocalNodes {
         }
     }
 
+    /// Follows a rename of the folder. Kills the nodes that run, and returns them.
+    pub fn move_to(&mut self, folder: &Path) -> Vec<NodeId> {
+        self.folder = folder.into();
+        let running = self.children.keys().copied().collect();
+        self.kill_all();
+        running
+    }
+
     /// The nodes that have ended without our doing since the last call.
     pub fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
         let ended =

@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -32,6 +33,28 @@ pub fn make(dir: &Path) -> anyhow::Result<()> {
         .with_context(|| format!("cannot create {}", dir.display()))?;
     let _ = File::open(dir.join("..")).and_then(|parent| parent.sync_all());
     Ok(())
+}
+
+/// A folder that is still found after a rename.
+pub struct OpenFolder(File);
+
+impl OpenFolder {
+    pub fn open(dir: &Path) -> io::Result<OpenFolder> {
+        File::open(dir).map(OpenFolder)
+    }
+
+    /// Its present name, unless it was deleted.
+    pub fn path(&self) -> Option<PathBuf> {
+        fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd())).ok().filter(|it| it.exists())
+    }
+
+    /// Makes `known` its present name, and returns whether that was another.
+    pub fn follow(&self, known: &mut PathBuf) -> bool {
+        let Some(now) = self.path().filter(|it| it != known) else { return false };
+        tracing::warn!("{} was renamed to {}", known.display(), now.display());
+        *known = now;
+        true
+    }
 }
 
 /// Replaces a file in one step, and durably.

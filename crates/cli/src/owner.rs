@@ -26,7 +26,7 @@ pub enum Relation {
     Same,
     /// The owner is still there, and has the same cluster.
     Copy,
-    /// It was moved from another file system, or the owner is out of sight.
+    /// It was moved from another file system, or the owner is out of sight, or a copy's files were put back into it.
     CopyOrMoved,
 }
 

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{Read, Seek};
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,8 +23,9 @@ use super::record::Location;
 use super::site::{self, Site, Task, nodes_kind};
 use super::{closing, keys};
 use crate::floors::Floors;
-use crate::folder::{TICK, write_json};
+use crate::folder::{OpenFolder, TICK, write_json};
 use crate::options::own_path;
+use crate::seal::Seal;
 
 /// Each start is a step, and Slurm allows a job only so many. So the wait doubles, up to the longest.
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -49,7 +49,9 @@ pub struct Cluster<'a> {
     pub location: Location,
     /// The run's folder, under its present name.
     pub dir: PathBuf,
-    dir_handle: File,
+    dir_handle: OpenFolder,
+    /// Once programs may write, if the data is in that folder.
+    seal: Option<Seal>,
     nodes_key: KeyId,
     revoked_keys: usize,
     marks: Marks,
@@ -109,7 +111,8 @@ impl<'a> Cluster<'a> {
             site,
             location: location.clone(),
             dir: dir.into(),
-            dir_handle: File::open(dir)?,
+            dir_handle: OpenFolder::open(dir)?,
+            seal: None,
             nodes_key: granted.keys()[0].id,
             revoked_keys: 0,
             marks,
@@ -158,6 +161,9 @@ impl<'a> Cluster<'a> {
 
     /// Shuts out the last run's copies, which may live on on a machine that was cut off, and then lets programs in.
     pub fn open(&mut self) -> anyhow::Result<()> {
+        if self.location.disks.is_none() {
+            self.seal = Some(Seal::new(&self.dir)?);
+        }
         let _ = fs::remove_file(self.folder().join(FLOORS_FILE));
         self.await_root()?;
         let earlier = keys::copies_files(&self.folder())?;
@@ -193,11 +199,7 @@ impl<'a> Cluster<'a> {
 
     /// The nodes know their files by path, so they are started again under the folder's new name.
     fn follow_rename(&mut self) {
-        let now = fs::read_link(format!("/proc/self/fd/{}", self.dir_handle.as_raw_fd()));
-        let Some(now) = now.ok().filter(|it| *it != self.dir && it.exists()) else { return };
-        tracing::warn!("{} was renamed to {}", self.dir.display(), now.display());
-        self.dir = now;
-        if self.location.disks.is_none() {
+        if self.dir_handle.follow(&mut self.dir) && self.location.disks.is_none() {
             self.stop_nodes();
         }
     }
@@ -242,6 +244,9 @@ impl<'a> Cluster<'a> {
     /// Starts again the nodes that have ended, on the machines that the site still has. Also follows a rename and a rotation.
     pub fn tend(&mut self) {
         self.follow_rename();
+        if let Some(seal) = &mut self.seal {
+            seal.tend();
+        }
         if let Err(error) = self.follow_rotation() {
             tracing::warn!("keeping the keys in use: {error:#}");
         }

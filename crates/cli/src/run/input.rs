@@ -84,6 +84,12 @@ impl Input {
 
     /// Call when the copy has ended. Fails if what it took for the input's end was an error.
     pub fn take_back(&mut self) -> anyhow::Result<()> {
+        // A restarted copy has a position of its own, and whoever reads our input next goes on from there.
+        if let Input::File(file, Some(_)) = self
+            && let Ok(position) = file.stream_position()
+        {
+            let _ = rustix::fs::seek(stdin(), rustix::fs::SeekFrom::Start(position));
+        }
         if let Input::Stream(stream, feeder) = self
             && let Some(Feeder { stop, thread }) = feeder.take()
         {

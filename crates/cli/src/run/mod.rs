@@ -119,23 +119,33 @@ struct Shape {
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
+    let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
     let site = Site::find()?;
     let mut copies = Copies::new(&site, &args.program, args.copies, args.restarts)?;
     folder::make(&args.dir)?;
     args.dir = fs::canonicalize(&args.dir)?;
     args.disks = args.disks.map(std::path::absolute).transpose()?;
-    let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
     let is_down = folder::hold(&args.dir, &stop)?;
+    let code_of_stop = || if is_down.load(Ordering::SeqCst) { STOPPED_BY_DOWN } else { STOPPED_EARLY };
 
-    let (mut cluster, mut record) = start::bring_up(&args, &site, &stop)?;
+    let (mut cluster, mut record) = match start::bring_up(&args, &site, &stop) {
+        Err(error) if stop.load(Ordering::SeqCst) => {
+            tracing::info!("{error:#}");
+            check_saved(&args.dir)?;
+            exit(code_of_stop())
+        }
+        started => started?,
+    };
     retry(&site, "opening the cluster", || cluster.open())?;
     let outcome = supervise(&args, &site, &mut cluster, &mut copies, &stop);
     copies.stop(&mut cluster);
     save(&site, cluster, &mut record).context(
         "the space was not saved. The nodes' disks have every commit, so the next run needs these machines",
     )?;
-    let code =
-        outcome?.unwrap_or(if is_down.load(Ordering::SeqCst) { STOPPED_BY_DOWN } else { STOPPED_EARLY });
+    exit(outcome?.unwrap_or_else(code_of_stop))
+}
+
+fn exit(code: u8) -> ! {
     holdfast_transport::log::flush();
     std::process::exit(code.into())
 }

@@ -16,6 +16,7 @@ use super::disks::Marks;
 use crate::floors::Floors;
 use crate::folder::{record_path, write_json};
 use crate::owner::{Owner, Relation};
+use crate::seal;
 
 const VERSION: u32 = 2;
 pub const CLUSTER_PREFIX: &str = "cluster-";
@@ -41,7 +42,10 @@ impl Location {
             Ok(record) => record.is_some_and(|it| it.cluster.name == self.name),
             Err(_) => self.folder(other).try_exists().unwrap_or(other.is_dir()),
         };
-        Ok(self.owner.relation(dir, has_it)?)
+        Ok(match self.owner.relation(dir, has_it)? {
+            Relation::Same if self.disks.is_none() && seal::is_broken(dir) => Relation::CopyOrMoved,
+            relation => relation,
+        })
     }
 
     pub fn folder(&self, dir: &Path) -> PathBuf {

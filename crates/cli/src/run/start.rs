@@ -102,7 +102,7 @@ fn take_over(args: &Args, last: &Record, relation: Relation, file: &mut ClusterF
     }
     ensure!(
         relation == Relation::Same || args.accept_loss,
-        "this folder was copied from {owner}, or moved from another file system, before its space was saved. If nodes ran \
+        "this folder's files were copied from {owner}, or moved from another file system, before its space was saved. If nodes ran \
          meanwhile, it lacks commits and holds parts of sections.\n  To lose nothing, let a run there end, and copy it again.\n  \
          If no node ran meanwhile, add --accept-loss, which then loses nothing.{}",
         other_choices(last)

@@ -12,6 +12,7 @@ use holdfast_transport::ClusterFile;
 
 use crate::folder::{TICK, write_json};
 use crate::owner::{Owner, Relation, break_hard_links, node_directories};
+use crate::seal;
 
 const OWNER_FILE: &str = "up.json";
 /// Each node's directory has this file unless the cluster was stopped in order, so a copy shows whether any was in use.
@@ -40,8 +41,8 @@ pub fn take_over(dir: &Path, file: &mut ClusterFile) -> anyhow::Result<()> {
             |other: &Path| ClusterFile::load(cluster_file_in(other)).is_ok_and(|it| it.id == file.id);
         let relation = owner.relation(dir, has_it)?;
         ensure!(
-            relation == Relation::Same || !in_use_files(dir).any(|it| it.exists()),
-            "this folder was copied from {}, or moved from another file system, before its cluster had been stopped. If nodes \
+            relation == Relation::Same && !seal::is_broken(dir) || !in_use_files(dir).any(|it| it.exists()),
+            "this folder's files were copied from {}, or moved from another file system, before its cluster had been stopped. If nodes \
              ran meanwhile, it lacks commits and holds parts of sections. Copy it again after `holdfast down`. If no node ran \
              meanwhile, delete {}/node*/{IN_USE_FILE} and run this again",
             owner.path.display(),

@@ -20,8 +20,9 @@ use holdfast_transport::ClusterFile;
 use holdfast_wire::{Layout, NodeId};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::folder::{self, TICK};
+use crate::folder::{self, OpenFolder, TICK};
 use crate::options::{LOCAL_FOLDER, parse_size};
+use crate::seal::Seal;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -93,6 +94,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     PortBook::of_user().note(&file.nodes());
     copied::take_over(&args.dir, &mut file)?;
+    let mut seal = Seal::new(&args.dir)?;
+    let (handle, mut name) = (OpenFolder::open(&args.dir)?, fs::canonicalize(&args.dir)?);
     copied::note_in_use(&args.dir);
     let for_programs = local::grant_program_in(&args.dir, &file)?;
     let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
@@ -111,9 +114,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         path.display(),
         for_programs.display()
     ));
-    supervise(&mut nodes, !args.no_restart, &stop)?;
+    let mut dead: Vec<(NodeId, Instant)> = Vec::new();
+    while !stop.load(Ordering::Relaxed) {
+        thread::sleep(TICK);
+        seal.tend();
+        if handle.follow(&mut name) {
+            // The nodes know their files by path.
+            dead.extend(nodes.move_to(&name).into_iter().map(|node| (node, Instant::now())));
+        }
+        tend(&mut nodes, &mut dead, !args.no_restart);
+    }
     nodes.kill_all();
-    copied::note_stopped(&args.dir);
+    copied::note_stopped(&name);
     Ok(())
 }
 
@@ -179,24 +191,20 @@ fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -
     }
 }
 
-fn supervise(nodes: &mut LocalNodes, restart: bool, stop: &AtomicBool) -> anyhow::Result<()> {
-    let mut dead: Vec<(NodeId, Instant)> = Vec::new();
-    while !stop.load(Ordering::Relaxed) {
-        thread::sleep(TICK);
-        for (node, exit) in nodes.reap() {
-            tracing::warn!("node {node} ended ({exit}); its log is {}", nodes.log(node).display());
-            dead.extend(restart.then(|| (node, Instant::now())));
-        }
-        dead.retain_mut(|(node, since)| {
-            if since.elapsed() < RESTART_AFTER {
-                return true;
-            }
-            *since = Instant::now();
-            tracing::info!("starting node {node} again");
-            nodes.start(*node).inspect_err(|error| tracing::error!("cannot start it: {error}")).is_err()
-        });
+/// Each of the `dead` comes with the time at which it is to be started again.
+fn tend(nodes: &mut LocalNodes, dead: &mut Vec<(NodeId, Instant)>, restart: bool) {
+    for (node, exit) in nodes.reap() {
+        tracing::warn!("node {node} ended ({exit}); its log is {}", nodes.log(node).display());
+        dead.extend(restart.then(|| (node, Instant::now() + RESTART_AFTER)));
     }
-    Ok(())
+    dead.retain_mut(|(node, due)| {
+        if Instant::now() < *due {
+            return true;
+        }
+        *due = Instant::now() + RESTART_AFTER;
+        tracing::info!("starting node {node} again");
+        nodes.start(*node).inspect_err(|error| tracing::error!("cannot start it: {error}")).is_err()
+    });
 }
 
 fn detach(dir: &Path) -> anyhow::Result<()> {

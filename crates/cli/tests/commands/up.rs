@@ -113,6 +113,27 @@ fn a_copy_of_a_stopped_cluster_gets_keys_of_its_own_and_one_of_a_running_cluster
 }
 
 #[test]
+fn a_folder_that_is_renamed_while_it_is_up_is_still_told_from_its_copies() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (_up, _) = Background::start(folder, "up --dir first --nodes 1", "Ctrl-C");
+    count(&attach(&folder.join("first")), 1);
+    let node = pid_in(&folder.join("first"), "node0").unwrap();
+    crate::run::shell(folder, "mv first renamed; cp -aT renamed first || true");
+    let renamed = folder.join("renamed");
+    eventually("its node follows", || pid_in(&renamed, "node0").is_some_and(|pid| pid != node));
+    succeeds(&renamed, "status --cluster cluster.toml --wait 60");
+    count(&attach(&renamed), 1);
+    succeeds(folder, "down --dir renamed");
+    fails(folder, "up --dir first", "parts of sections");
+
+    crate::run::shell(folder, "cp -a renamed whole; cp -aT first renamed");
+    fails(folder, "up --dir renamed", "parts of sections");
+    let (_up, _) = Background::start(folder, "up --dir whole", "Ctrl-C");
+    assert_eq!(count(&attach(&folder.join("whole")), 0), 2);
+}
+
+#[test]
 fn a_machines_only_node_is_started_again() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

@@ -24,6 +24,14 @@ fn a_restarted_copy_gets_its_whole_input_again() {
 }
 
 #[test]
+fn a_file_is_left_where_a_restarted_copy_has_stopped_reading() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = "read a; ! mkdir once || kill -9 $$; read b; echo got $a $b";
+    let output = in_shell(folder.path(), "seq 4 >input; { RUN; cat; } <input", script);
+    assert_eq!(output.stdout, b"got 1 2\n3\n4\n");
+}
+
+#[test]
 fn a_long_pipe_is_passed_on_whole_and_never_in_part_to_a_restarted_copy() {
     let folder = tempfile::tempdir().unwrap();
     let line = "head -c 100000000 /dev/zero | BYTES=90000000 RUN";

@@ -25,10 +25,8 @@ fn copies_of_a_saved_folder_run_beside_it_and_each_keeps_its_own_commits() {
 
 #[test]
 fn a_copy_that_was_made_during_a_run_is_refused_even_once_the_original_is_gone() {
-    let folder = tempfile::tempdir().unwrap();
+    let (folder, run) = start_counting("");
     let folder = folder.path();
-    let (run, file) = start(folder, "");
-    count(&Space::attach(file).unwrap(), 1);
     // It cannot know that this copy is whole.
     kill(run, folder);
     shell(folder, "mkdir copy; cp -a state copy");
@@ -51,10 +49,8 @@ fn an_unsaved_folder_goes_on_although_another_has_taken_its_name() {
 
 #[test]
 fn a_folder_that_is_renamed_during_its_run_is_saved() {
-    let folder = tempfile::tempdir().unwrap();
+    let (folder, mut run) = start_counting("");
     let folder = folder.path();
-    let (mut run, file) = start(folder, "");
-    count(&Space::attach(file).unwrap(), 1);
     shell(folder, "mkdir renamed; mv state renamed");
     assert!(run.0.wait().unwrap().success());
     assert_eq!(count_in_run(&folder.join("renamed"), "--disks others", 0), 1);
@@ -68,4 +64,35 @@ fn down_in_a_hard_linked_copy_leaves_the_original_running() {
     shell(folder, "mkdir copy; cp -al state/up.pid state/.lock-* copy");
     assert_contains(&succeeds(folder, "down --dir copy"), "No cluster is up");
     assert!(run.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_copy_that_was_made_during_a_run_is_refused_in_the_originals_own_folder() {
+    for (is_killed, put_back) in [(false, "rm -r state/*; cp -a copy/. state"), (true, "cp -a copy/. state")]
+    {
+        let (folder, mut run) = start_counting("");
+        let folder = folder.path();
+        // Files may come and go under it.
+        shell(folder, "cp -a state copy || true");
+        if is_killed {
+            let seal = |name: &str| fs::read(folder.join(name).join(".seal")).ok();
+            eventually("the run has gone on", || seal("state") != seal("copy"));
+            kill(run, folder);
+        } else {
+            assert!(run.0.wait().unwrap().success());
+        }
+        shell(folder, put_back);
+        assert_refused(folder, "", "parts of sections");
+        assert_refused(folder, "--from state/run.json", "not a whole backup");
+        assert_refused(folder, "", "parts of sections");
+    }
+}
+
+#[test]
+fn an_unsaved_folder_goes_on_after_its_files_were_touched_and_linked_to() {
+    let (folder, run) = start_counting("");
+    let folder = folder.path();
+    kill(run, folder);
+    shell(folder, "{ cp -al state linked; chmod -R go-rwx state; find state -exec touch -c {} +; } || true");
+    assert_eq!(count_in_run(folder, "", 0), 1);
 }

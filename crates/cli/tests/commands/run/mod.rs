@@ -29,6 +29,14 @@ fn start_script(folder: &Path, options: &str, script: &str) -> (Background, Stri
     (run, file)
 }
 
+/// A run in a new folder, whose counter stands at 1.
+fn start_counting(options: &str) -> (tempfile::TempDir, Background) {
+    let folder = tempfile::tempdir().unwrap();
+    let (run, file) = start(folder.path(), options);
+    count(&Space::attach(file).unwrap(), 1);
+    (folder, run)
+}
+
 /// Adds to the counter in a whole run.
 fn count_in_run(folder: &Path, options: &str, more: u64) -> u64 {
     let (mut run, file) = start(folder, options);

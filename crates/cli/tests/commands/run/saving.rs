@@ -90,10 +90,8 @@ fn disks_of_which_most_were_put_back_give_way_to_the_backup() {
 
 #[test]
 fn a_run_saves_after_node_0_was_removed() {
-    let folder = tempfile::tempdir().unwrap();
+    let (folder, mut run) = start_counting("--nodes-per-machine 4");
     let folder = folder.path();
-    let (mut run, file) = start(folder, "--nodes-per-machine 4");
-    count(&Space::attach(file).unwrap(), 1);
     succeeds(folder, "remove --cluster state/cluster.toml --id 0");
     assert!(run.0.wait().unwrap().success());
     assert_eq!(count_in_run(folder, "", 1), 2);
@@ -137,19 +135,40 @@ fn a_node_that_somebody_else_has_stopped_is_started_again() {
     eventually("it has a successor", || nodes().iter().any(|it| !before.contains(it)));
 }
 
-#[test]
-fn a_run_that_is_killed_while_it_founds_a_cluster_leaves_nothing_behind() {
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
+/// A run that is founding a cluster, and gets no further.
+fn start_founding(folder: &Path) -> Background {
     // This stands in for `sync`, which the run calls once it has marked the disks.
     shell(
         folder,
         r#"mkdir bin disks; printf '#!/bin/sh\ntouch marked; while [ -e /proc/$PPID/exe ]; do sleep 0.1; done\n' >bin/sync; chmod +x bin/sync"#,
     );
     let path = format!("{}/bin:{}", folder.display(), std::env::var("PATH").unwrap());
-    let killed = Background(run(folder, "--disks disks", "true").env("PATH", path).spawn().unwrap());
+    let founding = Background(run(folder, "--disks disks", "true").env("PATH", path).spawn().unwrap());
     eventually("it has marked the disks", || folder.join("marked").exists());
-    drop(killed);
+    founding
+}
+
+#[test]
+fn a_run_that_is_stopped_during_its_start_has_the_status_of_any_other_stop() {
+    for code in [75, 76] {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        count_in_run(folder, "", 1);
+        let mut run = start_founding(folder);
+        match code {
+            75 => kill_process(Pid::from_child(&run.0), Signal::TERM).unwrap(),
+            _ => _ = succeeds(folder, "down --dir state"),
+        }
+        assert_eq!(run.exit_code(), Some(code));
+        assert_eq!(count_in_run(folder, "", 0), 1);
+    }
+}
+
+#[test]
+fn a_run_that_is_killed_while_it_founds_a_cluster_leaves_nothing_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    drop(start_founding(folder));
     count_in_run(folder, "--disks disks", 1);
     shell(folder, "[ $(ls -d disks/* state/cluster-* | wc -l) = 2 ]");
 }
@@ -157,10 +176,8 @@ fn a_run_that_is_killed_while_it_founds_a_cluster_leaves_nothing_behind() {
 /// As after two of four machines were lost, one at a time. Here the silent half has never run, which is quicker to stage.
 #[test]
 fn a_cluster_that_serves_with_half_of_its_nodes_is_saved() {
-    let folder = tempfile::tempdir().unwrap();
+    let (folder, mut run) = start_counting("");
     let folder = folder.path();
-    let (mut run, file) = start(folder, "");
-    count(&Space::attach(file).unwrap(), 1);
     let absent = holdfast_admin::local::free_addresses(3).unwrap().into_iter().map(|it| it.address);
     succeeds(
         folder,
