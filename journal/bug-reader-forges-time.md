@@ -30,6 +30,6 @@ A witness already held questions about unknown epochs in this way, and the two n
 
 The models did not change. A held request is a late message and a dropped one is a lost message, and a true `above` never makes the root leap.
 
-**What is left.** A read-only key can flood a node, and can beat or leave in the name of another read-only key's epoch. That reader's open snapshots then fail, and run again.
+It could also [speak for another reader](bug-reader-speaks-for-another.md).
 
 **Test.** `a_time_that_a_read_only_key_has_forged_hides_no_commit`, and the simulator's `forgers`, with and without cells.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use holdfast_transport::Event;
-use holdfast_wire::keys::{Key, KeyId, KeyMessage, KeyReport, Revocations};
+use holdfast_wire::keys::{Cutoffs, Key, KeyId, KeyMessage, KeyReport, Revocations};
 use holdfast_wire::{Message, NodeId, Peer};
 
 use crate::surveyor::TIMEOUT;
@@ -86,6 +86,11 @@ impl Surveyor {
             }
             std::thread::sleep(ASK_INTERVAL);
         }
+    }
+
+    /// Bars the keys that these nodes were granted before these times. Each node that reports has done so.
+    pub fn cut_off(&mut self, cutoffs: Cutoffs) -> Result<KeySurvey, SurveyError> {
+        self.tell_and_ask(Some(KeyMessage::Cutoffs(cutoffs)))
     }
 
     fn tell_and_ask(&mut self, news: Option<KeyMessage>) -> Result<KeySurvey, SurveyError> {

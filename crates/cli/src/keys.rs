@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use holdfast_admin::{KeySurvey, Surveyor};
-use holdfast_transport::ClusterFile;
-use holdfast_wire::Role;
-use holdfast_wire::keys::{Key, KeyId};
+use holdfast_transport::{ClusterFile, Endpoint};
+use holdfast_wire::keys::{Cutoffs, GrantTime, Key, KeyId};
+use holdfast_wire::{NodeId, Role};
 
 use crate::options::ClusterOption;
 
@@ -16,6 +16,7 @@ use crate::options::ClusterOption;
 const REVOKE_PATIENCE: Duration = Duration::from_secs(1);
 /// The same for a rotation, which is in no hurry, and gives up then.
 const ROTATE_PATIENCE: Duration = Duration::from_secs(5);
+const CUTOFF_ATTEMPTS: u32 = 10;
 
 /// List the keys that nodes and attached programs are using
 #[derive(clap::Args)]
@@ -121,6 +122,23 @@ pub fn withdraw(surveyor: &mut Surveyor, ids: &BTreeSet<KeyId>) -> anyhow::Resul
         );
     }
     Ok(())
+}
+
+/// Sees to it that the keys of removed nodes stay barred when those are added again, since other machines may have their addresses.
+/// A key with which such a node runs is spared. The nodes must have been seen to be removed after `began`.
+pub fn cut_off_former_keys(file: &ClusterFile, nodes: &[NodeId], began: GrantTime) -> anyhow::Result<()> {
+    let cutoff = |&node: &NodeId| (node, Endpoint::grant_time_at(file, node).unwrap_or(began));
+    let cutoffs = Cutoffs::from_iter(nodes.iter().map(cutoff));
+    let mut surveyor = surveyor(file)?;
+    // One node is enough, since it tells its peers at once.
+    for _ in 0..CUTOFF_ATTEMPTS {
+        if !surveyor.cut_off(cutoffs.clone())?.reports.is_empty() {
+            return Ok(());
+        }
+    }
+    bail!(
+        "nothing was ordered, since no node has confirmed that the former keys of {nodes:?} stay barred. Run this again"
+    )
 }
 
 pub fn rotate(args: RotateArgs) -> anyhow::Result<()> {

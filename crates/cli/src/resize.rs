@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use holdfast_admin::{NodeState, Operator, Status, Survey};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::levels::Level;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
 use rustix::fs::{AtFlags, CWD, FlockOperation, StatxAttributes, StatxFlags, flock, statx};
@@ -127,6 +128,7 @@ fn resize(
             )
         })?;
     }
+    let began = holdfast_transport::grant_time_now();
     let mut operator = Operator::new(&file)?;
     let (awaited, survey) = operator.find_awaited(leaving)?;
     if !awaited.is_empty() {
@@ -134,6 +136,17 @@ fn resize(
         survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
         crate::give_up::confirm(&awaited, accept_loss)?;
         operator.give_up(&awaited, &survey);
+    }
+    let returns = |(node, info): &(NodeId, &NodeInfo)| {
+        survey.view.duty(*node) == Duty::Removed && joining.iter().any(|it| it.address == info.address)
+    };
+    let returning = Vec::from_iter((0..).zip(survey.view.nodes.iter()).filter(returns).map(|(node, _)| node));
+    if !returning.is_empty() && survey.view.level.written >= Level::SECOND {
+        survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
+        // Our copy of the file may not list them.
+        let mut current = file.clone();
+        current.added = survey.view.nodes[file.layout.nodes.len()..].to_vec();
+        crate::keys::cut_off_former_keys(&current, &returning, began)?;
     }
     let view = operator.order(|view, _| view.resize(file.layout.replicas, joining, leaving))?;
     let is_joining =

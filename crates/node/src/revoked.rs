@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use holdfast_storage::DirHandle;
 use holdfast_transport::Endpoint;
-use holdfast_wire::keys::Revocations;
+use holdfast_wire::keys::{Cutoffs, Revocations, Withdrawals};
 use holdfast_wire::message;
 use rustix::fs::OFlags;
 
@@ -19,7 +19,7 @@ use crate::scribe::Scribe;
 const NAME: &str = "revoked";
 const FORMAT: u8 = 1;
 
-pub struct RevokedFile(Scribe<Revocations>);
+pub struct RevokedFile(Scribe<Withdrawals>);
 
 impl RevokedFile {
     /// Tells the endpoint what the file holds. Call it before the first poll.
@@ -27,7 +27,10 @@ impl RevokedFile {
         let mut bytes: Vec<u8> = Vec::new();
         let read = dir.open_file(NAME, OFlags::RDONLY).and_then(|mut file| file.read_to_end(&mut bytes));
         match read.map(|_| parse(&bytes)) {
-            Ok(Some(revocations)) => endpoint.revoke(&revocations),
+            Ok(Some(Withdrawals { revocations, cutoffs })) => {
+                endpoint.revoke(&revocations);
+                endpoint.cut_off(&cutoffs);
+            }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             _ => tracing::warn!(path = NAME, "damaged or unreadable, and will be learnt from the peers"),
         }
@@ -49,7 +52,9 @@ impl RevokedFile {
     }
 }
 
-fn parse(bytes: &[u8]) -> Option<Revocations> {
-    let ((format, revocations), _) = message::decode::<(u8, Revocations)>(checked_body(bytes)?).ok()?;
-    (format == FORMAT).then_some(revocations)
+fn parse(bytes: &[u8]) -> Option<Withdrawals> {
+    let ((format, revocations), rest) = message::decode::<(u8, Revocations)>(checked_body(bytes)?).ok()?;
+    // Release 0.2 neither writes nor reads these.
+    let cutoffs = if rest.is_empty() { Cutoffs::new() } else { message::decode(rest).ok()?.0 };
+    (format == FORMAT).then_some(Withdrawals { revocations, cutoffs })
 }

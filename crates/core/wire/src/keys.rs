@@ -9,6 +9,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::copies::process_of;
 use crate::ids::NodeId;
 use crate::role::Role;
 use crate::view::View;
@@ -48,6 +49,13 @@ impl Key {
     /// Whether it is from `holdfast grant`. If not, its holder has the operator's file, and could take any role.
     pub fn is_granted(&self) -> bool {
         self.id != self.authority
+    }
+
+    /// `name`, changed to say what its connection has proved with this key. One that may only read is not trusted to name its
+    /// [process](process_of), so the key's id stands for that.
+    pub fn mark(&self, name: u64) -> u64 {
+        let process = process_of(if self.role.as_client() == Role::ReadOnly { self.id.0 } else { name });
+        self.role.mark(name - process_of(name) + process)
     }
 }
 
@@ -110,6 +118,43 @@ impl Revocations {
     }
 }
 
+/// When a key was granted, in milliseconds since 1970 by the operator's clock. It is 0 for a key from release 0.2.
+pub type GrantTime = u64;
+
+/// For each node that was added again after its removal: its keys count only if they were granted at this time or later.
+pub type Cutoffs = BTreeMap<NodeId, GrantTime>;
+
+/// All that a process knows against keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Withdrawals {
+    /// What every level has.
+    pub revocations: Revocations,
+    /// They only rise.
+    pub cutoffs: Cutoffs,
+}
+
+impl Withdrawals {
+    /// Why the key is refused, if it is.
+    pub fn bar(&self, key: &Key, granted_at: GrantTime) -> Option<Bar> {
+        let is_cut_off = |node| self.cutoffs.get(&node).is_some_and(|&cutoff| granted_at < cutoff);
+        self.revocations.bar(key).or(match key.role {
+            Role::Node(node) if key.is_granted() && is_cut_off(node) => Some(Bar::Removed(node)),
+            _ => None,
+        })
+    }
+
+    /// Takes the later of each node's cutoffs. Returns whether any has risen.
+    pub fn raise(&mut self, cutoffs: &Cutoffs) -> bool {
+        let mut has_risen = false;
+        for (&node, &cutoff) in cutoffs {
+            let known = self.cutoffs.entry(node).or_default();
+            has_risen |= cutoff > *known;
+            *known = cutoff.max(*known);
+        }
+        has_risen
+    }
+}
+
 /// What endpoints tell each other about keys. Only nodes and the operator are believed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyMessage {
@@ -124,6 +169,8 @@ pub enum KeyMessage {
     Ask,
     /// Answers `Ask`.
     Report(KeyReport),
+    /// To be merged, and passed on like `Revoked`. From level 2 on.
+    Cutoffs(Cutoffs),
 }
 
 /// What a node knows about keys.

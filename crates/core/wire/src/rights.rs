@@ -1,6 +1,8 @@
 //! What each [role](crate::role) may say to a node.
 
+use crate::copies::process_of;
 use crate::ids::Peer;
+use crate::levels::Level;
 use crate::message::{HomeRequest, Message, RootRequest, When};
 use crate::role::Role;
 use crate::time::Time;
@@ -27,7 +29,9 @@ impl Peer {
             Role::ReadOnly if matches!(message, Message::ToRoot(RootRequest::Replaying { .. })) => {
                 self.has_node_key()
             }
-            Role::ReadOnly => rank_of(message) == Rank::ReadOnly && !may_speak_for_writer(message, view),
+            Role::ReadOnly => {
+                rank_of(message) == Rank::ReadOnly && !may_speak_for_another(self, message, view)
+            }
         }
     }
 
@@ -44,15 +48,18 @@ impl Peer {
     }
 }
 
-/// A beat in a writer's name would have that fenced.
+/// A beat in another's name would have that fenced.
 #[cold]
-fn may_speak_for_writer(message: &Message, view: &View) -> bool {
+fn may_speak_for_another(reader: Peer, message: &Message, view: &View) -> bool {
     let epoch = match message {
         Message::ToRoot(RootRequest::Beat(beat)) => beat.epoch,
         _ => return false,
     };
-    let holder = view.computes.get(&epoch).map(|compute| Peer::Compute(compute.peer));
-    epoch >= view.next_epoch || holder.is_some_and(|holder| holder.role() != Role::ReadOnly)
+    let Some(holder) = view.computes.get(&epoch) else { return epoch >= view.next_epoch };
+    // The names that release 0.2 gives say nothing of the key.
+    let has_other_key = view.level.written >= Level::SECOND
+        && matches!(reader, Peer::Compute(name) if process_of(name) != process_of(holder.peer));
+    has_other_key || Peer::Compute(holder.peer).role() != Role::ReadOnly
 }
 
 // No wildcards in these three, so that a new kind of message does not compile until it has a rank.

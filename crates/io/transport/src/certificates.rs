@@ -1,13 +1,15 @@
 //! The authority that a cluster's secret stands for, and the certificates that it signs.
 //!
 //! A certificate's first name is `ROLE.ID.key.holdfast`. A node's also has [`NODE_NAMES`], so that no other can accept connections.
+//! If it was granted, its last name is `MILLISECONDS.granted.holdfast`.
 //! Keys are Ed25519 seeds. rcgen writes the certificates, and rustls verifies them.
 
 use std::fmt;
+use std::time::SystemTime;
 
 use holdfast_wire::Role;
-use holdfast_wire::keys::{Key, KeyId};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
+use holdfast_wire::keys::{GrantTime, Key, KeyId};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519, SanType};
 use ring::hmac;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,7 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 /// A node's certificate is good for any name that ends so.
 pub const NODE_NAMES: &str = ".node.holdfast";
 const KEY_NAMES: &str = ".key.holdfast";
+const TIME_NAMES: &str = ".granted.holdfast";
 const CHECK_BITS: u32 = 16;
 
 /// The seed of an Ed25519 key.
@@ -103,8 +106,14 @@ impl Signed {
         };
         let authority = keep(own.self_signed(&own_key));
         let (issuer, holder) = (Issuer::new(own, own_key), holder.key_pair());
-        let certify =
-            |&role: &Role| keep(describe(id.unwrap_or(own_id), role, "key").signed_by(&holder, &issuer));
+        let certify = |&role: &Role| {
+            let mut params = describe(id.unwrap_or(own_id), role, "key");
+            if id.is_some() && matches!(role, Role::Node(_)) {
+                let name = format!("{}{TIME_NAMES}", grant_time_now());
+                params.subject_alt_names.push(SanType::DnsName(name.try_into().expect("it is ASCII")));
+            }
+            keep(params.signed_by(&holder, &issuer))
+        };
         Signed { authority, certificates: roles.iter().map(certify).collect() }
     }
 
@@ -135,6 +144,16 @@ fn describe(id: KeyId, role: Role, kind: &str) -> CertificateParams {
     let mut params = CertificateParams::new(names).expect("the names are ASCII");
     params.distinguished_name.push(DnType::CommonName, format!("Holdfast {kind} {id}"));
     params
+}
+
+/// The time that a key would have if it were granted now.
+pub fn grant_time_now() -> GrantTime {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as GrantTime
+}
+
+pub fn read_grant_time(certificate: &CertificateDer<'_>) -> Option<GrantTime> {
+    let certificate = EndEntityCert::try_from(certificate).ok()?;
+    certificate.valid_dns_names().find_map(|name| name.strip_suffix(TIME_NAMES)?.parse().ok())
 }
 
 fn read_name(certificate: &EndEntityCert<'_>) -> Option<(KeyId, Role)> {

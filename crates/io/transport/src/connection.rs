@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, ProcessId};
-use holdfast_wire::keys::Key;
+use holdfast_wire::keys::{GrantTime, Key};
 use holdfast_wire::levels::Levels;
 use holdfast_wire::message::WIRE_VERSION;
 use holdfast_wire::{NodeId, Peer};
@@ -129,6 +129,7 @@ pub struct Connection {
     pub name: Mark,
     /// The other end's, once the handshake is over.
     pub peer_key: Option<Key>,
+    pub granted_at: GrantTime,
     /// One end has a newer key than it was made with.
     pub is_outdated: bool,
     /// The other end's, once it has said hello.
@@ -171,6 +172,7 @@ impl Connection {
             stage,
             name: Mark::default(),
             peer_key: None,
+            granted_at: 0,
             is_outdated: false,
             history: None,
             levels: None,
@@ -266,7 +268,8 @@ impl Connection {
             _ => Handshake::accept(credentials)?,
         };
         if handshake.advance(&buffer[..end], &mut self.unsent)? {
-            self.peer_key = Some(handshake.peer_key(credentials)?);
+            let (key, granted_at) = handshake.peer_key(credentials)?;
+            (self.peer_key, self.granted_at) = (Some(key), granted_at);
             self.tls = Tls::Secure(Box::new(handshake.finish()?));
             return Ok(Received::Secured);
         }

@@ -3,12 +3,13 @@
 //! Each end shows a certificate, which [`Credentials`] has rustls check. When the handshake is over, rustls hands the traffic keys
 //! to [`Records`].
 
-use holdfast_wire::keys::Key;
+use holdfast_wire::keys::{GrantTime, Key};
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
 use rustls::{CertificateError, Error};
 
+use crate::certificates::read_grant_time;
 use crate::credentials::Credentials;
 use crate::records::{KeySchedule, Records};
 
@@ -65,12 +66,13 @@ impl Handshake {
     }
 
     /// What the other end has proved, once the handshake is over.
-    pub fn peer_key(&self, credentials: &Credentials) -> Result<Key, Error> {
+    pub fn peer_key(&self, credentials: &Credentials) -> Result<(Key, GrantTime), Error> {
         let chain = match &self.side {
             Side::Dialler(tls) => tls.peer_certificates(),
             Side::Listener(tls) => tls.peer_certificates(),
         };
-        chain.and_then(|chain| credentials.read(chain.first()?)).ok_or(OTHER_KEY)
+        let certificate = chain.and_then(<[_]>::first).ok_or(OTHER_KEY)?;
+        Ok((credentials.read(certificate).ok_or(OTHER_KEY)?, read_grant_time(certificate).unwrap_or(0)))
     }
 
     /// No record can be left unread here: the listener speaks first, once it has the dialler's last flight.

@@ -144,6 +144,24 @@ fn no_home_epoch_or_view_that_never_was_harms_a_node() {
     }
 }
 
+#[test]
+fn no_beat_or_farewell_in_another_readers_name_ends_its_epoch() {
+    for cells in [0, 2] {
+        let (mut world, _, forger) = stage_forger(cells);
+        let reader = world.attach_with_key(Role::ReadOnly);
+        world.perform(reader, async |program| load::join(&program).await);
+        world.run_for(SECOND);
+        let epoch = world.epoch_of(reader).unwrap();
+        let beat =
+            Beat { epoch, voice: Voice { name: 1, until: u64::MAX, ..Voice::default() }, ..Beat::default() };
+        for request in [RootRequest::Beat(beat), RootRequest::Leave(epoch)] {
+            forge(&mut world, forger, &Message::ToRoot(request));
+        }
+        world.run_for(10 * SECOND);
+        assert!(!world.view().unwrap().is_fenced(epoch), "{cells} cells");
+    }
+}
+
 /// 4,096 such leaps would be the end of the cluster.
 #[test]
 fn an_ask_makes_the_stamps_leap_for_a_writer_only() {

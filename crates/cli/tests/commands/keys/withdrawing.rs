@@ -133,15 +133,57 @@ fn a_removed_node_loses_its_key_until_it_is_added_again() {
 #[test]
 fn a_removed_machines_key_stays_barred_when_another_machine_takes_its_address() {
     let mut granted = Granted::start(4, 1);
-    granted.run("remove --id 3");
+    // The cluster never sees the second.
+    granted.grant("node --id 3", "spare");
+    let add = format!("add --nodes {}", granted.file("node3").nodes()[3].address);
     granted.nodes.remove(&3);
+    granted.run("remove --id 3");
     fs::remove_dir_all(granted.cluster.dir(3)).unwrap();
-    let removed = granted.file("node3");
     fs::rename(granted.path("node3"), granted.path("removed")).unwrap();
-    granted.run(&format!("add --nodes {} --no-wait", removed.nodes()[3].address));
-    holdfast_known::known_race("withdrawn-keys-return", "accepts the key", || {
-        std::thread::sleep(Duration::from_secs(1));
-        assert_refused_by(&granted.file("removed"), 0)
+    granted.run(&format!("{add} --no-wait"));
+    granted.grant_node(3);
+    granted.start_node(3);
+    granted.run(&add);
+    // A revocation returns once the nodes' disks have all that they know.
+    granted.run(&format!("revoke {}", granted.grant("program", "unused")));
+    let assert_barred = |granted: &Granted, node| {
+        ["removed", "spare"].into_iter().for_each(|name| assert_refused_by(&granted.file(name), node))
+    };
+    (0..4).for_each(|node| assert_barred(&granted, node));
+    granted.nodes.clear();
+    granted.start_node(0);
+    assert_barred(&granted, 0);
+}
+
+#[test]
+fn a_read_only_program_goes_on_when_its_key_is_changed() {
+    let granted = Granted::start(3, 2);
+    let id = granted.grant("read-only", "viewer");
+    let viewer = granted.attach("viewer").unwrap();
+    viewer.set_timeout(crate::TIMEOUT);
+    look(&viewer).unwrap();
+    let epochs = || Vec::from_iter(granted.cluster.status().computes.into_iter().flat_map(|it| it.epochs));
+    let first = epochs();
+    granted.grant("read-only", "viewer");
+    granted.run(&format!("revoke {id}"));
+    eventually("it has joined under its new key", || {
+        look(&viewer).unwrap();
+        epochs().iter().any(|it| !first.contains(it))
+    });
+}
+
+#[test]
+fn a_program_that_reaches_only_a_revoked_node_refuses_it() {
+    let mut granted = Granted::start(3, 1);
+    granted.nodes.remove(&2);
+    granted.run(&format!("revoke {}", granted.file("node2").keys()[0].id));
+    granted.nodes.clear();
+    granted.start_node(2);
+    holdfast_known::known_issue("attach-to-withdrawn-node", "accepts the node", || {
+        eventually("the node is refused", || match answer_to(&granted.file("cluster"), 2) {
+            Answer::Status(_) => panic!("it accepts the node"),
+            answer => matches!(answer, Answer::Denied(Refusal::ItsKey(_))),
+        })
     });
 }
 

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, Kinship, ProcessId};
-use holdfast_wire::keys::Revocations;
+use holdfast_wire::keys::{GrantTime, Revocations};
 use holdfast_wire::{Message, NodeId, Peer, View};
 
 use super::{Endpoint, Event, Key};
@@ -23,7 +23,7 @@ impl Endpoint {
     /// reach. That is what a mistyped `--id` does, so it is looked for before the start.
     pub fn is_running_elsewhere(cluster: &ClusterFile, node: NodeId) -> bool {
         cluster.nodes().get(node as usize).is_some_and(|info| !resolver::is_local(&info.address))
-            && Endpoint::greet(cluster, node) == Some(Ok(()))
+            && matches!(Endpoint::greet(cluster, node), Some(Ok(_)))
     }
 
     /// Why this process could never talk to the node that runs, if that answers.
@@ -31,8 +31,13 @@ impl Endpoint {
         Endpoint::greet(cluster, node)?.err().filter(|why| *why != Refusal::Full)
     }
 
-    /// None if nothing answers at the node's address.
-    fn greet(cluster: &ClusterFile, node: NodeId) -> Option<Result<(), Refusal>> {
+    /// When the key was granted with which the node runs, be it a removed one. None if it has no such key, or does not answer.
+    pub fn grant_time_at(cluster: &ClusterFile, node: NodeId) -> Option<GrantTime> {
+        Endpoint::greet(cluster, node)?.ok()?.grant_time_of(Peer::Node(node))
+    }
+
+    /// An endpoint that is linked to the node. None if nothing answers at its address.
+    fn greet(cluster: &ClusterFile, node: NodeId) -> Option<Result<Endpoint, Refusal>> {
         let mut endpoint = Endpoint::for_command_of(cluster, node).ok()?;
         let peer = Peer::Node(node);
         let mut began = Instant::now();
@@ -52,7 +57,7 @@ impl Endpoint {
                 }
             });
         }
-        refusal.or(endpoint.is_linked(peer).then_some(Ok(())))
+        refusal.or(endpoint.is_linked(peer).then_some(Ok(endpoint)))
     }
 
     /// Takes the nodes' addresses from the view, and from now on refuses the processes that it knows to be replaced or removed.

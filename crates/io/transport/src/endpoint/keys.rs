@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_wire::keys::{self, Bar, KeyId, KeyMessage, KeyReport, Revocations};
+use holdfast_wire::keys::{
+    self, Bar, Cutoffs, GrantTime, KeyId, KeyMessage, KeyReport, Revocations, Withdrawals,
+};
 use holdfast_wire::{Message, Peer, Role};
 
 use super::{Endpoint, Event, Key};
@@ -17,7 +19,7 @@ use crate::key_source::KeySource;
 
 pub struct Keyring {
     source: KeySource,
-    revocations: Revocations,
+    withdrawn: Withdrawals,
     /// They have changed since a node's disk last had them.
     is_unsaved: bool,
     saved: BTreeSet<KeyId>,
@@ -35,7 +37,7 @@ impl Keyring {
     pub fn new(source: KeySource) -> Keyring {
         Keyring {
             source,
-            revocations: Revocations::default(),
+            withdrawn: Withdrawals::default(),
             is_unsaved: false,
             saved: BTreeSet::new(),
             inbox: Vec::new(),
@@ -57,26 +59,46 @@ impl Keyring {
 impl Endpoint {
     /// For a node: what it must write to its disk, if that has changed.
     #[inline]
-    pub fn unsaved_revocations(&self) -> Option<&Revocations> {
-        self.keyring.is_unsaved.then_some(&self.keyring.revocations)
+    pub fn unsaved_revocations(&self) -> Option<&Withdrawals> {
+        self.keyring.is_unsaved.then_some(&self.keyring.withdrawn)
     }
 
     /// The disk holds what [`Endpoint::unsaved_revocations`] has just returned.
     pub fn note_revocations_saved(&mut self) {
         self.keyring.is_unsaved = false;
-        self.keyring.saved.clone_from(&self.keyring.revocations.ids);
+        self.keyring.saved.clone_from(&self.keyring.withdrawn.revocations.ids);
     }
 
     /// Refuses these keys too from now on, and closes their connections. A node tells its peers.
     pub fn revoke(&mut self, more: &Revocations) {
-        if !self.keyring.revocations.merge(more) {
-            return;
+        if self.keyring.withdrawn.revocations.merge(more) {
+            self.enforce_withdrawals();
         }
+    }
+
+    /// The same for the keys that these nodes were granted before these times.
+    pub fn cut_off(&mut self, cutoffs: &Cutoffs) {
+        if self.keyring.withdrawn.raise(cutoffs) {
+            self.enforce_withdrawals();
+        }
+    }
+
+    fn bar_of(&self, connection: &Connection) -> Option<Bar> {
+        self.keyring.withdrawn.bar(&connection.peer_key?, connection.granted_at)
+    }
+
+    /// None unless the peer is linked, and has a granted key.
+    pub(super) fn grant_time_of(&self, peer: Peer) -> Option<GrantTime> {
+        let link = &self.connections[self.routes.get(&peer)?.link?];
+        link.proved_key().is_granted().then_some(link.granted_at)
+    }
+
+    fn enforce_withdrawals(&mut self) {
         self.keyring.is_unsaved = true;
         for key in Vec::from_iter(self.connections.iter().map(|(key, _)| key)) {
             // A hedge may have gone with its link.
             let Some(connection) = self.connections.get(key) else { continue };
-            let Some(bar) = connection.peer_key.and_then(|it| self.keyring.revocations.bar(&it)) else {
+            let Some(bar) = self.bar_of(connection) else {
                 continue;
             };
             match connection.stage {
@@ -98,7 +120,7 @@ impl Endpoint {
         if matches!(claimed, Peer::Node(_)) && claimed.role() != proved.role {
             return Err(Refusal::OtherRole(proved.role).into());
         }
-        let Some(bar) = self.keyring.revocations.bar(&proved) else { return Ok(()) };
+        let Some(bar) = self.bar_of(&self.connections[key]) else { return Ok(()) };
         if self.connections[key].stage == Stage::Stranger {
             self.connections[key].say(&Verdict::Barred(bar));
         }
@@ -143,8 +165,15 @@ impl Endpoint {
     }
 
     fn tell_revocations(&mut self, peer: Peer) {
-        if self.door.is_some() && self.keyring.revocations != Revocations::default() {
-            let mut revocations = self.keyring.revocations.clone();
+        if self.door.is_none() {
+            return;
+        }
+        let Withdrawals { mut revocations, cutoffs } = self.keyring.withdrawn.clone();
+        // Nobody has any below level 2. They come first, since the revocations may end a removal.
+        if !cutoffs.is_empty() {
+            self.tell(peer, KeyMessage::Cutoffs(cutoffs));
+        }
+        if revocations != Revocations::default() {
             // A removed node may be all that a program knows, and must first show it the way. The others then tell it the rest.
             if let (Peer::Node(me), Peer::Compute(_)) = (self.hello.from, peer)
                 && revocations.removed.remove(&me)
@@ -183,6 +212,7 @@ impl Endpoint {
         for (from, message) in std::mem::take(&mut self.keyring.inbox) {
             match message {
                 KeyMessage::Revoked(more) => self.revoke(&more),
+                KeyMessage::Cutoffs(cutoffs) => self.cut_off(&cutoffs),
                 KeyMessage::Reload { renews } => {
                     if let Some(link) = self.routes.get(&from).and_then(|route| route.link) {
                         self.connections[link].is_outdated |= renews;

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use holdfast_wire::copies::{connection_name, process_of};
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::message::{HomeReply, WIRE_VERSION};
-use holdfast_wire::{Message, NodeId, Peer, Role};
+use holdfast_wire::{Message, NodeId, Peer, Role, keys};
 
 use super::{Endpoint, Event, Key, hedges, unique_number};
 use crate::connection::{Connection, Failure, Hedge, Stage};
@@ -88,9 +88,9 @@ impl Endpoint {
             Stage::Stranger => {
                 let mut hello = self.hello.read_other(body)?;
                 self.check_key(key, hello.from)?;
-                // So it can neither end nor join the link of another role.
+                // So it can neither end nor join the link of another role, or of another read-only key.
                 if let Peer::Compute(name) = &mut hello.from {
-                    *name = self.connections[key].proved_key().role.mark(*name);
+                    *name = self.connections[key].proved_key().mark(*name);
                 }
                 if let Some(name) = hello.hedge_for {
                     return self.accept_hedge(key, hello.from, name);
@@ -108,7 +108,7 @@ impl Endpoint {
                     self.connections[key].say(&Verdict::Crossed);
                     return Err(Failure::Redundant);
                 }
-                let (peer, verdict) = self.welcome(hello.from, self.connections[key].proved_key().role);
+                let (peer, verdict) = self.welcome(hello.from, self.connections[key].proved_key());
                 self.connections[key].say(&verdict);
                 self.connections[key].name = hello.mark;
                 self.forget_stranger(key);
@@ -121,11 +121,11 @@ impl Endpoint {
     }
 
     /// A compute node's word for who it is may be a copy's, so it only says which link the new one replaces.
-    fn welcome(&mut self, claimed: Peer, role: Role) -> (Peer, Verdict) {
+    fn welcome(&mut self, claimed: Peer, proved: keys::Key) -> (Peer, Verdict) {
         let Peer::Compute(old_name) = claimed else { return (claimed, Verdict::Welcome(self.hello.mark)) };
         self.end_link(claimed);
-        let name = role.mark(connection_name(old_name, unique_number()));
-        if role.as_client() != Role::ReadOnly {
+        let name = proved.mark(connection_name(old_name, unique_number()));
+        if proved.role.as_client() != Role::ReadOnly {
             self.newest_links.insert(process_of(name), name);
         }
         (Peer::Compute(name), Verdict::Named(name))

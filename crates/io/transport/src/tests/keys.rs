@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 
+use holdfast_wire::copies::process_of;
 use holdfast_wire::keys::{KeyMessage, Revocations};
 use holdfast_wire::{Message, Peer, Role};
 
@@ -29,6 +30,17 @@ fn a_link_has_its_keys_role_and_only_the_operators_revokes() {
         drop(client);
         run([&mut node], |[node]| node.heard.pop().is_some());
     }
+}
+
+#[test]
+fn a_read_only_link_is_named_after_its_key_whatever_it_claims() {
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    let file = cluster.grant(&[Role::ReadOnly]).unwrap();
+    let mut reader = Process::compute(&file);
+    deliver(&mut reader, &mut node);
+    let Peer::Compute(name) = reader.name_for(&node) else { unreachable!() };
+    assert_eq!(process_of(name), process_of(file.keys()[0].id.0));
 }
 
 #[test]
