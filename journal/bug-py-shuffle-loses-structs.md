@@ -4,10 +4,15 @@ Found by a model testing the clients. `random.shuffle` of an array of 20 structs
 
 **Cause.** As in NumPy, a struct that is read from an array means its place. In `a[i], a[j] = a[j], a[i]`, the second store reads what the first has written. The reference said to copy first, but nothing enforced it.
 
-**Fix.** Storing another object or a list over a struct, a span or its elements marks the live objects that show them. Storing such an object is refused. Copying at each read would make the swap work, but fetch every struct whole.
+**Fix.** A store marks each live object that it overlaps, unless it was made through that object or a part of it. Storing a marked object is refused.
+Those are the cases in which a list's element or slice would have kept its old contents, so that a program may mean either. A dict of some fields counts as setting those, and a struct's own record as changing it.
 
-**Cost.** One entry in a weak dictionary for each live struct.
+| other option | why not |
+|---|---|
+| Copy at each read | It fetches every struct whole. |
+| Store a marked object's old bytes | A program that means the place, as in NumPy, would get a wrong answer instead. |
+| Mark only for objects and lists, and search at most 100 live objects | That was the first fix. A model reading it lost structs by records, dicts, fields of replaced structs, and rotations of slices. The live objects are now indexed by size and address. |
 
-**What stays.** A dict or a record marks nothing, since it usually changes the same struct, and nothing tells that from a swap. Nor is a field of a replaced struct marked, or an overlapping slice while over 100 objects are live.
+**Cost.** About 10 µs for each struct that is read from an array or stored whole, on a busy machine. Some stores that were meant as in NumPy are refused, and must read the object again.
 
-**Test.** `test_a_swap_that_would_lose_a_struct_is_refused`, and `test_a_swap_with_one_record_loses_no_struct`, which is expected to fail.
+**Tests.** `test_a_swap_that_would_lose_a_struct_is_refused`, `test_no_form_of_swap_or_rotation_loses_a_value` and `test_an_object_that_was_only_changed_can_be_stored`.

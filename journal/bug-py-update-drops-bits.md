@@ -20,6 +20,7 @@ A record in the type's own dtype is copied, not converted. `update` encodes ever
 
 A first fix took a pair by name if either name fitted. A model reading it found that this swapped `Bin(value, count)` (py-update-swaps-pair), so it now takes both.
 
-**Cost.** Storing a dict or a record with padding reads its place, and so can conflict. `update` holds all its entries in memory, and takes records with padding one by one.
+**Cost.** Storing a dict or a record with padding reads its place, and so can conflict. `update` holds all its entries in memory.
+At first it took records with padding one by one, over ten times as slowly as 0.2.0. It now lays 4,096 over their entries at once, and looking those up adds about half to the time of the inserts (`test_an_update_encodes_padded_records_together`).
 
-**Tests.** `test_fields.py` stores each kind of C++ field back in twelve ways, and compares every byte. `test_storing.py` has the rest.
+**Tests.** `test_fields.py` stores each kind of C++ field back in sixteen ways, and compares every byte. `test_storing.py` has the rest.

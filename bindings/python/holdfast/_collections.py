@@ -15,6 +15,7 @@ from ._encode import Encoder, plain_array
 from ._errors import Invalid
 from ._layout import Type
 from ._objects import Elements
+from ._occupants import Extent
 from ._patch import Patch
 from ._place import Copied, Object, Place, Stored
 from ._values import decode
@@ -23,10 +24,17 @@ K = TypeVar("K")
 T = TypeVar("T")
 
 _ENTRIES_PER_STEP = 4096
+# Entries that can no longer be refused, in little memory: as records, or each with the bits that it keeps.
+_Step = NDArray[Any] | list[tuple[bytes, bytes, int]]
 
 
 def _key_size(of: Type) -> int | None:
     return None if of.key is None or of.key.kind == "text" else of.key.size
+
+
+def _is_plain_bytes(of: Type) -> bool:
+    """Whether a value in its dtype covers every byte, so that encoding it would change nothing."""
+    return not (of.has_addresses or of.has_padding or of.hides_fields)
 
 
 def _pair(entry: Any) -> tuple[Any, Any]:
@@ -102,6 +110,14 @@ class Array(Collection, Elements[T], shows="Array"):
         first, count = self._raw.array_locate()
         return Stored(self._attempt, first), count
 
+    @cached_property
+    def _count(self) -> int:
+        return len(self)
+
+    def _hf_extent(self, first: Stored) -> Extent:
+        element = self._hf_type.element
+        return Extent(first.addr, first.addr + self._count * element.size, element.nesting + 1)
+
     def destroy(self) -> None:
         """Frees the elements, and nothing that they point to."""
         self._raw.array_destroy()
@@ -141,28 +157,40 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
             entries = plain_array(entries)
             if entries.dtype.names:
                 entries = entries.reshape(-1)
-            if self._takes_as_bytes(entries.dtype):
+            if self._takes_whole(entries.dtype):
                 records, entries = entries, ()
         elif hasattr(entries, "keys"):
             entries = dict(entries).items()
         patches = (self._patches(*_pair(entry)) for entry in chain(entries, named.items()))
-        steps = []
+        starts = range(0, len(records), _ENTRIES_PER_STEP)
+        steps: list[_Step] = [self._checked_records(records[start : start + _ENTRIES_PER_STEP]) for start in starts]
         while part := list(islice(patches, _ENTRIES_PER_STEP)):
             steps.append(self._checked(part))
-        for start in range(0, len(records), _ENTRIES_PER_STEP):
-            self._raw.map_insert_records(records[start : start + _ENTRIES_PER_STEP].tobytes())
         for step in steps:
-            if isinstance(step, bytes):
-                self._raw.map_insert_records(step)
+            if isinstance(step, np.ndarray):
+                self._raw.map_insert_records(step.tobytes())
             else:
                 self._raw.map_insert_many(self._complete([(Patch(key), Patch(data, kept)) for key, data, kept in step]))
 
-    def _checked(self, entries: list[tuple[Patch, Patch]]) -> bytes | list[tuple[bytes, bytes, int]]:
-        """Entries that can no longer be refused, in little memory: as records, or each with the bits that it keeps."""
+    def _checked(self, entries: list[tuple[Patch, Patch]]) -> _Step:
         complete = self._complete(entries)
         if self._key_type.kind != "text" and not any(value.kept for _, value in entries):
-            return b"".join(chain.from_iterable(complete))
+            return np.frombuffer(b"".join(chain.from_iterable(complete)), np.uint8)
         return [(key, data, value.kept) for (key, data), (_, value) in zip(complete, entries, strict=True)]
+
+    def _checked_records(self, records: NDArray[Any]) -> _Step:
+        """The same for records in the map's own dtype, all at once."""
+        key_size, element = self._key_type.size, self._hf_type.element
+        if _is_plain_bytes(element):
+            return records
+        rows = np.frombuffer(bytearray(records.tobytes()), np.uint8).reshape(len(records), -1)
+        keys, values = rows[:, :key_size], rows[:, key_size:]
+        patch = Encoder(self._attempt, is_keyed=True).rows(values.tobytes(), element, len(rows))
+        olds = self._raw.map_get_many(np.frombuffer(keys.tobytes(), f"V{key_size}").tolist())
+        blank = bytes(element.size)
+        old = None if patch.is_partial and None in olds else b"".join([each or blank for each in olds])
+        values[:] = np.frombuffer(patch.over(old), np.uint8).reshape(values.shape)
+        return rows
 
     def _patches(self, key: K, value: T) -> tuple[Patch, Patch]:
         key_patch = Encoder(self._attempt).patch(key, self._key_type)
@@ -182,12 +210,9 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
                 present[data] = new
         return complete
 
-    def _takes_as_bytes(self, dtype: np.dtype[Any]) -> bool:
-        """Whether such records cover every byte of an entry, so that encoding them would change nothing."""
-        if self._key_type.kind == "text" or dtype != self._record_dtype:
-            return False
-        parts = self._key_type, self._hf_type.element
-        return not any(each.has_addresses or each.has_padding or each.hides_fields for each in parts)
+    def _takes_whole(self, dtype: np.dtype[Any]) -> bool:
+        """Whether such records need not be encoded one by one."""
+        return self._key_type.kind != "text" and dtype == self._record_dtype and _is_plain_bytes(self._key_type)
 
     @property
     def _record_dtype(self) -> np.dtype[np.void]:

@@ -3,7 +3,7 @@
 import numbers
 import operator
 import struct
-from collections.abc import KeysView, Mapping, Set
+from collections.abc import KeysView, Mapping, Sequence, Set
 from typing import Any
 
 import numpy as np
@@ -13,22 +13,36 @@ from ._declare import is_scalar
 from ._errors import OutsideTry
 from ._layout import Field, Type, difference
 from ._native import Try
-from ._occupants import note_replaced
+from ._occupants import Extent, is_any_slice_live, note_replaced
 from ._patch import Patch, as_number, join, repeat_mask
 from ._place import Object, Place, Stored
 
 _FLOAT_FORMATS = {2: "<e", 4: "<f", 8: "<d"}
 
 
-def store(place: Place, field: Field, value: object) -> None:
-    """Writes a value to a field of what lies at `place`, whole or not at all."""
-    place = place.at(field.offset)
+def store(owner: Object, first: Place, field: Field, value: object) -> None:
+    """Writes a value to a field or to elements of `owner`, which begin at `first`, whole or not at all."""
+    place = first.at(field.offset)
     patch = Encoder(place.attempt).field(value, field)
     place.write(patch.over(place.read(field.size) if patch.needs_old else None))
-    # A dict or NumPy's values only change what is there.
-    is_other = value._hf_place != place if isinstance(value, Object) else isinstance(value, list | tuple)
-    if isinstance(place, Stored) and field.type.kind in ("struct", "array") and is_other:
-        note_replaced(place.attempt, place.addr, field.type)
+    if isinstance(first, Stored) and (
+        not is_scalar(field.type) or (is_any_slice_live() and isinstance(owner, Sequence))
+    ):
+        _note_stored(owner._hf_extent(first), first.at(field.offset), field.type, value)
+
+
+def _note_stored(owner: Extent, place: Stored, of: Type, value: Any) -> None:
+    if isinstance(value, Object) and value._hf_place == place and value._hf_type.kind == of.kind:
+        return
+    names = value.dtype.names if isinstance(value, np.void) else value if isinstance(value, Mapping) else None
+    if of.kind != "struct" or names is None or len(names) == len(of.fields):
+        note_replaced(place.attempt, owner, place.addr, place.addr + of.size, value)
+        return
+    # To name only some fields is to set each of them.
+    whole = Extent(place.addr, place.addr + of.size, of.nesting)
+    for name in names:
+        if not is_scalar(of.fields[name].type):
+            _note_stored(whole, place.at(of.fields[name].offset), of.fields[name].type, value[name])
 
 
 def require(value: object, wanted: Type) -> None:
@@ -85,7 +99,7 @@ class Encoder:
         if of.kind == "char" or of.is_chars:
             return Patch(_chars(value, of))
         if isinstance(value, np.generic) and value.dtype == of.dtype:
-            return self._rows(value.tobytes(), of, 1)
+            return self.rows(value.tobytes(), of, 1)
         match of.kind:
             case "signed" | "unsigned" | "bool":
                 return Patch(_bits_of(value, of, of.size * 8).to_bytes(of.size, "little"))
@@ -116,7 +130,7 @@ class Encoder:
     def _object(self, value: Object, of: Type) -> bytes:
         require(value, of)
         if value._hf_occupant.is_replaced:
-            raise ValueError(f"{value!r} was replaced after it was read, as in a swap; `holdfast.copy` it first")
+            raise ValueError(f"{value!r} was replaced after it was read; read it again, or `holdfast.copy` it sooner")
         if of.has_addresses:
             self._admit(value._hf_place.attempt)
         return value._hf_bytes()
@@ -159,10 +173,10 @@ class Encoder:
         if len(values) != of.count:
             raise ValueError(f"{len(values)} values cannot fill {of.count} elements")
         if isinstance(values, np.ndarray) and _converts_whole(values, of.element):
-            return self._rows(values.astype(of.element.dtype.base, copy=False).tobytes(), of.element, of.count)
+            return self.rows(values.astype(of.element.dtype.base, copy=False).tobytes(), of.element, of.count)
         return join([self.patch(value, of.element) for value, _ in zip(values, range(of.count), strict=True)])
 
-    def _rows(self, data: bytes, of: Type, count: int) -> Patch:
+    def rows(self, data: bytes, of: Type, count: int) -> Patch:
         """Values in the type's own dtype. NumPy's copies have any bytes where that has no field."""
         self._refuse_partial(of)
         kept = repeat_mask(_all_bits(of.size) ^ of.recorded_bits, of.size, count)
@@ -198,6 +212,7 @@ def _chars(value: object, of: Type) -> bytes:
 def _float(value: Any, of: Type) -> Patch:
     if of.size in _FLOAT_FORMATS:
         return Patch(struct.pack(_FLOAT_FORMATS[of.size], float(value)))
+    of.refuse_ambiguous()
     return Patch(np.array(value, of.dtype).tobytes(), kept=_all_bits(of.size) ^ of.used_bits)
 
 

@@ -120,7 +120,7 @@ class Type:
             return reduce(operator.or_, (of_part(each) << 8 * each.offset for each in self.fields.values()), 0)
         if self.kind == "array":
             return repeat_mask(of_part(Field(0, self.element)), self.element.size, self.count)
-        size = _LONG_DOUBLE_BYTES if (self.kind, self.size) == ("float", 16) else self.size
+        size = _LONG_DOUBLE_BYTES if (self.kind, self.name) == ("float", "long double") else self.size
         return (1 << 8 * size) - 1
 
     @cached_property
@@ -157,6 +157,18 @@ class Type:
         return self.kind == "signed" or (self.kind == "char" and _IS_CHAR_SIGNED)
 
     @property
+    def is_ambiguous(self) -> bool:
+        """Release 0.2.0 described a `long double` and a `__float128` alike, though on x86 their formats differ."""
+        return self.size == 16 != _LONG_DOUBLE_BYTES and self.kind == "float" and not self.name
+
+    def refuse_ambiguous(self) -> None:
+        if self.is_ambiguous:
+            raise TypeError(
+                "release 0.2.0 did not record whether this is a long double or a __float128; "
+                "call record_layout for its root from the C++ program"
+            )
+
+    @property
     def has_padding(self) -> bool:
         return self.used_bits.bit_count() < 8 * self.size
 
@@ -180,7 +192,7 @@ class Type:
             return np.dtype(f"S{self.count}")
         if self.kind == "array":
             return np.dtype((self.element.dtype.base, (self.count, *self.element.dtype.shape)))
-        if self.kind == "float" or (self.kind in _NUMPY_LETTERS and self.size <= 8):
+        if (self.kind == "float" and not self.is_ambiguous) or (self.kind in _NUMPY_LETTERS and self.size <= 8):
             return np.dtype(f"<{_NUMPY_LETTERS[self.kind]}{self.size}")
         return np.dtype(f"V{self.size}")
 

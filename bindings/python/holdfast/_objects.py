@@ -39,7 +39,7 @@ class Struct(Object, shows="struct"):
         return read_field(self._hf_place, field_of(self, name))
 
     def _hf_set(self, name: str, value: object) -> None:
-        store(self._hf_place, field_of(self, name), value)
+        store(self, self._hf_place, field_of(self, name), value)
 
     # Hidden from type checkers, so that they report a misspelt field.
     if not TYPE_CHECKING:
@@ -72,7 +72,7 @@ class Cell(Object, Generic[T], shows="cell"):
 
     @value.setter
     def value(self, value: T) -> None:
-        store(self._hf_place, Field(0, self._hf_type), value)
+        store(self, self._hf_place, Field(0, self._hf_type), value)
 
 
 class Opaque(Object, shows="opaque"):
@@ -89,18 +89,19 @@ class Elements(Object, Sequence[T]):
     def _locate(self) -> tuple[Place, int]:
         """The first element's place, and the number of elements."""
 
-    def _part(self, index: SupportsIndex | slice) -> tuple[Place, Type]:
+    def _part(self, index: SupportsIndex | slice) -> tuple[Place, Field]:
+        """The first element's place, and where the chosen ones lie from there."""
         first, count = self._locate()
         element = self._hf_type.element
         if isinstance(index, slice):
             chosen = range(count)[index]
             if chosen.step != 1:
                 raise ValueError("a slice of the space can have no step; slice `numpy()` instead")
-            return first.at(chosen.start * element.size), array_of(element, len(chosen))
+            return first, Field(chosen.start * element.size, array_of(element, len(chosen)))
         nth = operator.index(index)
         if not -count <= nth < count:
             raise IndexError(f"there is no element {nth} among {count}")
-        return first.at(nth % count * element.size), element
+        return first, Field(nth % count * element.size, element)
 
     def __len__(self) -> int:
         return self._locate()[1]
@@ -110,15 +111,17 @@ class Elements(Object, Sequence[T]):
     @overload
     def __getitem__(self, index: slice) -> Span[T]: ...
     def __getitem__(self, index: SupportsIndex | slice) -> Any:
-        return view(*self._part(index)) if isinstance(index, slice) else decode(*self._part(index))
+        first, part = self._part(index)
+        if isinstance(index, slice):
+            return view(first.at(part.offset), part.type, is_slice=True)
+        return read_field(first, part)
 
     @overload
     def __setitem__(self, index: SupportsIndex, value: T) -> None: ...
     @overload
     def __setitem__(self, index: slice, value: Sequence[T] | NDArray[Any]) -> None: ...
     def __setitem__(self, index: SupportsIndex | slice, value: object) -> None:
-        place, of = self._part(index)
-        store(place, Field(0, of), value)
+        store(self, *self._part(index), value)
 
     def __iter__(self) -> Iterator[T]:
         first, count = self._locate()
@@ -176,4 +179,6 @@ def copy(of: ObjectT) -> ObjectT:
 
 def record(of: Struct) -> np.void:
     """A copy of a struct as a NumPy record."""
-    return cast(np.void, to_numpy(of._hf_place, of._hf_type, 1)[0])
+    made = cast(np.void, to_numpy(of._hf_place, of._hf_type, 1)[0])
+    of._hf_occupant.record = made
+    return made

@@ -1,48 +1,93 @@
 """Which structs and spans in the space have been replaced since a variable was given them.
 
 Such a variable means the place, so `a[i], a[j] = a[j], a[i]` would store one struct twice and lose the other.
+An object counts as replaced where an element or a slice of a list would have kept its old contents.
 """
 
-import threading
-from weakref import WeakValueDictionary
+from __future__ import annotations
 
-from ._layout import Type
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+from weakref import WeakSet, WeakValueDictionary
+
 from ._native import Try
 
-# Searching more live objects at each store would make a loop over them quadratic.
-_MOST_SEARCHED = 100
+
+class Extent(NamedTuple):
+    """Where an object lies."""
+
+    start: int
+    end: int
+    #: `Type.nesting`, which tells a struct from its only field.
+    nesting: int
+    is_slice: bool = False
+
+    def contains(self, other: Extent) -> bool:
+        """Whether a store to a field or an element of `other` changes this object, and so does not replace it."""
+        is_outer = (self.nesting, not self.is_slice) >= (other.nesting, not other.is_slice)
+        return is_outer and self.start <= other.start and other.end <= self.end
 
 
+@dataclass(eq=False)
 class Occupant:
-    """What lies at one place, until another value is stored over all of it. The objects that show it keep it alive."""
+    """What lies at one place, until another value is stored there. The objects that show it keep it alive."""
 
-    is_replaced = False
+    #: It keeps them in the index.
+    neighbours: Neighbours | None = None
+    is_replaced: bool = False
+    #: Its latest `holdfast.record`. Storing that back changes it, and does not replace it.
+    record: object = None
 
 
-class _Occupants(threading.local):
+Neighbours = WeakValueDictionary[Extent, Occupant]
+
+
+class _Index(threading.local):
+    """Groups the live occupants by size and start, so that a store looks only at those near it."""
+
     def __init__(self) -> None:
-        self.by_place = WeakValueDictionary[tuple[Try, int, int, int], Occupant]()
+        #: By try, scale and `start >> scale`. An occupant has fewer than `1 << scale` bytes.
+        self.groups = WeakValueDictionary[tuple[Try, int, int], Neighbours]()
+        self.scales: set[int] = set()
+        self.slices = WeakSet[Occupant]()
 
 
-_thread = _Occupants()
+_index = _Index()
 
 
-def occupant_at(attempt: Try, addr: int, of: Type) -> Occupant:
-    return _thread.by_place.setdefault((attempt, addr, of.size, of.nesting), Occupant())
+def occupant_at(attempt: Try, extent: Extent) -> Occupant:
+    scale = (extent.end - extent.start).bit_length() | 3
+    _index.scales.add(scale)
+    neighbours = _index.groups.setdefault((attempt, scale, extent.start >> scale), WeakValueDictionary())
+    occupant = neighbours.setdefault(extent, Occupant(neighbours))
+    if extent.is_slice:
+        _index.slices.add(occupant)
+    return occupant
 
 
-def note_replaced(attempt: Try, addr: int, of: Type) -> None:
-    """A new value lies there, and if it is an array, in its elements and the slices that overlap it."""
-    known, end = _thread.by_place, addr + of.size
-    places = [(attempt, addr, of.size, of.nesting)]
-    if of.kind == "array" and len(known) <= max(of.count, _MOST_SEARCHED):
-        for place in known:
-            owner, start, size, nesting = place
-            encloses = start <= addr and end <= start + size and nesting >= of.nesting
-            if owner is attempt and start < end and addr < start + size and not encloses:
-                places.append(place)
-    elif of.kind == "array" and of.size:
-        places += [(attempt, at, of.element.size, of.element.nesting) for at in range(addr, end, of.element.size)]
-    for place in places:
-        if occupant := known.pop(place, None):
-            occupant.is_replaced = True
+def is_any_slice_live() -> bool:
+    """If not, storing a number replaces nothing."""
+    return bool(_index.slices)
+
+
+def note_replaced(attempt: Try, owner: Extent, start: int, end: int, value: object) -> None:
+    """`value` now lies from `start` to `end`, which is a field or some elements of `owner`."""
+    for neighbours in _groups_near(attempt, start, end):
+        for extent, occupant in list(neighbours.items()):
+            if max(start, extent.start) >= min(end, extent.end) or extent.contains(owner):
+                continue
+            if value is None or occupant.record is not value:
+                occupant.is_replaced = True
+                del neighbours[extent]
+
+
+def _groups_near(attempt: Try, start: int, end: int) -> Iterator[Neighbours]:
+    groups = _index.groups
+    near = {scale: range((start >> scale) - 1, (end >> scale) + 1) for scale in _index.scales}
+    if len(groups) < sum(map(len, near.values())):
+        keys = [key for key in groups if key[0] is attempt and key[2] in near[key[1]]]
+    else:
+        keys = [(attempt, scale, nth) for scale, nths in near.items() for nth in nths]
+    return filter(None, map(groups.get, keys))

@@ -9,7 +9,7 @@ import numpy as np
 
 from ._layout import Type
 from ._native import Try
-from ._occupants import Occupant, occupant_at
+from ._occupants import Extent, Occupant, occupant_at
 
 ADDRESS_MASK = (1 << 64) - 1
 
@@ -71,6 +71,7 @@ class Object:
     _hf_place: Place
     _hf_type: Type
     _hf_occupant = Occupant()
+    _hf_is_slice = False
     _hf_shows: ClassVar[str] = ""
 
     def __init_subclass__(cls, shows: str = "") -> None:
@@ -103,7 +104,11 @@ class Object:
     def _hf_bind(self, place: Place, of: Type) -> None:
         vars(self).update(_hf_place=place, _hf_type=of)
         if isinstance(place, Stored) and of.kind in ("struct", "array"):
-            vars(self).update(_hf_occupant=occupant_at(place.attempt, place.addr, of))
+            vars(self).update(_hf_occupant=occupant_at(place.attempt, self._hf_extent(place)))
+
+    def _hf_extent(self, first: Stored) -> Extent:
+        """Where its fields or elements lie, given the place of the first."""
+        return Extent(first.addr, first.addr + self._hf_type.size, self._hf_type.nesting, self._hf_is_slice)
 
     def _hf_bytes(self) -> bytes:
         """What storing or copying it takes."""
@@ -116,8 +121,9 @@ class Object:
         return "copied", size, int.from_bytes(place.read(size), "little") & self._hf_type.used_bits
 
 
-def view(place: Place, of: Type, shown_as: str = "") -> Any:
+def view(place: Place, of: Type, shown_as: str = "", *, is_slice: bool = False) -> Any:
     """The object of a type at a place. This reads nothing but a collection's handle."""
     made = object.__new__(of.declared_by or CLASSES[shown_as or (of.name if of.kind == "collection" else of.kind)])
+    vars(made).update(_hf_is_slice=is_slice)
     made._hf_bind(place, of)
     return made

@@ -29,6 +29,7 @@ def decode(place: Place, of: Type) -> Any:
         case "signed" | "unsigned":
             return int.from_bytes(place.read(of.size), "little", signed=of.kind == "signed")
         case "float":
+            of.refuse_ambiguous()
             number = np.frombuffer(place.read(of.size), of.dtype)[0]
             return number if of.size > 8 and np.isfinite(number) and float(number) != number else float(number)
         case "bool":

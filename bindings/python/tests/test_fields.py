@@ -1,14 +1,17 @@
 """Each kind of C++ field: Python and `show` read what C++ stored, and Python stores it back with no byte changed."""
 
 import json
+import re
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import holdfast
+from holdfast._layout import parse
 
 KINDS = ["Numbers", "Chars", "Bits", "Overlaid", "Unlisted", "Tucked", "Linked", "Nested"]
+KINDS += ["Rarer", "Flags", "Packed", "Aligned", "Spaced", "Library"]
 
 
 @pytest.fixture(scope="module")
@@ -25,24 +28,34 @@ def stored(request, cluster, program):
     return prefix, json.loads(cluster.run(program, prefix, str(request.param)))
 
 
+def steps_of(path):
+    return [int(step) if step.isdigit() else step for step in re.findall(r"\w+", path)]
+
+
 def test_python_reads_the_numbers_that_cpp_stored(space, stored):
     prefix, numbers = stored
 
-    def read(section, kind, field):
-        return getattr(section.root(prefix + kind).array[0], field)
+    def read(section, kind, *steps):
+        found = section.root(prefix + kind).array[0]
+        for step in steps:
+            found = found[step] if isinstance(step, int) else getattr(found, step)
+        return found
 
     for path, number in numbers.items():
-        assert space.run_read_only(read, *path.split(".")).as_integer_ratio() == number.as_integer_ratio(), path
+        assert space.run_read_only(read, *steps_of(path)).as_integer_ratio() == number.as_integer_ratio(), path
 
 
 def test_show_reads_them_too(cluster, space, stored):
     prefix, numbers = stored
     command = "holdfast", "show", "--json", "--cluster", cluster.file
+
+    def shown_path(path):
+        return prefix + path.replace(".", ".array[0].", 1)
+
     shown = {kind: json.loads(cluster.run(*command, f"{prefix}{kind}.array[0]")) for kind in KINDS}
     assert "bytes" in shown["Numbers"]["wide"]
     for path, number in numbers.items():
-        kind, field = path.split(".")
-        assert field == "wide" or shown[kind][field] == number, path
+        assert path == "Numbers.wide" or json.loads(cluster.run(*command, shown_path(path))) == number, path
     chars = space.run_read_only(lambda section: as_dict(section.root(prefix + "Chars").array[0]))
     assert {field: as_bytes(value).rstrip(b"\0") for field, value in shown["Chars"].items()} == chars
 
@@ -101,7 +114,16 @@ def as_rows(convert):
     return store
 
 
+def requeue(kept):
+    for entry in [kept.queue.pop() for _ in range(8)]:
+        kept.queue.push(*entry)
+
+
 WAYS = {
+    "slices": lambda kept: kept.array.__setitem__(slice(None), kept.array[:]),
+    "lists": lambda kept: kept.array.__setitem__(slice(None), list(kept.array)),
+    "objects": one_by_one(lambda struct: struct),
+    "queued": requeue,
     "fields": by_fields,
     "copies": one_by_one(holdfast.copy),
     "dicts": one_by_one(as_dict),
@@ -121,13 +143,16 @@ WAYS = {
 def test_storing_back_changes_no_byte(space, stored, kind):
     def contents(section, kept):
         values = [*kept.array, *(kept.map[nth] for nth in range(8)), *(kept.by_name[str(nth)] for nth in range(8))]
-        return [section.read(holdfast.address(section.new(each)), holdfast.type_of(each).size) for each in values]
+        return [each._hf_bytes() for each in values + [value for _, value in kept.queue.entries()]]
 
     def body(section):
         kept = section.root(stored[0] + kind)
         before = contents(section, kept)
         for way, store in WAYS.items():
-            if way.startswith("records") and kind in ("Bits", "Unlisted"):
+            if kind == "Library":
+                with pytest.raises(TypeError, match="only C"):
+                    kept.queue.push(*kept.queue.peek()) if way == "queued" else store(kept)
+            elif way.startswith("records") and kind in ("Bits", "Flags", "Unlisted"):
                 with pytest.raises(TypeError, match="a record of"):
                     store(kept)
             elif (way, kind) == ("records reordered", "Overlaid"):
@@ -155,3 +180,11 @@ def test_a_record_that_cannot_stand_alone_changes_an_entry_but_makes_none(space,
         assert len(table) == 8
 
     space.run(body)
+
+
+def test_a_field_that_is_called_f1_hides_no_unnamed_one():
+    fields = [{"name": "f1", "offset": 0, "type": 1}, {"offset": 4, "type": 1, "bits": {"first": 0, "count": 3}}]
+    types = [{"name": "Keys", "kind": "struct", "size": 8, "fields": fields}, {"kind": "signed", "size": 4}]
+    keys = parse(json.dumps({"version": 1, "types": types}).encode())
+    assert {name: field.offset for name, field in keys.fields.items()} == {"f1": 0, "f1_": 4}
+    assert json.loads(keys.json)["types"] == types

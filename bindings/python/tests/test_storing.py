@@ -1,12 +1,13 @@
 """A store writes what the value says, all of it and nothing else, or is refused."""
 
 from collections import namedtuple
+from typing import Annotated
 
 import numpy as np
 import pytest
 
 import holdfast
-from holdfast import Array, Cell, Map, Ptr, Queue, Struct, f64, i64, u8
+from holdfast import Array, Cell, Map, Ptr, Queue, Span, Struct, f64, i64, u8
 
 
 class Books(Struct):
@@ -198,15 +199,92 @@ def test_a_swap_that_would_lose_a_struct_is_refused(space):
     space.run(body)
 
 
-@pytest.mark.xfail(strict=True, reason="py-shuffle-loses-structs: a record does not count as replacing a struct")
-def test_a_swap_with_one_record_loses_no_struct(space):
-    class Job(Struct):
-        id: i64
+class Job(Struct):
+    id: i64
+    done: bool
 
+
+class Slot(Struct):
+    job: Job
+    hours: Annotated[Span[i64], 2]
+
+
+def slot_of(number):
+    return Slot(job=Job(id=number), hours=[number, -number])
+
+
+def run_on_slots(space, code, others):
+    """Runs it on an array and on a span of structs, `a`, and of numbers, `n`, while so many other objects are live."""
+
+    def body(section, make):
+        live = list(section.new_span(Job, others))
+        names = {"a": make(section, Slot), "n": make(section, i64), "record": holdfast.record, "live": live}
+        names["a"][:], names["n"][:] = [slot_of(nth) for nth in range(4)], range(4)
+        exec(code, names)
+
+    yield lambda: space.run(body, lambda section, of: section.create(Array[of], 4))
+    yield lambda: space.run(body, lambda section, of: section.new_span(of, 4))
+
+
+@pytest.mark.parametrize("others", [0, 300])
+@pytest.mark.parametrize(
+    "code",
+    [
+        "a[0], a[1] = record(a[1]), a[0]",
+        "a[0], a[1] = a.numpy()[1], a[0]",
+        "a[0], a[1] = {'job': a[1].job, 'hours': a[1].hours}, a[0]",
+        "a[0], a[1] = a[1], {'job': a[0].job}",
+        "a[0], a[1] = {'job': a[1].job}, {'job': a[0].job}",
+        "a[0], a[1].job = a[1], a[0].job",
+        "a[0], a[1].hours[:1] = a[1], a[0].hours[:1]",
+        "a[0].hours, a[1].hours = a[1].hours.numpy(), a[0].hours",
+        "a[:2], a[2].job = a[2:], a[1].job",
+        "a[:2], a[2:] = a[2:].numpy(), a[:2]",
+        "a[:2], a[2:] = a[2:], list(a[:2])",
+        "a[:3], a[3:] = a[1:], a[:1]",
+        "a[:1], a[1:] = a[3:], a[:3]",
+        "a[0], a[1:] = a[3], a[:3]",
+        "n[0], n[1:] = n[3], n[:3]",
+        "n[:2], n[2:] = range(2, 4), n[:2]",
+        "a[0].hours[:], a[1].hours[:] = a[1].hours[:], a[0].hours[:]",
+    ],
+)
+def test_no_form_of_swap_or_rotation_loses_a_value(space, code, others):
+    for run in run_on_slots(space, code, others):
+        with pytest.raises(ValueError, match="replaced"):
+            run()
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x = a[0]; a[0].job.id = 9; a[3] = x",
+        "x = a[0]; a[0].job = {'id': 9, 'done': True}; a[3] = x",
+        "x = a[0]; a[0] = {'job': {'id': 9, 'done': True}}; a[3] = x",
+        "x = a[0].job; a[0] = {'job': {'id': 9}}; a[3].job = x",
+        "x = a[0]; r = record(x); r['job']['id'] = 9; a[0] = r; a[3] = x",
+        "x = a[0]; x.job.id = 9; a[0] = x; a[1] = a[2]; a[3] = x",
+        "x = a[0]; a[1].job.id = 9; a[0] = a[1]; a[3] = a[0]",
+        "x = a[:2]; a[0].job.id = 9; x[1] = x[0]; a[2:] = x",
+        "x = a[:2]; a[0].job.id = 9; x[1:][:] = [a[0]]; a[2:] = x",
+        "x = a[:2]; a[0].job.id = 9; a[1].job = a[0].job; a[2] = a[3]; a[2:] = x",
+        "x = a[0].hours; x[:] = [9, 9]; a[3].hours = x; a[3].job.id = a[3].hours[1]",
+    ],
+)
+def test_an_object_that_was_only_changed_can_be_stored(space, code):
+    for run in run_on_slots(space, code + "; assert a[3].job.id == 9", 300):
+        run()
+
+
+def test_an_update_encodes_padded_records_together(space, monkeypatch):
     def body(section):
-        jobs = section.new_span(Job, 2)
-        jobs[1].id = 1
-        jobs[0], jobs[1] = holdfast.record(jobs[1]), jobs[0]
-        return [job.id for job in jobs]
+        jobs = section.create(Map[i64, Job])
+        records = np.zeros(5000, jobs.numpy().dtype)
+        records["key"], records["value"]["id"] = np.arange(5000) % 4500, np.arange(5000)
+        jobs.update(records[::-1])
+        jobs.update(records[:0])
+        return {key: job.id for key, job in jobs.entries()}
 
-    assert space.run(body) == [1, 0]
+    # One by one, they took ten times as long.
+    monkeypatch.delattr(Map, "_patches")
+    assert space.run(body) == {key: key for key in range(4500)}

@@ -138,6 +138,17 @@ fn the_cursor_of_cpp_is_that_of_rust() {
 }
 
 #[test]
+fn a_root_that_is_set_again_has_the_enumerators_of_its_last_program() {
+    let with =
+        |list: &str| parse(&format!("{{'kind': 'signed', 'size': 4, 'enumerators': '{list}'}}")).unwrap();
+    let renamed = with("queued=0 done=1 paid=2");
+    let merged = with("waiting=0 done=1").with_marks_of(&renamed).unwrap();
+    assert!(with("queued=0 done=1 paid=3").difference_from(&merged).unwrap().contains("`paid` is 3"));
+    assert_eq!(with("queued=0 done=1 paid=2 waiting=3").difference_from(&merged), None);
+    assert!(merged.with_marks_of(&renamed).is_none() && merged.with_marks_of(&Layout::of::<i32>()).is_none());
+}
+
+#[test]
 fn a_pointer_to_itself_is_compared_and_spelt_in_finite_time() {
     let once = parse("{'kind': 'pointer', 'size': 8, 'to': 0}").unwrap();
     let twice =
