@@ -5,15 +5,18 @@ Found by a model testing the connectors. A destroyed map read as empty, and took
 **Cause.** A handle is all that an operation needs, zeros are an empty collection, and freed pages are zero. A freed block of under a page keeps its bytes.
 
 **Fix.** An operation that finds a bucket or a front all zero asks the heap whether the collection's block is live. That is one line, which only freeing the block changes. A small queue gets impossible counts before it is freed.
-Python and `show` ask for arrays too.
+A small array gets zeros, and a read of an array that finds only zeros asks likewise. Writes, and C's `hf_array_locate`, see no bytes, so they ask once in each try.
+That question is dropped while its home is out of reach, or the elements at the other homes would wait for it.
 
 | other option | why not |
 |---|---|
 | Mark every bucket at `create` | A large, sparse map would cost its whole size at once, and existing maps have no marks. |
 | Mark the buckets after the free | The homes would keep the freed pages. |
 
-**Cost.** One more line to read, perhaps at another home, for a bucket or a shard that has never had an entry.
+**Cost.** One more line to read, perhaps at another home, for a bucket or a shard that has never had an entry, and for an array. A small array shares that line with its neighbours in the heap, so their allocation is a conflict.
 
-**What stays.** Once the memory is allocated again, the handle is like any pointer to a freed block. So is a destroyed `Array` in Rust, C and C++, whose elements are reached by address.
+**What stays.** Once the memory is allocated again, the handle is like any pointer to a freed block (freed-memory-is-read).
+With the handles that programs have stored, no check can see that: destroy an array and create one of the same size, and the two handles have the same 32 bytes. The test shows it.
+New handles would need a serial number, to be compared with one in the block. Every operation of every section would then read one line at one home, which is what handles exist to avoid. That was not built.
 
-**Tests.** `a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty`, `show_says_that_a_collection_was_destroyed` and `test_a_destroyed_collection_is_refused`.
+**Tests.** `so_is_one_whose_memory_has_been_allocated_again`, which is expected to fail, `a_destroyed_array_is_refused`, `a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty`, `show_says_that_a_collection_was_destroyed` and `test_a_destroyed_collection_is_refused`.

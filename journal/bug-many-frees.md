@@ -18,4 +18,4 @@ Those need no cache, and leave out lines that are in use. A prefetch would have 
 ## What is left
 The errand still makes 41,000 round trips in place of 77,000, three quarters of them to allocate. At a load of 150 to 170, on cores that it shared with a build, `holdfast chaos --faults large-free` still ran out of time.
 In a second run, at a load of 70 to 130, the errand ended after about 150 s and the final read was made. That run failed P6, with 14 sections of up to 3.2 s. Those listed came shortly before the errand's end, with no election, and were not traced.
-A section that has lost twice takes no extras, so it makes a round trip for each block again. So does one whose blocks lie in different runs. That is [open](bug-many-frees-are-slow.md).
+A section that has lost twice takes no extras, and they do not help one whose blocks lie in different runs. Those [prefetch](bug-many-frees-are-slow.md).

@@ -24,6 +24,6 @@ C++20 shows the names, except those of bit-fields and references and, with GCC, 
 |---|---|
 | New code in a comparison or a hash | Its type is the same, and machine code differs between harmless builds. Checking the stored order would read the whole container at each opening. |
 | A comparison moves to an enclosing class whose name has no capital | Neither printed nor mangled names tell a class from a namespace, and a migration keeps its old types in a namespace. |
-| Fields that `HOLDFAST_FIELDS` omits | The list exists because the compiler shows none. |
-| An enumerator outside -16 to 255 | Each value has to be tried by itself, when compiling. |
+| Fields that `HOLDFAST_FIELDS` omits | The list exists because the compiler shows none. A gap is no proof of one, since `alignas` and a table of virtual functions leave gaps too. |
+| An enumerator outside -16 to 255 that is no power of two | C++ cannot list them, so each value has to be tried by itself, when compiling. The 55 powers of two were added for flags (`marks.cpp`). |
 | A migration under a program that has opened the root | Its pointers no longer pass through the root. |

@@ -110,9 +110,11 @@ pub unsafe extern "C" fn hf_array_locate(
     count: u64,
     addr: Out<u64>,
 ) -> Status {
-    let locate = async |_: &mut AsyncSection| {
+    let locate = async |section: &mut AsyncSection| {
         let addr = cleared(addr, "addr", 0)?;
-        raw::array::locate(given(collection)?, element_len, start, count).map(|found| *addr = found.0)
+        let array = given(collection)?;
+        let found = raw::array::locate(array, element_len, start, count)?;
+        raw::array::expect_live(section, array).await.map(|()| *addr = found.0)
     };
     // SAFETY: see the crate's rule.
     unsafe { operate(section, locate) }

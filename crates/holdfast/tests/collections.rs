@@ -288,15 +288,17 @@ fn misuse_is_an_error_that_fails_the_try() {
     assert_eq!(run(&space, |section| array.to_vec(section)), [1, 2, 3]);
 }
 
+fn expect_destroyed(space: &Space, misuse: &dyn Fn(&mut Section) -> Result<()>) {
+    for error in [space.run(misuse).unwrap_err(), space.load(misuse).unwrap_err()] {
+        let says_why = |why: &str| why.contains("destroyed") || why.contains("freed");
+        assert!(matches!(&error, Error::Invalid(why) if says_why(why)), "{error}");
+    }
+}
+
 #[test]
 fn a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty() {
     let (_cluster, space) = start();
-    let refused = |misuse: &dyn Fn(&mut Section) -> Result<()>| {
-        for error in [space.run(misuse).unwrap_err(), space.load(misuse).unwrap_err()] {
-            let says_why = |why: &str| why.contains("destroyed") || why.contains("freed");
-            assert!(matches!(&error, Error::Invalid(why) if says_why(why)), "{error}");
-        }
-    };
+    let refused = |misuse: &dyn Fn(&mut Section) -> Result<()>| expect_destroyed(&space, misuse);
     for expected in [0, 100_000] {
         let map = run(&space, |section| Map::<u64, u64>::create(section, expected));
         assert_eq!(space.load(|section| map.insert(section, &1, &10)), Ok(None));
@@ -323,8 +325,40 @@ fn a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty() {
 #[test]
 fn a_destroyed_array_is_refused() {
     let (_cluster, space) = start();
-    let array = run(&space, |section| Array::from_slice(section, &[7_u64; 1000]));
-    run(&space, |section| array.destroy(section));
+    for len in [1, 511, 1000, 100_000] {
+        let create = |section: &mut Section| Array::from_slice(section, &vec![7_u64; len]);
+        let misuses: [fn(&Array<u64>, &mut Section) -> Result<()>; 5] = [
+            |array, section| array.get(section, array.len() - 1).map(drop),
+            |array, section| array.read(section, 0, &mut [0]),
+            |array, section| array.to_vec(section).map(drop),
+            |array, section| array.set(section, 0, &1),
+            |array, section| array.write(section, 0, &[1]),
+        ];
+        let array = run(&space, create);
+        run(&space, |section| array.destroy(section));
+        for misuse in misuses {
+            expect_destroyed(&space, &|section| misuse(&array, section));
+        }
+        assert!(matches!(space.run_read_only(|section| array.get(section, 0)), Err(Error::Invalid(_))));
+        for misuse in misuses {
+            expect_destroyed(&space, &|section| {
+                let array = create(section)?;
+                misuse(&array, section).and_then(|()| array.destroy(section))?;
+                misuse(&array, section)
+            });
+        }
+    }
+}
+
+#[test]
+fn so_is_one_whose_memory_has_been_allocated_again() {
+    let (_cluster, space) = start();
+    let array = run(&space, |section| Array::from_slice(section, &[7_u64; 8]));
+    let next = run(&space, |section| {
+        array.destroy(section)?;
+        Array::from_slice(section, &[8_u64; 8])
+    });
+    assert_eq!(next, array);
     let read = space.run(|section| array.get(section, 0));
     holdfast_known::known_issue("freed-memory-is-read", "reads as", || {
         assert!(read.is_err(), "it reads as {read:?}")
@@ -403,9 +437,38 @@ fn a_map_that_is_emptied_gives_its_tables_back() {
     run(&space, |section| (0..2000).try_for_each(|key| map.remove(section, &key).map(drop)));
     assert_eq!(run(&space, |section| map.entries(section)), []);
     let blocks = allocated(&space).len();
-    holdfast_known::known_issue("map-keeps-its-tables", "it keeps", || {
-        assert!(blocks <= when_new, "it keeps {blocks} blocks, and had {when_new} when it was new");
+    assert!(blocks <= when_new, "it keeps {blocks} blocks, and had {when_new} when it was new");
+}
+
+#[test]
+fn a_scan_gives_no_key_twice_while_tables_are_freed_and_made_again() {
+    const KEYS: u64 = 3000;
+    let stays = |key: &u64| key.is_multiple_of(300);
+    let (_cluster, space) = start();
+    run(&space, |section| {
+        let map = Map::<u64, u64>::create(section, 0)?;
+        let (mut cursor, mut seen) = (Cursor::default(), BTreeSet::new());
+        // Two tables deep, emptied, a few in each first bucket, and so on.
+        for every in [1, KEYS, 20, 1, KEYS, 1, KEYS, 3].into_iter().cycle() {
+            for key in 0..KEYS {
+                match stays(&key) || key % every == 0 {
+                    true => map.insert(section, &key, &key)?,
+                    false => map.remove(section, &key)?,
+                };
+            }
+            if every < KEYS {
+                let (entries, next) = map.scan(section, cursor, (120 / every) as usize)?;
+                assert!(entries.iter().all(|&(key, _)| seen.insert(key)), "a key came twice");
+                cursor = next;
+            }
+            if cursor.is_at_end() {
+                break;
+            }
+        }
+        assert!((0..KEYS).filter(stays).all(|key| seen.contains(&key)));
+        map.destroy(section)
     });
+    assert_eq!(allocated(&space), BTreeSet::new());
 }
 
 /// The model has each entry's priority, when it got that, and its value.

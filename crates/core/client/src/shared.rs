@@ -9,6 +9,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use holdfast_wire::activity::Tally;
 use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
+use holdfast_wire::levels::InForce;
 use holdfast_wire::space::{PageNo, slot_of};
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::Timers;
@@ -34,6 +35,7 @@ pub struct Shared {
     epochs: Mutex<BTreeSet<Epoch>>,
     /// By the latest view: the cluster's live epochs in order, and the next to begin.
     members: Mutex<(Vec<Epoch>, Epoch)>,
+    level: Mutex<InForce>,
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
     latest: CachePadded<AtomicU64>,
     tries: CachePadded<AtomicU64>,
@@ -115,6 +117,7 @@ impl Shared {
             epoch: AtomicU64::new(0),
             epochs: Mutex::default(),
             members: Mutex::default(),
+            level: Mutex::new(view.level),
             latest: CachePadded::default(),
             tries: CachePadded::default(),
             shut_out: AtomicBool::new(false),
@@ -220,7 +223,12 @@ impl Shared {
         next.saturating_sub(1 + live.len() as u64)
     }
 
+    pub(super) fn level(&self) -> InForce {
+        *self.level.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub(super) fn follow_map(&self, view: &View) {
+        *self.level.lock().unwrap_or_else(PoisonError::into_inner) = view.level;
         *self.members.lock().unwrap_or_else(PoisonError::into_inner) =
             (view.computes.keys().copied().collect(), view.next_epoch);
         let mut slot_map = self.slot_map.write().unwrap_or_else(PoisonError::into_inner);

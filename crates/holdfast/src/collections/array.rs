@@ -1,6 +1,7 @@
 //! An array of fixed length, as bytes: the elements one after another, with no header.
 
 use super::handle::{Handle, Kind, invalid};
+use crate::heap::books::PAGE;
 use crate::{Addr, AsyncSection, Result};
 
 /// An array of `len` zeroed elements. Its length costs nothing until the elements are written.
@@ -20,8 +21,28 @@ pub fn locate(array: &Handle, element_bytes: usize, start: u64, count: u64) -> R
     Ok(array.unit(start, element_bytes))
 }
 
+/// Fails if the array was destroyed.
+pub async fn expect_live(section: &mut AsyncSection, array: &Handle) -> Result<()> {
+    if section.finds_freed(array.addr()).await? { Err(array.was_destroyed()) } else { Ok(()) }
+}
+
+/// Whether these bytes, just read from the array, make [`expect_live`] needless. A destroyed array is all zero.
+#[inline]
+pub(super) fn is_shown_live(section: &mut AsyncSection, array: &Handle, bytes: &[u8]) -> bool {
+    let is_live = bytes.iter().any(|&byte| byte != 0);
+    if is_live {
+        section.note_live(array.addr());
+    }
+    is_live
+}
+
 /// Frees the elements, and returns the length of their block. No copy of the handle may be used afterwards.
 pub async fn destroy(section: &mut AsyncSection, array: &Handle) -> Result<u64> {
     array.expect(Kind::Array)?;
+    // Freeing zeroes only blocks of a page or more.
+    if let len @ 1..PAGE = array.count.saturating_mul(array.value_bytes.into()) {
+        expect_live(section, array).await?;
+        section.write(array.addr(), &vec![0; len as usize])?;
+    }
     section.free_and_measure(array.addr()).await
 }

@@ -1,10 +1,12 @@
 //! Reading a map a part at a time, over any number of sections.
 //!
 //! A scan takes whole buckets, depth first. A cursor is the way to the next bucket: its number in each table. A bucket that
-//! overflows is replaced by a table in the same place of that order, so no entry ever crosses a cursor.
+//! overflows is replaced by a table in the same place of that order, so no entry ever crosses a cursor. Where the cursor's
+//! table has been freed, the scan takes only the keys that would lie beyond the cursor if the table were made again.
 
 use super::block::Block;
 use super::handle::{Handle, Kind, damaged, invalid};
+use super::key;
 use super::map::{FANOUT, MAX_DEPTH, MIN_BUCKET_ENTRIES, Table, bucket_bytes, walk};
 use crate::{AsyncSection, Result};
 
@@ -35,6 +37,18 @@ struct Waiting {
     bucket: Block,
     table: Table,
     place: Cursor,
+}
+
+impl Waiting {
+    fn is_passed(&self, entry: &[u8], cursor: &Cursor) -> bool {
+        let (mut table, mut place) = (self.table, self.place);
+        while place < *cursor && table.depth < MAX_DEPTH {
+            table = table.behind(&self.bucket);
+            place.further[table.depth as usize - 1] =
+                table.index_of(key::identity_in(&table.buckets, entry)) as u8;
+        }
+        place < *cursor
+    }
 }
 
 /// The stored entries from a cursor on, and the cursor after them. It stops after the bucket that brings them to `count`.
@@ -72,8 +86,8 @@ pub async fn scan(
                 window = (2 * window).min(MAX_WINDOW);
                 Table::first(map)
             }
-            Some(Waiting { bucket, .. }) if bucket.table == 0 => {
-                entries.extend(bucket.entries().flatten());
+            Some(next) if next.bucket.table == 0 => {
+                entries.extend(next.bucket.entries().filter(|entry| !next.is_passed(entry, from)).flatten());
                 continue;
             }
             Some(Waiting { table, .. }) if table.depth == MAX_DEPTH => {

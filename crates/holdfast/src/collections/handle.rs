@@ -16,6 +16,8 @@ pub(super) const STORED_STRING_BYTES: usize = 40;
 const LAYOUT_VERSION: u32 = 2;
 /// It differs only in the hash of a map's further tables. Backups of the former release bring such collections.
 const UNSALTED_VERSION: u32 = 1;
+/// That of a map which frees its empty tables. Release 0.2.0 refuses it.
+const SHRINKING_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -62,6 +64,14 @@ impl Handle {
         self.version != UNSALTED_VERSION
     }
 
+    pub(super) fn shrinking(self) -> Handle {
+        Handle { version: SHRINKING_VERSION, ..self }
+    }
+
+    pub(super) fn shrinks(&self) -> bool {
+        self.version == SHRINKING_VERSION
+    }
+
     pub(super) fn has_string_keys(&self) -> bool {
         self.kind == Kind::StringMap as u32 && self.key_bytes as usize == STORED_STRING_BYTES
     }
@@ -82,7 +92,7 @@ impl Handle {
         let right_kind = self.kind == kind as u32
             || (kind == Kind::Queue && self.kind == Kind::Shard as u32)
             || (kind == Kind::Map && self.has_string_keys());
-        if !right_kind || !matches!(self.version, UNSALTED_VERSION | LAYOUT_VERSION) {
+        if !right_kind || !matches!(self.version, UNSALTED_VERSION..=SHRINKING_VERSION) {
             return Err(invalid(format!(
                 "this handle (kind {}, layout {}) names no {kind:?} of layout {LAYOUT_VERSION}: \
                  use the handle that creating the collection returned",
@@ -105,10 +115,11 @@ impl Handle {
         if Box::pin(section.is_allocated(self.addr())).await? {
             return Ok(());
         }
-        Err(invalid(format!(
-            "the collection at {} was destroyed: no copy of its handle can be used",
-            self.addr()
-        )))
+        Err(self.was_destroyed())
+    }
+
+    pub(super) fn was_destroyed(&self) -> Error {
+        invalid(format!("the collection at {} was destroyed: no copy of its handle can be used", self.addr()))
     }
 
     /// Checks the sizes that the caller has in mind against those that the collection was created with.

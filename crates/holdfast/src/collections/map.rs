@@ -5,11 +5,14 @@
 //! resized, no word counts the entries, and two sections conflict only if they meet in a bucket. A map
 //! within its expected size answers in one round trip, and takes one more for each eightfold beyond.
 //!
-//! Each of those further tables has a random salt, so that nobody can choose keys that keep meeting.
+//! Those further tables have a random salt, so that nobody can choose keys that keep meeting. One that is emptied is freed.
+//! All that are ever made behind one first bucket have its salt, so keys keep their order, on which a cursor depends.
 
 use std::hash::Hasher;
 
+use holdfast_wire::levels::Level;
 use rand::Rng;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::block::{Block, HEADER_BYTES};
@@ -39,6 +42,9 @@ pub async fn create(
         _ => Handle::new(Kind::Map, MIN_FIRST_BUCKETS, key_bytes, value_bytes)?,
     };
     map.expect(Kind::Map)?;
+    if section.attempt.written_level() >= Level::SECOND {
+        map = map.shrinking();
+    }
     // At half full, about one bucket in fifty has overflowed.
     let half_bucket = (bucket_bytes(&map) - HEADER_BYTES) / map.entry_bytes() / 2;
     map.count = expected.div_ceil(half_bucket as u64).max(MIN_FIRST_BUCKETS);
@@ -57,7 +63,7 @@ pub async fn get(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &m
 /// Stores `value`. If the key was there, says so and leaves the old value in `value`. A body that runs again would store
 /// that, so give this a copy of what the program passed.
 pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
-    let Place { mut bucket, mut table, index } = find(section, map, key, value.len()).await?;
+    let Place { mut bucket, mut table, index, .. } = find(section, map, key, value.len()).await?;
     match index {
         Some(index) => bucket.entry_mut(index)[map.key_bytes as usize..].swap_with_slice(value),
         None => {
@@ -134,7 +140,8 @@ async fn prefetch_buckets(section: &mut AsyncSection, map: &Handle, keys: &[&[u8
 
 /// Takes the key's value out into `value`, and says whether there was one.
 pub async fn remove(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
-    let Place { mut bucket, index: Some(index), .. } = find(section, map, key, value.len()).await? else {
+    let Place { mut bucket, index: Some(index), above, .. } = find(section, map, key, value.len()).await?
+    else {
         return Ok(false);
     };
     value.copy_from_slice(&bucket.entry(index)[map.key_bytes as usize..]);
@@ -145,8 +152,33 @@ pub async fn remove(section: &mut AsyncSection, map: &Handle, key: &[u8], value:
     if index < bucket.len() {
         bucket.entry_mut(index).copy_from_slice(&last);
     }
+    let is_emptied = bucket.is_empty();
     bucket.store(section)?;
+    if is_emptied && map.shrinks() && !above.is_empty() {
+        // Boxed, so that the rare path does not make every removal's future larger.
+        Box::pin(free_empty_tables(section, map, &above)).await?;
+    }
     Ok(true)
+}
+
+/// Frees the tables behind these buckets, from the last, as far as they are empty.
+async fn free_empty_tables(section: &mut AsyncSection, map: &Handle, above: &[Addr]) -> Result<()> {
+    let bytes = bucket_bytes(map);
+    for &addr in above.iter().rev() {
+        let mut parent = Block::load(section, addr, bytes, map.entry_bytes()).await?;
+        // Only the buckets that are then read can conflict.
+        section.prefetch(&[(Addr(parent.table), FANOUT as usize * bytes)]).await?;
+        for start in (parent.table..).step_by(bytes).take(FANOUT as usize) {
+            let bucket = Block::load(section, Addr(start), bytes, map.entry_bytes()).await?;
+            if !bucket.is_empty() || bucket.table != 0 {
+                return Ok(());
+            }
+        }
+        section.free(Addr(parent.table)).await?;
+        parent.table = 0;
+        parent.store(section)?;
+    }
+    Ok(())
 }
 
 /// Reads the whole map, one round trip for each level, and checks that every key is where it belongs.
@@ -188,6 +220,8 @@ struct Place {
     bucket: Block,
     table: Table,
     index: Option<usize>,
+    /// The buckets on the way to it.
+    above: SmallVec<[Addr; 4]>,
 }
 
 async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes: usize) -> Result<Place> {
@@ -195,6 +229,7 @@ async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes:
     let identity = key::identity(map, key, value_bytes)?;
     let mut table = Table::first(map);
     let mut stored = vec![0; bucket_bytes(map)];
+    let mut above = SmallVec::new();
     for _ in 0..MAX_DEPTH {
         let addr = table.bucket_of(&identity);
         section.read(addr, &mut stored).await?;
@@ -204,8 +239,9 @@ async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes:
         }
         if bucket.table == 0 {
             let index = bucket.entries().position(|entry| entry.starts_with(&identity));
-            return Ok(Place { bucket, table, index });
+            return Ok(Place { bucket, table, index, above });
         }
+        above.push(addr);
         table = table.behind(&bucket);
         stored = bucket.into_buffer();
     }
@@ -222,7 +258,9 @@ async fn split(
 ) -> Result<(Table, Block)> {
     let bucket_bytes = bucket_bytes(map);
     full.table = section.alloc(FANOUT as usize * bucket_bytes, full.addr).await?.0;
-    full.height = chance::rng().random();
+    if full.height == 0 {
+        full.height = chance::rng().random_range(1..=u32::MAX);
+    }
     let table = above.behind(&full);
     let fresh =
         |index| Block::fresh(table.buckets.unit(index, bucket_bytes), bucket_bytes, map.entry_bytes());
@@ -260,7 +298,8 @@ impl Table {
         let mut buckets = self.buckets;
         buckets.addr = bucket.table;
         buckets.count = FANOUT;
-        Table { buckets, salt: buckets.is_salted().then_some(bucket.height), depth: self.depth + 1 }
+        let salt = self.salt.filter(|_| buckets.shrinks()).unwrap_or(bucket.height);
+        Table { buckets, salt: buckets.is_salted().then_some(salt), depth: self.depth + 1 }
     }
 
     pub(super) fn range(&self) -> (Addr, usize) {
@@ -278,11 +317,12 @@ impl Table {
         Ok(bucket)
     }
 
-    fn index_of(&self, key: &[u8]) -> u64 {
+    pub(super) fn index_of(&self, key: &[u8]) -> u64 {
         // XXH3 is not made to withstand chosen keys, even with a seed.
         #[allow(deprecated, reason = "its successor has no key, and may change its algorithm")]
         let salted = |salt: u32| {
-            let mut hash = std::hash::SipHasher::new_with_keys(salt.into(), self.buckets.addr);
+            let which = if self.buckets.shrinks() { self.depth } else { self.buckets.addr };
+            let mut hash = std::hash::SipHasher::new_with_keys(salt.into(), which);
             hash.write(key);
             hash.finish()
         };

@@ -36,7 +36,7 @@ pub mod raw {
 
     /// An array whose elements are bytes of one size.
     pub mod array {
-        pub use crate::collections::array::{create, destroy, locate};
+        pub use crate::collections::array::{create, destroy, expect_live, locate};
     }
     /// A hash map whose values are bytes of one size. So are its keys, unless they are strings.
     pub mod map {

@@ -104,26 +104,44 @@ impl<T: Plain> Array<T> {
     /// A copy of one element.
     #[inline]
     pub fn get(&self, section: &mut Section, index: usize) -> Result<T> {
-        let ptr = self.at(index).map_err(|error| section.fail(error))?;
-        section.load(ptr)
+        let mut element = [T::zeroed()];
+        self.read(section, index, &mut element).map(|()| element[0])
     }
 
     /// Copies the elements from `start` on into `into`.
     #[inline]
     pub fn read(&self, section: &mut Section, start: usize, into: &mut [T]) -> Result<()> {
         let addr = self.locate(start, into.len()).map_err(|error| section.fail(error))?;
-        section.read(addr, bytemuck::cast_slice_mut(into))
+        section.read(addr, bytemuck::cast_slice_mut(into))?;
+        if array::is_shown_live(&mut section.0, &self.0, bytemuck::cast_slice(into)) {
+            return Ok(());
+        }
+        block_on(self.expect_live(section.as_async()))
     }
 
     /// [`get`](Self::get) for an async section.
     pub async fn get_async(&self, section: &mut AsyncSection, index: usize) -> Result<T> {
-        whole(section, async |section| section.load(self.at(index)?).await).await
+        let mut element = [T::zeroed()];
+        whole(section, async |section| {
+            self.at(index)?;
+            self.read_async(section, index, &mut element).await
+        })
+        .await?;
+        Ok(element[0])
     }
 
     /// [`read`](Self::read) for an async section.
     pub async fn read_async(&self, section: &mut AsyncSection, start: usize, into: &mut [T]) -> Result<()> {
         let addr = self.locate(start, into.len()).map_err(|error| section.fail(error))?;
-        section.read(addr, bytemuck::cast_slice_mut(into)).await
+        section.read(addr, bytemuck::cast_slice_mut(into)).await?;
+        if array::is_shown_live(section, &self.0, bytemuck::cast_slice(into)) {
+            return Ok(());
+        }
+        self.expect_live(section).await
+    }
+
+    async fn expect_live(&self, section: &mut AsyncSection) -> Result<()> {
+        whole(section, async |section| array::expect_live(section, &self.0).await).await
     }
 
     #[inline]
@@ -145,12 +163,16 @@ impl<T: Plain> Array<T> {
 
         /// Replaces one element.
         fn set | set_async(&self, section, index: usize, value: &T) -> () {
-            section.store(self.at(index)?, value)
+            let ptr = self.at(index)?;
+            array::expect_live(section, &self.0).await?;
+            section.store(ptr, value)
         }
 
         /// Replaces the elements from `start` on.
         fn write | write_async(&self, section, start: usize, from: &[T]) -> () {
-            section.write(self.locate(start, from.len())?, bytemuck::cast_slice(from))
+            let addr = self.locate(start, from.len())?;
+            array::expect_live(section, &self.0).await?;
+            section.write(addr, bytemuck::cast_slice(from))
         }
 
         /// A copy of every element.

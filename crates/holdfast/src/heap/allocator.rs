@@ -289,7 +289,7 @@ impl Allocator {
         if self.books().covers(start) && self.frees_neighbours(start) {
             memory.bring_along(self.books().entries(&widen(&(start..start + 1), RUN_BYTES)));
         }
-        if self.runs_freed_in.len() > SCATTERED_RUNS && !memory.may_claim() {
+        if self.runs_freed_in.len() > SCATTERED_RUNS {
             self.fetch_region(memory, start).await?;
         }
         let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(None) };
@@ -322,7 +322,7 @@ impl Allocator {
         let starts = (first..first + REGION_RUNS).map(|run| run * RUN_BYTES);
         let starts = starts.filter(|&start| books.covers(start) && memory.is_reachable(start));
         let entries = Vec::from_iter(starts.map(|start| books.entries(&(start..start + RUN_BYTES))));
-        self.has_waited_for_region = !memory.prefetch_briefly(&entries).await?;
+        self.has_waited_for_region = !memory.prefetch_unclaimed(&entries).await?;
         Ok(())
     }
 

@@ -28,9 +28,9 @@ pub(crate) trait Memory {
         Ok(true)
     }
 
-    /// Whether fetching a line may claim it, and so keep others waiting.
-    fn may_claim(&self) -> bool {
-        true
+    /// Like `prefetch_briefly`, but it keeps nobody else waiting. Memory that cannot promise that does nothing.
+    async fn prefetch_unclaimed(&mut self, _ranges: &[Bytes]) -> Result<bool> {
+        Ok(false)
     }
 
     /// A hint: false if the home of this byte has stopped answering. It does not wait.

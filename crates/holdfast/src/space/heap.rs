@@ -26,17 +26,21 @@ pub(crate) struct SpaceState {
 }
 
 #[derive(Default)]
-pub(crate) struct TryState(Option<Box<Allocator>>);
+pub(crate) struct TryState {
+    allocator: Option<Box<Allocator>>,
+    /// The last few blocks that it has found live, since it last freed any.
+    live: [u64; 4],
+}
 
 impl TryState {
     /// The run of a call has succeeded.
     pub(crate) fn keep(&mut self) {
-        self.0 = None;
+        *self = TryState::default();
     }
 
     /// The try failed, and the section is about to begin another.
     pub(crate) fn restart(&mut self) {
-        if let Some(allocator) = self.0.take() {
+        if let Some(allocator) = std::mem::take(self).allocator {
             allocator.abandon();
         }
     }
@@ -106,7 +110,7 @@ impl AsyncSection {
         let mut allocator = self.take_allocator()?;
         let near = self.placement(near);
         let start = allocator.alloc(self, len, near).await;
-        self.heap.0 = Some(allocator);
+        self.heap.allocator = Some(allocator);
         start
     }
 
@@ -122,7 +126,7 @@ impl AsyncSection {
         section.refuse_in_load("allocate at a given address")?;
         let mut allocator = section.take_allocator()?;
         let taken = allocator.alloc_at(*section, offset_of(addr), len as u64).await;
-        section.heap.0 = Some(allocator);
+        section.heap.allocator = Some(allocator);
         if taken? {
             section.check_block(offset_of(addr), len as u64, Checks::note_alloc)?;
             return section.check();
@@ -155,12 +159,13 @@ impl AsyncSection {
 
     /// Returns the block's length, if one started there.
     async fn free_block(&mut self, start: u64) -> Result<Option<u64>> {
+        self.heap.live.fill(0);
         if self.is_private(start) {
             return self.check().map(|()| self.free_private(start));
         }
         let mut allocator = self.take_allocator()?;
         let freed = allocator.free(self, start).await;
-        self.heap.0 = Some(allocator);
+        self.heap.allocator = Some(allocator);
         freed
     }
 
@@ -179,7 +184,7 @@ impl AsyncSection {
                 Foresight::Alloc { len, near } => {
                     let mut allocator = self.take_allocator()?;
                     ranges.extend(allocator.foresee_alloc(len as u64, self.placement(near)));
-                    self.heap.0 = Some(allocator);
+                    self.heap.allocator = Some(allocator);
                 }
                 Foresight::Free(addr) => ranges.extend(survey::header_of(self.books(), offset_of(addr))),
             }
@@ -222,6 +227,33 @@ impl AsyncSection {
         let Some(header) = survey::header_of(self.books(), offset) else { return Ok(false) };
         let has_entry = !Memory::read(self, &[header]).await?.starts_with(&[0, 0]);
         Ok(has_entry || survey::block_at(self.books(), self, offset).await?.is_some())
+    }
+
+    /// Whether the block at `addr` is known to be free. It asks once in a try, and does not wait for a home that is lost,
+    /// since the block's other homes may be all that the try needs.
+    pub(crate) async fn finds_freed(&mut self, addr: Addr) -> Result<bool> {
+        if self.heap.live.contains(&addr.0) {
+            return Ok(false);
+        }
+        // Boxed, so that the rare path does not make every operation's future larger.
+        Box::pin(async {
+            let header = survey::header_of(self.books(), offset_of(addr));
+            let can_tell = self.is_private(offset_of(addr)) || self.reach(header.as_slice()).await?;
+            if can_tell && !self.is_allocated(addr).await? {
+                return Ok(true);
+            }
+            self.note_live(addr);
+            Ok(false)
+        })
+        .await
+    }
+
+    #[inline]
+    pub(crate) fn note_live(&mut self, block: Addr) {
+        if !self.heap.live.contains(&block.0) {
+            self.heap.live.rotate_right(1);
+            self.heap.live[0] = block.0;
+        }
     }
 
     /// The address stored under a name of 1 to 255 bytes; null if there is none.
@@ -316,7 +348,7 @@ impl AsyncSection {
     fn take_allocator(&mut self) -> Result<Box<Allocator>> {
         self.require_writing("allocate or free")?;
         let new = if self.attempt.is_scheduled() { Allocator::in_a_hurry } else { Allocator::new };
-        Ok(self.heap.0.take().unwrap_or_else(|| Box::new(new(self.shared_heap().clone()))))
+        Ok(self.heap.allocator.take().unwrap_or_else(|| Box::new(new(self.shared_heap().clone()))))
     }
 
     fn placement(&self, near: Addr) -> Option<u64> {
@@ -427,8 +459,11 @@ impl Memory for AsyncSection {
         self.attempt.prefetch_briefly(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
-    fn may_claim(&self) -> bool {
-        self.in_executor.is_some() || self.tries() > 1
+    async fn prefetch_unclaimed(&mut self, ranges: &[Bytes]) -> Result<bool> {
+        if self.in_executor.is_some() {
+            return Ok(false);
+        }
+        self.attempt.prefetch_unclaimed(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
     fn is_reachable(&self, offset: u64) -> bool {

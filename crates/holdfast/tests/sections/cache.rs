@@ -184,10 +184,10 @@ fn many_frees_share_their_round_trips() {
 
 #[test]
 fn so_do_the_many_frees_of_a_retry() {
-    let round_trips = round_trips_of_many_frees(2);
-    holdfast_known::known_issue("many-frees-are-slow", "round trips for", || {
+    for from_try in [2, 5] {
+        let round_trips = round_trips_of_many_frees(from_try);
         assert!(round_trips <= FREES / 4, "{round_trips} round trips for {FREES} frees");
-    });
+    }
 }
 
 const FREES: u32 = 200;

@@ -171,6 +171,11 @@ impl History {
         !self.claims || self.failed_tries < LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED
     }
 
+    /// Whether it has lost so often that each line is worth a round trip for its claim.
+    pub fn claims_each_step(&self) -> bool {
+        self.failed_tries >= LOSSES_BEFORE_EACH_STEP_IS_CLAIMED
+    }
+
     pub fn has_lost_on(&self, Lines { page, mask }: Lines) -> bool {
         self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0)
     }

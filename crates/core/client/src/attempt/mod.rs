@@ -145,6 +145,8 @@ struct Progress {
     was_queued: bool,
     /// The try before it ran out of time at a home that is still out of reach. It will probably wait there too, so it claims nothing.
     expects_outage: bool,
+    /// It is fetching many lines, of which it will read few. Claims on them would hold up others for nothing.
+    fetches_widely: bool,
     /// The coordinator has a record of the try, and must be told when it ends.
     known: bool,
     /// When its claims lapse, or lapsed.
@@ -206,6 +208,7 @@ impl Progress {
             has_watched: false,
             was_queued: false,
             expects_outage: false,
+            fetches_widely: false,
             known: false,
             claims_lapse_at: None,
             deadline: None,

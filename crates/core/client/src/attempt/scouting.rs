@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use holdfast_wire::levels::{LEVELS, Level};
 use holdfast_wire::message::{Read, When};
 use holdfast_wire::space::{Extent, PAGE_BYTES};
 
@@ -18,6 +19,11 @@ impl<P: Port> Try<P> {
     /// A hint: false if the home of this byte has stopped answering.
     pub fn is_reachable(&self, offset: u64) -> bool {
         self.shared.is_reachable(self.this.slot_map.home_of(offset / PAGE_BYTES as u64))
+    }
+
+    /// What a program stores must be readable by every release that speaks this level.
+    pub fn written_level(&self) -> Level {
+        LEVELS.written(self.shared.level())
     }
 
     /// Like [`Try::prefetch`], but false if a home is not answering.
@@ -43,6 +49,20 @@ impl<P: Port> Try<P> {
             Err(Failure::Unavailable(_) | Failure::Overloaded) => Ok(false),
             Err(failure) => Err(self.fail(failure)),
         }
+    }
+
+    /// Like [`Try::prefetch_briefly`], but it claims nothing. So a section that keeps losing does without, and gets false.
+    pub async fn prefetch_unclaimed(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
+        if self.history.claims_each_step() {
+            return Ok(false);
+        }
+        let is_quiet =
+            |range: &(u64, usize)| !extents(&[*range]).any(|it| self.history.has_lost_on(it.into()));
+        let quiet = Vec::from_iter(ranges.iter().copied().filter(is_quiet));
+        self.this.fetches_widely = true;
+        let has_come = self.prefetch_briefly(&quiet).await;
+        self.this.fetches_widely = false;
+        has_come
     }
 
     /// The newest bytes of the ranges, one after another, as a hint: they need not agree with each other or with the

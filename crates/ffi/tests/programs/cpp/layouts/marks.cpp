@@ -70,6 +70,8 @@ struct Crew {
 };
 enum class State : char { lost = -1, waiting, done };
 enum Colour { red, green };
+enum Care { fragile = 1 << 8, cold = 1 << 9 };
+enum class Right : unsigned long { sell = 1UL << 62 };
 struct Job {
   long due;
   struct ByDue : std::less<> {};
@@ -102,6 +104,8 @@ struct Crew {
 };
 enum class State : char { lost = -1, waiting, loaded, done };
 enum Colour { green, red };
+enum Care { fragile = 1 << 8, upright = 1 << 9, cold = 1 << 10 };
+enum class Right : unsigned long { sell = 1UL << 40 };
 struct Code : std::greater<int> {};
 struct Partly {
   long id, to, from;
@@ -194,6 +198,8 @@ int main(int, char **words) {
   // Release 0.2.0 could not set these.
   if (command == "print") return 0;
   if (command == "plant") command = "store";
+  pair<stored::Care, changed::Care, unsigned>("flags");
+  pair<stored::Right, changed::Right, unsigned long>("high-flags");
   pair<stored::Lorry, changed::Truck, harmless::Lorry>("list-macro");
   pair<stored::Crew, changed::Crew, harmless::Crew>("reference");
 
