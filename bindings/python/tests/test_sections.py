@@ -1,5 +1,6 @@
 """Retries, errors, and what becomes of a try's objects."""
 
+import asyncio
 import heapq
 import multiprocessing
 import pickle
@@ -196,6 +197,21 @@ def test_a_body_that_only_reads_may_run_again_so_no_writing_section_begins_in_it
     space.run_recent(60, report)
     space.snapshot(120).run(report)
     assert space.run(increase, name) == 1
+
+
+def test_tasks_share_a_snapshot(space, name):
+    async def read(snapshot, pauses):
+        with snapshot as section:
+            for _ in range(pauses):
+                await asyncio.sleep(0)
+                space.run(increase, name)
+            return section.root(name).value
+
+    async def read_all(snapshot):
+        return await asyncio.gather(*(read(snapshot, pauses) for pauses in (1, 3, 2)))
+
+    space.run(increase, name)
+    assert asyncio.run(read_all(space.snapshot(120))) == [1, 1, 1]
 
 
 def test_the_blocks_of_a_snapshot_may_end_in_any_order(space, name):

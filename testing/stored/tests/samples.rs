@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use holdfast::Space;
+use holdfast::collections::Map;
 use holdfast_stored::{TELLERS, check, transfer, use_up};
 use holdfast_testbed::{Cluster, binary};
 use rustix::fs::{FlockOperation, flock};
@@ -20,6 +21,12 @@ fn attach(cluster: &Cluster) -> Space {
     Space::attach(cluster.cluster_file()).unwrap()
 }
 
+fn version_of_a_new_map(space: &Space) -> u32 {
+    let map = space.run(|section| Map::<u64, u64>::create(section, 0)).unwrap();
+    space.run(|section| map.destroy(section)).unwrap();
+    holdfast::bytemuck::cast::<_, [u32; 8]>(map)[7]
+}
+
 fn its_backup_opens_whole(commit: &str) {
     let cluster = Cluster::start(3, 5);
     let mut restore = Command::new(binary());
@@ -27,6 +34,7 @@ fn its_backup_opens_whole(commit: &str) {
     run(restore.arg("--from").arg(sample(commit, "space.backup")));
     let space = attach(&cluster);
     assert!(check(&space).unwrap().iter().all(|&made| made > 0));
+    assert_eq!(version_of_a_new_map(&space), 3);
     use_up(&space).unwrap();
 }
 
@@ -51,6 +59,8 @@ fn its_cluster_opens_whole(commit: &str) {
     for (made, confirmed) in counts.iter().zip(confirmed) {
         assert!((confirmed..=confirmed + 1).contains(made), "{made} transfers of {confirmed} confirmed");
     }
+
+    assert_eq!(version_of_a_new_map(&space), 2, "release 0.2.0 must read it until the upgrade is finished");
 
     // New entries behind old ones, and a copy of old state.
     for (teller, made) in (0..).zip(&mut counts) {

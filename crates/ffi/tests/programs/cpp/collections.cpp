@@ -84,6 +84,10 @@ static void a_missing_key_is_not_an_empty_value() {
 }
 
 static void misuse_throws() {
+  const auto gone = ours().run([](Section &section) { return holdfast::Array<int>::create(section, 3); });
+  ours().run([=](Section &section) { gone.set(section, 0, 7), gone.destroy(section); });
+  THROWS(holdfast::Invalid, ours().run([=](Section &section) { gone.get(section, 0); }));
+  THROWS(holdfast::Invalid, ours().run([=](Section &section) { gone.set(section, 0, 8); }));
   THROWS(holdfast::Invalid, ours().run([](Section &section) { holdfast::Queue<int>().pop(section); }));
   THROWS(holdfast::Invalid, ours().run([](Section &section) { holdfast::Array<int>::create(section, 3).get(section, 3); }));
   THROWS(holdfast::Invalid, ours().run([](Section &section) {
