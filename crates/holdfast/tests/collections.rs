@@ -324,10 +324,11 @@ fn a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty() {
 
 #[test]
 fn a_destroyed_array_is_refused() {
+    type Misuse = fn(&Array<u64>, &mut Section) -> Result<()>;
     let (_cluster, space) = start();
     for len in [1, 511, 1000, 100_000] {
         let create = |section: &mut Section| Array::from_slice(section, &vec![7_u64; len]);
-        let misuses: [fn(&Array<u64>, &mut Section) -> Result<()>; 5] = [
+        let misuses: [Misuse; 5] = [
             |array, section| array.get(section, array.len() - 1).map(drop),
             |array, section| array.read(section, 0, &mut [0]),
             |array, section| array.to_vec(section).map(drop),
