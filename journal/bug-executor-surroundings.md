@@ -13,8 +13,8 @@ An executor compares the locale and the zone before and after each run, and ends
 The machine's default zone counts too, and whether its processor has FMA, by which the C library picks its `sin` and `exp`. Clang's pass declines before a thread-local's initialiser.
 
 No executor can match a stack with no limit, or know a fiber's. It has 1 GiB for those, or about a 64th of `ulimit -v`.
-At first it read `TZ` itself, and crashed beside `setenv`. So it knows the zone as of its process's last definition or busy call, and misses a later change until the next.
+At first it read `TZ` itself, and crashed beside `setenv`. [It now reads it safely](bug-executor-misses-zone.md).
 
-**Tests.** `a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack`, `no_executor_initialises_a_thread_local_for_a_block`, and the case `setenv-crashes-executor`.
+**Tests.** `a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack`, `an_executors_stack_has_a_cap_and_a_call_that_has_more_stays_in_its_thread`, `no_executor_initialises_a_thread_local_for_a_block`, and the case `setenv-crashes-executor`.
 
 **Cost.** One system call for each call that is sent, and two looks at the locale for each run. Processes that differ in any of this take turns at a busy line.

@@ -1,9 +1,15 @@
-# fiber-refuses-scheduler: without unwind tables, a suspended body seems to enclose its thread (open)
+# fiber-refuses-scheduler: without unwind tables, a suspended body seemed to enclose its thread
 
 **How it showed.** Code built with `-fno-asynchronous-unwind-tables` gets `HF_INVALID` from `hf_run` while a fiber of its thread is suspended in a body.
 
 **Found by.** A model reading the library's fixes.
 
-**Cause.** Where the stack cannot be walked, [the thread's count of open bodies decides](bug-run-in-body.md). Release 0.2.0 had no such check. No fix was tried.
+**Cause.** Where the stack could not be walked, [the thread's count of open bodies decided](bug-run-in-body.md). Release 0.2.0 had no such check.
 
-**Test.** The case `fiber-refuses-scheduler`, which is expected to fail.
+**Fix.** An open body keeps a mark in its frame. Where the walk ends early, the rest of the thread's stack is searched for one. A fiber's mark lies on the fiber's stack.
+
+**What is left.** A fiber whose stack is a local array of one of the callers has its mark among their frames (`fiber-within-stack`). Without tables, nothing shows where that array ends. Letting it pass would let a true inner section commit twice.
+
+**Tests.** The case `fiber-refuses-scheduler`; and `fiber-within-stack`, which is expected to fail.
+
+**Cost.** Two stores for each try.

@@ -7,7 +7,7 @@ Two loads that did not both fit waited for each other for ever (`loads-wait-for-
 
 **Cause.** Only loads swept before they gave up. Nothing decided between rivals, and a reservation's wait began again at each change to the heap.
 
-**Fix.** Any section that finds the space or a home full sweeps first. If another process has a load open, it waits once for as long as a fence takes.
+**Fix.** Any section that finds the space or a home full sweeps first. If another process has a load open, it waits once, until that is known to live or is fenced.
 Records now carry a rank. The oldest load waits, and any other gives its memory back, waits for its elders, and retries. That holds for every step, and for addresses as for the homes' memory.
 
 A rival that computes cannot be told from one that was left open. Waiting for ever would hang a load that can never fit, and one wait would fail the rivals of a slow winner.
@@ -17,4 +17,4 @@ Reading the code showed one more leak: a record whose opening was in doubt could
 
 **Tests.** Those in `crates/holdfast/tests/sections/room.rs`, and `a_record_that_opens_after_its_load_was_dropped_is_swept`.
 
-**Cost.** A true `NoSpace` takes a round trip more, and up to 5 s while another process loads. Each chunk adds to a counter in the record.
+**Cost.** A true `NoSpace` takes a round trip more, and [1 s while another process loads](bug-no-space-waits-for-live-load.md). Each chunk adds to a counter in the record.

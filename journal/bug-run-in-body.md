@@ -9,7 +9,7 @@
 **Fix.** Every body, of every language, runs through one function of the library, `as_body`. A writing `run`, a `load` or a `call` below it is `Invalid`. Sections that are begun by hand stay legal.
 
 A flag for each thread would have been wrong: it refuses a fiber that merely shares a thread with a suspended body, and refuses everything after a `longjmp`. So a count only says when no body is open. Otherwise the unwinder looks for `as_body` among the callers.
-Where it meets code without unwind tables on the thread's own stack, the count decides. A forked child and an exit handler are outside the body. An async body counts only while it is polled.
+Where it meets code without unwind tables on the thread's own stack, it [searches the rest for a mark](bug-fiber-refuses-scheduler.md). A forked child and an exit handler are outside the body. An async body counts only while it is polled.
 
 **Tests.** `no_body_may_run_a_writing_section_a_load_or_a_call`, in Rust and for C and C++, and `a_body_that_waits_or_has_panicked_encloses_nothing`.
 

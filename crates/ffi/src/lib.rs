@@ -30,4 +30,3 @@ mod snapshot;
 mod space;
 mod status;
 mod typed_roots;
-mod weak;

@@ -8,8 +8,6 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_int;
 use std::sync::{Mutex, PoisonError};
 
-use crate::weak::weak;
-
 /// What the C library gives to any block that is at least so long.
 const LEAST_ALIGNMENT: usize = 16;
 
@@ -22,7 +20,7 @@ unsafe extern "C" {
 }
 
 fn has_sanitizer() -> bool {
-    !weak!("__sanitizer_get_allocated_size").is_null()
+    !holdfast::weak!("__sanitizer_get_allocated_size").is_null()
 }
 
 #[used]

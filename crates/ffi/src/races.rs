@@ -9,8 +9,6 @@ use std::ffi::c_void;
 
 use holdfast::Addr;
 
-use crate::weak::weak;
-
 const LINE_BYTES: u64 = 64;
 /// Lines share so many clocks. It is a prime, so that no everyday stride puts two on one.
 const LINE_CLOCKS: usize = 4093;
@@ -38,11 +36,11 @@ impl Clock {
     }
 
     fn acquire(self) {
-        self.annotate(weak!("__tsan_acquire"));
+        self.annotate(holdfast::weak!("__tsan_acquire"));
     }
 
     fn release(self) {
-        self.annotate(weak!("__tsan_release"));
+        self.annotate(holdfast::weak!("__tsan_release"));
     }
 
     fn of_range(addr: Addr, len: usize) -> impl Iterator<Item = Clock> {
@@ -54,7 +52,7 @@ impl Clock {
 /// Whether the program runs under ThreadSanitizer.
 #[inline]
 pub fn are_sought() -> bool {
-    !weak!("__tsan_acquire").is_null()
+    !holdfast::weak!("__tsan_acquire").is_null()
 }
 
 /// The clocks of what a try has written.

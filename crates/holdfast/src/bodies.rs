@@ -2,15 +2,17 @@
 //!
 //! A body may run many times, so a writing section that it ran by itself would commit as often. A count for each thread says when
 //! no body is under way, which is nearly always. But a thread may switch fibers in a body, or jump out of one. So when the count is not
-//! zero, the stack decides: the code is inside a body if [`as_body`] is among its callers.
+//! zero, the stack decides: the code is inside a body if [`as_body`] is among its callers. Where those cannot be listed, a mark in its frame
+//! shows it.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::pin;
 
-use crate::Process;
 use crate::stack::ThreadStack;
+use crate::{Process, unsure_memory};
 
 thread_local! {
     /// How many bodies have begun on this thread and not returned, and in which process. A forked child is in none of its parent's.
@@ -35,9 +37,19 @@ pub(crate) fn leave_all() {
 /// For other languages: runs `body` as a section's body. It has nothing to drop, so C may jump or unwind through it.
 #[inline(never)]
 pub fn as_body(body: &mut dyn FnMut()) {
+    let mark = Cell::new(0);
+    mark.set(mark_at(mark.as_ptr().addr()));
+    std::hint::black_box(&mark);
     count(1);
     std::hint::black_box(body)();
+    mark.set(0);
+    std::hint::black_box(&mark);
     count(-1);
+}
+
+/// What the frame of an open body holds at this address.
+fn mark_at(address: usize) -> usize {
+    address ^ 0xb0d1_e5b0_d1e5_b0d1
 }
 
 /// [`as_body`], for a body with a result.
@@ -63,6 +75,7 @@ unsafe extern "C" {
         visit: extern "C" fn(*mut c_void, &mut Search) -> c_int,
         search: &mut Search,
     ) -> c_int;
+    fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
     fn _Unwind_GetIP(frame: *mut c_void) -> usize;
     /// The start of the function that holds the byte before this address, or 0 if that has no unwind table.
     safe fn _Unwind_FindEnclosingFunction(return_address: usize) -> usize;
@@ -72,11 +85,14 @@ unsafe extern "C" {
 struct Search {
     has_found_body: bool,
     last_return_address: usize,
+    /// The stack pointer of the last frame.
+    last_frame: usize,
 }
 
 extern "C" fn visit(frame: *mut c_void, search: &mut Search) -> c_int {
     // SAFETY: the unwinder passes a live frame.
-    search.last_return_address = unsafe { _Unwind_GetIP(frame) };
+    (search.last_return_address, search.last_frame) =
+        unsafe { (_Unwind_GetIP(frame), _Unwind_GetCFA(frame)) };
     search.has_found_body =
         _Unwind_FindEnclosingFunction(search.last_return_address) == as_body as *const () as usize;
     // Anything but zero ends the walk.
@@ -85,12 +101,24 @@ extern "C" fn visit(frame: *mut c_void, search: &mut Search) -> c_int {
 
 #[cold]
 fn search_stack() -> bool {
-    let mut search = Search { has_found_body: false, last_return_address: 0 };
+    let mut search = Search { has_found_body: false, last_return_address: 0, last_frame: 0 };
     // SAFETY: `visit` has the type that the unwinder calls, and does not unwind.
     unsafe { _Unwind_Backtrace(visit, &mut search) };
     // A thread's first frame returns nowhere, and that of `makecontext` to the first byte of a function.
     let last = search.last_return_address;
     let saw_all_frames = last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last;
     // Otherwise it has met the start of another kind of fiber, or code that was compiled without unwind tables.
-    search.has_found_body || !saw_all_frames && ThreadStack::get().is_some_and(ThreadStack::is_in_use)
+    let has_mark = |stack: ThreadStack| stack.is_in_use() && may_hold_mark(search.last_frame..stack.end());
+    search.has_found_body || !saw_all_frames && ThreadStack::get().is_some_and(has_mark)
+}
+
+/// Memory that cannot be read may.
+fn may_hold_mark(frames: Range<usize>) -> bool {
+    let mut words = [0_usize; 128];
+    frames.clone().step_by(size_of_val(&words)).any(|start| {
+        let len = size_of_val(&words).min(frames.end - start);
+        let is_read = unsure_memory::read(start, &mut bytemuck::cast_slice_mut(&mut words)[..len]) == len;
+        let addresses = (start..start + len).step_by(size_of::<usize>());
+        !is_read || addresses.zip(words).any(|(address, word)| word == mark_at(address))
+    })
 }

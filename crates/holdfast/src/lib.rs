@@ -25,7 +25,9 @@ mod options;
 mod space;
 mod stack;
 mod typed;
+mod unsure_memory;
 mod wait;
+mod weak;
 
 pub use bytemuck;
 

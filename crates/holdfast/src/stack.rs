@@ -53,6 +53,11 @@ impl ThreadStack {
         Some(ThreadStack { lowest: lowest.addr(), bytes, limit_then: limit })
     }
 
+    /// Just past its first frame.
+    pub fn end(self) -> usize {
+        self.lowest + self.bytes
+    }
+
     /// False on a fiber whose stack lies elsewhere.
     pub fn is_in_use(self) -> bool {
         (&raw const self).addr().wrapping_sub(self.lowest) < self.bytes

@@ -3,8 +3,6 @@ names no variable formats a number. Each must get what it would compute itself. 
 from lab import *
 
 SHARE = 0.4
-KNOWN = ("call-takes-cpp-locale", "another program's locale")
-RACE = True
 
 
 def main(turn):

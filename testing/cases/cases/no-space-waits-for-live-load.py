@@ -2,8 +2,6 @@
 that load could make room for. Each must be refused within 2 s. Without the trigger there is no load."""
 from lab import *
 
-KNOWN = ("no-space-waits-for-live-load", "three refusals took")
-RACE = True
 
 
 def main(turn):

@@ -36,6 +36,8 @@ pub struct Shared {
     /// By the latest view: the cluster's live epochs in order, and the next to begin.
     members: Mutex<(Vec<Epoch>, Epoch)>,
     level: Mutex<InForce>,
+    /// The epochs that the last stamp has not spared. None if it knew of a later view, which may have further fences.
+    at_risk: Mutex<Option<Vec<Epoch>>>,
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
     latest: CachePadded<AtomicU64>,
     tries: CachePadded<AtomicU64>,
@@ -118,6 +120,7 @@ impl Shared {
             epochs: Mutex::default(),
             members: Mutex::default(),
             level: Mutex::new(view.level),
+            at_risk: Mutex::default(),
             latest: CachePadded::default(),
             tries: CachePadded::default(),
             shut_out: AtomicBool::new(false),
@@ -225,6 +228,17 @@ impl Shared {
 
     pub(super) fn level(&self) -> InForce {
         *self.level.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether, as of the last stamp, the root had heard so lately from this epoch that its fence was over
+    /// [`MAX_ECHO_AGE`](holdfast_wire::message::MAX_ECHO_AGE) away.
+    pub fn is_spared(&self, epoch: Epoch) -> bool {
+        let at_risk = self.at_risk.lock().unwrap_or_else(PoisonError::into_inner);
+        at_risk.as_ref().is_some_and(|epochs| !epochs.contains(&epoch)) && !self.is_fenced(epoch)
+    }
+
+    pub(super) fn set_at_risk(&self, epochs: Option<Vec<Epoch>>) {
+        *self.at_risk.lock().unwrap_or_else(PoisonError::into_inner) = epochs;
     }
 
     pub(super) fn follow_map(&self, view: &View) {

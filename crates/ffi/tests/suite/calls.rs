@@ -48,12 +48,9 @@ fn a_process_that_cannot_start_an_executor_runs_its_calls_itself() {
 fn no_call_times_out_among_dozens_of_processes_that_cannot_start_an_executor() {
     let cluster = Cluster::start(1, 1);
     let program = compile(&cluster, "gcc -O1 -Wextra", &program("c/no_threads.c"), "holdfast");
-    known_race("many-programs-at-thread-limit", "!has_outlasted_timeout", || {
-        // Only the first runs while the bug shows.
-        for barren in ["holdfast-watch", "caller"].repeat(3) {
-            run(&cluster, &program, &[barren, "crowd"]);
-        }
-    });
+    for barren in ["holdfast-watch", "caller"].repeat(3) {
+        run(&cluster, &program, &[barren, "crowd"]);
+    }
 }
 
 #[test]
@@ -204,13 +201,27 @@ fn so_does_one_whose_declaration_leaves_a_variable_out() {
     });
 }
 
-#[test]
-fn a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack() {
+fn run_surroundings(cases: &[&str]) {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "gcc -O1 -Wextra", &program("c/surroundings.c"), "holdfast");
-    for case in ["locales", "zones", "stacks", "a_threads_own_locale"] {
+    for case in cases {
         run(&cluster, &binary, &[case]);
     }
+}
+
+#[test]
+fn a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack() {
+    run_surroundings(&["locales", "zones", "stacks", "a_threads_own_locale"]);
+}
+
+#[test]
+fn an_executor_sees_a_change_of_zone_though_its_process_makes_no_call() {
+    run_surroundings(&["an_executor_sets_a_zone", "an_executor_changes_its_zone"]);
+}
+
+#[test]
+fn an_executors_stack_has_a_cap_and_a_call_that_has_more_stays_in_its_thread() {
+    run_surroundings(&["few_addresses_cap_the_stack", "a_stack_above_the_cap"]);
 }
 
 #[test]

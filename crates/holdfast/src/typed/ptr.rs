@@ -164,9 +164,8 @@ mod tests {
     /// The black box stands for a build without optimisation.
     #[test]
     fn a_field_may_be_of_a_value_for_which_the_process_has_no_addresses() {
-        holdfast_known::known_issue("field-needs-addresses", "`Err` value", || {
-            Ptr::<[u8; 1 << 58]>::at(Addr(64)).field(|bytes| &std::hint::black_box(bytes)[1]);
-        });
+        let second = Ptr::<[u8; 1 << 58]>::at(Addr(64)).field(|bytes| &std::hint::black_box(bytes)[1]);
+        assert_eq!(second.addr(), Addr(65));
     }
 
     #[test]

@@ -38,10 +38,22 @@ pub(super) fn offset_of<T: Plain, F>(select: impl Fn(&T) -> &F) -> Option<usize>
         len @ ..=SMALL_BYTES => Some([&ZEROS.0[..len], &NOISE.0[..len]]),
         len => large_specimens(len),
     };
-    // The optimiser leaves this allocation out.
-    let Some([zeros, noise]) = specimens else { return Some(offset_in(&bytemuck::zeroed_box())) };
+    let Some([zeros, noise]) = specimens else {
+        // The optimiser leaves this allocation out.
+        return Some(offset_in(bytemuck::try_zeroed_box().as_deref().unwrap_or_else(|_| unreadable())));
+    };
     let offset = offset_in(bytemuck::from_bytes(zeros));
     (offset == offset_in(bytemuck::from_bytes(noise))).then_some(offset)
+}
+
+/// The last resort, for a value that is larger than the addresses which the process has left. A selector that reads it ends the process.
+#[cold]
+fn unreadable<T: Plain>() -> &'static T {
+    /// From here on no address is a program's, even where the processor ignores the top byte.
+    const BEYOND_PROGRAMS: usize = 1 << 63 | 1 << 55;
+    let place = std::hint::black_box(std::ptr::with_exposed_provenance::<T>(BEYOND_PROGRAMS));
+    // SAFETY: it is aligned, and the compiler cannot tell it from a mapping whose file has been cut short: any read faults.
+    unsafe { &*place }
 }
 
 /// They take addresses for good, but hardly any memory. None if the process may not have so many.

@@ -73,9 +73,7 @@ fn the_shortest_wait_sees_a_change_that_was_made_before_it() {
 
 #[test]
 fn so_does_a_trys_second_one() {
-    holdfast_known::known_race("short-wait-misses-change", "no home was silent", || {
-        assert_short_wait_sees_change(1)
-    });
+    assert_short_wait_sees_change(1);
 }
 
 fn assert_short_wait_sees_change(earlier_waits: usize) {

@@ -784,7 +784,7 @@ fn short_waits_on_a_narrow_link_leave_nothing_for_the_next_section_to_wait_behin
         let (mut world, a, _, mut attempt) = wide_reader_on_a_narrow_link();
         // These are at hand, so reading them does not slow the thread.
         let more: Vec<_> = (30_000..30_050).map(|page| (page * Z, 8)).collect();
-        world.perform(a, async move |_| {
+        let waits = world.spawn(a, async move |_| {
             attempt.prefetch(&more).await.unwrap();
             for (offset, _) in more {
                 assert!(!wait_briefly(&mut attempt, 1).await);
@@ -793,6 +793,9 @@ fn short_waits_on_a_narrow_link_leave_nothing_for_the_next_section_to_wait_behin
                 }
             }
         });
+        // Each wait has its list confirmed, which takes this link seconds. It would fail after ten.
+        assert!(world.run_until(500 * SECOND, |_| waits.is_done()));
+        world.finish(waits);
         demand_commit(&mut world, a, 4 * SECOND, async |attempt| attempt.write(X, &[1]));
     }
 }
@@ -802,6 +805,34 @@ fn short_waits_see_a_change_although_their_list_takes_longer_to_arrive() {
     let (mut world, a, b, mut attempt) = wide_reader_on_a_narrow_link();
     write(&mut world, b, 2 * Z - 8, 1);
     assert!(world.perform(a, async move |_| wait_briefly(&mut attempt, 300).await));
+}
+
+#[test]
+fn no_short_wait_says_unchanged_after_a_change() {
+    let (mut world, a, b, mut attempt) = wide_reader_on_a_narrow_link();
+    write(&mut world, b, 20_000 * Z - 8, 1);
+    assert!(world.perform(a, async move |_| wait_briefly(&mut attempt, 1).await), "on a narrow link");
+
+    let lose_leader: fn(&mut World) = |world| {
+        let leader = world.leader(GroupId::Home(0)).unwrap();
+        world.kill(Peer::Node(leader), Death::PowerLoss);
+    };
+    for fault in [|_: &mut World| (), lose_leader] {
+        for (earlier_waits, ms) in [(1, 0), (1, 10), (0, 201)] {
+            let (mut world, a, b) = stage();
+            world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Watch { .. }, _)));
+            let mut attempt = world.perform(a, async move |program| {
+                let mut attempt = read_x_and_y(&program).await;
+                assert!(!wait_briefly(&mut attempt, earlier_waits).await);
+                attempt
+            });
+            write(&mut world, b, X, 1);
+            fault(&mut world);
+            let wait = async move |_| attempt.wait_for_change(Duration::from_millis(ms)).await;
+            assert_eq!(world.perform(a, wait), Ok(true), "{ms} ms, after {earlier_waits} waits");
+            world.stop_intercepting();
+        }
+    }
 }
 
 #[test]

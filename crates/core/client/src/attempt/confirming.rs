@@ -19,8 +19,8 @@ use super::{Mode, Try};
 use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, News, Note, Port, Query, Question, Role, Task};
 
 const MAX_LINES_PER_QUESTION: usize = 1 << 15;
-/// A longer list may take a narrow link more time than a look has.
-const MAX_PAGES_TO_LOOK_AT: usize = 1024;
+/// A look gives the homes the time of an outage, and as much again for each so many pages, which may have a narrow link to cross.
+const PAGES_PER_OUTAGE: usize = 1024;
 
 impl<P: Port> Try<P> {
     /// Brings everything that is at hand up to the start of the newest piece, and what is unread up to the last leap too.
@@ -126,41 +126,78 @@ impl<P: Port> Try<P> {
                 "to wait for a change, a section must have read something, and under 256 MiB at 4,096 homes or fewer",
             )));
         }
-        let end = self.port.now().saturating_add(timeout);
-        // A short wait might end before any home has answered. A try that polls takes its watches over from one wait to the next.
-        let is_first = !std::mem::replace(&mut self.this.has_watched, true);
-        let is_small = self.this.reads.page_count() + self.this.pinned.len() <= MAX_PAGES_TO_LOOK_AT;
-        let looks_first = is_first && is_small && timeout < self.shared.timers.failover;
-        let looked = if looks_first { Box::pin(self.look_once(&watches)).await } else { Ok(()) };
-        let watched = match looked {
-            Ok(()) => self.watch(watches, end).await,
-            Err(failure) => failure,
+        let lists = Vec::from_iter(watches.iter().map(list_of));
+        let unchanged = match self.watch(watches, self.port.now().saturating_add(timeout)).await {
+            // Silence says nothing: the homes may not even have the lists yet.
+            Failure::Unavailable(_) | Failure::Overloaded => Box::pin(self.look(&lists, read_at)).await,
+            failure => Err(failure),
         };
-        match watched {
-            Failure::Unavailable(_) | Failure::Overloaded => Ok(false),
-            changed @ Failure::Conflict(_) => {
+        match unchanged {
+            Ok(()) => Ok(false),
+            Err(changed @ Failure::Conflict(_)) => {
                 self.this.woken = true;
                 self.fail(changed);
                 Ok(true)
             }
-            failure => Err(self.fail(failure)),
+            Err(failure) => Err(self.fail(failure)),
         }
     }
 
-    /// Fails with a conflict if a commit that has returned by now has changed what these watch.
-    async fn look_once(&mut self, watches: &[Question]) -> Result<(), Failure> {
-        self.this.chosen_deadline =
-            Some(self.port.now() + self.shared.timers.outage.min(self.port.timeout()));
+    /// Fails with a conflict if a commit that has returned by now has changed these lines. It leaves out the homes that have stayed out of reach, so
+    /// that a try which polls goes on hearing from the others.
+    async fn look(&mut self, lists: &[(HomeId, Vec<Lines>)], read_at: Time) -> Result<(), Failure> {
+        // However short the timeout, there is time to do without the root and to find a home lost.
+        let deadline = self.port.now().saturating_add(self.port.timeout().max(self.shared.timers.give_up));
+        let pages: usize = lists.iter().map(|(_, lines)| lines.len()).sum();
+        let patience = self.shared.timers.outage * (1 + pages / PAGES_PER_OUTAGE) as u32;
+        let at = self.stamp_for_look().await?;
+        loop {
+            self.this.lost_homes.retain(|&home| !self.shared.is_reachable(home));
+            let reachable = lists.iter().filter(|(home, _)| !self.this.lost_homes.contains(home));
+            let confirmations = reachable
+                .map(|(home, lines)| {
+                    Question::new(*home, Query::Confirm { read_at, at, lines: lines.clone() })
+                })
+                .collect();
+            self.this.chosen_deadline = Some(deadline.min(self.port.now() + patience));
+            let silence = match self.ask(confirmations).await {
+                Err(silence @ (Failure::Unavailable(_) | Failure::Overloaded)) => silence,
+                answers => return answers.map(drop),
+            };
+            self.this.lost_homes =
+                lists.iter().map(|&(home, _)| home).filter(|&home| !self.shared.is_reachable(home)).collect();
+            if !self.has_time_for_another_look(deadline) {
+                return Err(silence);
+            }
+        }
+    }
+
+    /// A request that has failed before its time, as with a revoked key, would only do so again.
+    fn has_time_for_another_look(&self, deadline: Now) -> bool {
+        self.this.chosen_deadline <= Some(self.port.now()) && self.port.now() < deadline
+    }
+
+    /// Without the root nothing more commits, and the homes have by then heard of what did.
+    async fn stamp_for_look(&mut self) -> Result<Time, Failure> {
+        self.this.chosen_deadline = Some(self.port.now() + self.shared.timers.outage);
         // A reader's own stamp must stay as it is.
         let caller = Caller::new(self.shared.new_try(), self.this.caller.epoch, self.age(), Role::Retry);
+        self.end_look();
+        self.this.look = Some(caller.number);
         let stamped = self.call(Task::Stamp { caller, fresh: false }).await;
-        self.port.tell(Note(News::Ended { number: caller.number, urgent: false }));
-        let Done::Stamp(at) = stamped? else { unreachable!("a stamp was asked for") };
-        let confirmations = watches.iter().map(|watch| {
-            let Query::Watch { read_at, lines, .. } = &watch.query else { unreachable!("these are watches") };
-            Question::new(watch.home, Query::Confirm { read_at: *read_at, at, lines: lines.clone() })
-        });
-        self.ask(confirmations.collect()).await.map(drop)
+        self.end_look();
+        match stamped {
+            Ok(Done::Stamp(at)) => Ok(at),
+            Ok(_) => unreachable!("a stamp was asked for"),
+            Err(Failure::Unavailable(_) | Failure::Overloaded) => Ok(self.shared.latest_seen()),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    pub(super) fn end_look(&mut self) {
+        if let Some(number) = self.this.look.take() {
+            self.port.tell(Note(News::Ended { number, urgent: false }));
+        }
     }
 
     /// Returns what has ended the wait.
@@ -180,4 +217,9 @@ impl<P: Port> Try<P> {
             }
         }
     }
+}
+
+fn list_of(watch: &Question) -> (HomeId, Vec<Lines>) {
+    let Query::Watch { lines, .. } = &watch.query else { unreachable!("this is a watch") };
+    (watch.home, lines.clone())
 }

@@ -140,7 +140,10 @@ struct Progress {
     lacks_versions: bool,
     /// It failed because a change that it waited for came, which is no loss.
     woken: bool,
-    has_watched: bool,
+    /// The record under which a wait is getting a stamp. It is still open if the wait's future was dropped.
+    look: Option<port::TryNo>,
+    /// Those for which a look has waited in vain.
+    lost_homes: Vec<HomeId>,
     /// It has waited behind older sections for a busy line, holding nothing else.
     was_queued: bool,
     /// The try before it ran out of time at a home that is still out of reach. It will probably wait there too, so it claims nothing.
@@ -205,7 +208,8 @@ impl Progress {
             misrouted: false,
             lacks_versions: false,
             woken: false,
-            has_watched: false,
+            look: None,
+            lost_homes: Vec::new(),
             was_queued: false,
             expects_outage: false,
             fetches_widely: false,
@@ -384,6 +388,7 @@ impl<P: Port> Try<P> {
     }
 
     fn end(&mut self) {
+        self.end_look();
         if take(&mut self.this.known) {
             let Caller { number, role, .. } = self.this.caller;
             self.port.tell(Note(News::Ended { number, urgent: role != Role::Reader }));

@@ -151,10 +151,14 @@ impl<T> SentCalls<T> {
         }
     }
 
-    /// Has the procedure's calls withdrawn, after the next poll. One that an executor commits first ends as ever.
-    pub fn recall(&mut self, procedure: ProcedureId) {
-        let calls = self.accounts.values_mut().flat_map(|account| account.sent.values_mut());
-        calls.filter(|it| it.call.procedure == procedure).for_each(|it| it.is_recalled = true);
+    /// Withdraws the procedure's calls at once, so that the witness asks another caller. One that an executor commits first ends as ever.
+    pub fn recall(&mut self, procedure: ProcedureId, around: &mut Surroundings<T>) {
+        for account in self.accounts.values_mut() {
+            for outstanding in account.sent.values_mut().filter(|it| it.call.procedure == procedure) {
+                outstanding.is_recalled = true;
+                around.send(account.witness, FromCaller::Withdraw(outstanding.call.id));
+            }
+        }
     }
 
     fn find(&mut self, id: CallId) -> Option<&mut Outstanding<T>> {

@@ -24,6 +24,7 @@ use holdfast_wire::space::LINE_BYTES;
 
 use super::procedures::{Offer, encode_failure};
 use super::surroundings::Conventions;
+use super::zone::Environment;
 use crate::heap::allocator::Heap;
 use crate::heap::books::Books;
 use crate::lane::{AbortOnPanic, Lane, LanePort};
@@ -234,6 +235,7 @@ fn run(
         heap,
         offers: Vec::new(),
         stack_bytes,
+        environment: Environment::default(),
         ids: Vec::new(),
         key,
         runs: 0,
@@ -280,6 +282,7 @@ struct Runner {
     offers: Vec<Offer>,
     /// What its thread has for a run.
     stack_bytes: usize,
+    environment: Environment,
     ids: Vec<ProcedureId>,
     key: ExecutorKey,
     runs: u64,
@@ -319,13 +322,14 @@ impl Procedures for Runner {
         let Some(place) = self.ids.iter().position(|&id| id == call.procedure) else { return Ran::Declined };
         let began = Instant::now();
         let pace = self.with_pace(place, |pace| *pace);
-        let is_unfit = pace.declined_until > Some(began) || self.overran.contains(&call.id);
+        let is_unfit =
+            pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed();
         let Offer { procedure, surroundings } = &self.offers[place];
-        let has_callers_conventions = || Conventions::of_executor() == surroundings.conventions;
+        let has_callers_conventions =
+            |seen: &mut _| Conventions::of_executor(seen) == Some(surroundings.conventions);
         if is_unfit
-            || self.is_dismissed()
             || !procedure.has_this_threads_float_mode()
-            || !has_callers_conventions()
+            || !has_callers_conventions(&mut self.environment)
         {
             return Ran::Declined;
         }
@@ -349,7 +353,7 @@ impl Procedures for Runner {
             self.with_pace(place, |pace| pace.note_quick_run(ended));
         }
         match result {
-            _ if exits::has_begun() || !has_callers_conventions() => Ran::Declined,
+            _ if exits::has_begun() || !has_callers_conventions(&mut self.environment) => Ran::Declined,
             Ok(()) => Ran::Succeeded(output.into()),
             Err(error) if error.is_retryable() => Ran::Declined,
             Err(error) => Ran::Failed(encode_failure(&error).into()),

@@ -3,11 +3,13 @@
 //! A program may change them at any time, so a call looks when it is sent, and an executor at each run.
 
 use std::ffi::{CStr, c_char, c_int};
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
+use super::cpp_locale;
+use super::zone::{Environment, Zone};
 use crate::stack::{ThreadStack, address_limit_bytes, limit_bytes};
 
 /// As much as the thread of a C program usually has. Smaller stacks count as this, so that they share an executor.
@@ -36,6 +38,7 @@ pub(super) struct Surroundings {
 impl Surroundings {
     /// Those of most of this process's threads.
     pub fn usual() -> Surroundings {
+        cpp_locale::look_for_library();
         Surroundings::with_stack(limit_bytes())
     }
 
@@ -54,26 +57,21 @@ impl Surroundings {
 
     fn with_stack(bytes: usize) -> Surroundings {
         let stack_bytes = bytes.clamp(LEAST_STACK_BYTES, most_stack_bytes()).next_power_of_two();
-        Surroundings { conventions: Conventions::of_this_thread(), stack_bytes }
+        Surroundings { conventions: Conventions::in_zone(Zone::by_getenv()), stack_bytes }
     }
 }
 
-/// A digest of the locale and the time zone.
+/// A digest of the locales of C and C++, and of the time zone.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Conventions(u64);
 
-/// As of the program's last definition or busy call. An executor must not read the environment, which `setenv` may be freeing.
-static LAST_ZONE: AtomicU64 = AtomicU64::new(0);
-
 impl Conventions {
-    /// Only for the program's own threads.
-    fn of_this_thread() -> Conventions {
-        // SAFETY: it returns null or a C string.
-        LAST_ZONE.store(unsafe { add_text(0, libc::getenv(c"TZ".as_ptr())) }, Relaxed);
-        Conventions::of_executor()
+    /// None if they cannot be told just now.
+    pub fn of_executor(environment: &mut Environment) -> Option<Conventions> {
+        environment.zone().map(Conventions::in_zone)
     }
 
-    pub fn of_executor() -> Conventions {
+    fn in_zone(zone: Zone) -> Conventions {
         /// `LC_IDENTIFICATION`, in the GNU C library.
         const LAST_CATEGORY: c_int = 12;
         // `_NL_LOCALE_NAME` of each category. Two machines may define one name differently.
@@ -82,7 +80,7 @@ impl Conventions {
         let items = names.chain([libc::CODESET, libc::RADIXCHAR, libc::THOUSEP]);
         // SAFETY: it takes any item, and returns a C string.
         let add_item = |digest, item| unsafe { add_text(digest, libc::nl_langinfo(item)) };
-        Conventions(items.fold(LAST_ZONE.load(Relaxed), add_item))
+        Conventions(items.fold(zone.0 ^ cpp_locale::digest().rotate_left(1), add_item))
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
+use holdfast_wire::message::MAX_ECHO_AGE;
 
 use super::record::{self, Rank, Rival};
 use super::sweeper;
@@ -136,12 +137,20 @@ impl AsyncSection {
         let attachment = &others.space.0;
         let fence_time = Duration::from_millis(attachment.layout.timing.fence_ms);
         let deadline = self.wait_for_room_ends(fence_time + TIME_TO_HEAR);
+        // By then no stamp spares a process that is dead now.
+        let missed_by = Instant::now() + fence_time.saturating_sub(MAX_ECHO_AGE).max(fence_time / 3);
         let mut has_waited = false;
         while sweeper::may_have_records(&others).await? {
-            sweeper::sweep(&others).await?;
+            let would_be_missed = Instant::now() >= missed_by;
             let rivals = record::rivals(&others, Rank::NONE).await?;
             // Another process's load may have died, and not be fenced yet.
-            let may_be_dead = rivals.iter().any(|rival| attachment.lane_with(rival.epoch).is_none());
+            let has_lived = |epoch| {
+                attachment.lane_with(epoch).is_some()
+                    || would_be_missed && others.lane.shared.is_spared(epoch)
+            };
+            let may_be_dead = !rivals.iter().all(|rival| has_lived(rival.epoch));
+            // Only now, so that a load whose fence has just come is either a rival or swept.
+            sweeper::sweep(&others).await?;
             if attachment.sweeper.has_just_freed() || !may_be_dead || self.shortages.vain_waits > 0 {
                 break;
             }

@@ -57,6 +57,21 @@ fn the_calls_of_a_process_that_cannot_volunteer_all_come_back() {
     assert_eq!(count(&mut world), 1);
 }
 
+#[test]
+fn a_caller_that_cannot_volunteer_holds_up_no_other() {
+    let (mut world, ..) = stage();
+    let callers = Vec::from_iter((0..64).map(|_| world.attach()));
+    world.run_for(P6_BOUND);
+    let jobs = Vec::from_iter(callers.into_iter().map(|caller| {
+        world.spawn(caller, async |program| {
+            let mut port = program.clone();
+            send_bump(program, || recall_calls(&mut port, BUMP)).await
+        })
+    }));
+    assert!(world.run_until(P6_BOUND, |_| jobs.iter().all(Job::is_done)), "they wait for each other");
+    jobs.into_iter().for_each(|job| assert_eq!(world.finish(job), Ok(None)));
+}
+
 /// Its batch is held up, for longer in each run. A call that came back runs in its caller, so it must have had no effect.
 #[test]
 fn a_recalled_call_either_comes_back_or_takes_effect() {

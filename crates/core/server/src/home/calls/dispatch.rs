@@ -36,6 +36,8 @@ struct Backlog {
     is_unsorted: bool,
     /// The last caller that was asked to volunteer, and when.
     asked: Option<(Epoch, Now)>,
+    /// The call for which it was asked. A caller that cannot volunteer withdraws that.
+    asked_for: Option<Key>,
 }
 
 impl Dispatch {
@@ -150,11 +152,13 @@ impl Calls {
     /// Asks the callers in turn, by rank, so that the homes tend to ask the same one. A caller has the procedure.
     fn seek_volunteer(&mut self, procedure: ProcedureId, backlog: &mut Backlog, now: Now) {
         let (last_asked, since) = backlog.asked.unwrap_or((0, self.dispatch.leader_since));
-        if now < since + TIME_TO_OPEN {
+        let has_refused = backlog.asked_for.is_some_and(|key| self.callers.get(key).is_none());
+        if now < since + TIME_TO_OPEN && !has_refused {
             return;
         }
         backlog.keys.retain(|&key| self.callers.get(key).is_some());
-        backlog.asked = Some((self.ask_next(procedure, backlog.keys.iter().copied(), last_asked, now), now));
+        backlog.asked_for = self.ask_next(procedure, backlog.keys.iter().copied(), last_asked, now);
+        backlog.asked = Some((backlog.asked_for.map_or(last_asked, |(epoch, _)| epoch), now));
     }
 
     /// An executor that is cut off keeps its calls until a better one has appeared. If nobody reaches more than it does,
@@ -173,19 +177,20 @@ impl Calls {
             let calls = self.callers.handed_to(session).filter(|it| it.call.procedure == procedure);
             let keys = calls.map(|waiting| key_of(waiting.call.id)).filter(|&(epoch, _)| epoch != executor);
             let keys = Vec::from_iter(keys).into_iter();
-            let next = self.ask_next(procedure, keys, asked.map_or(0, |(epoch, _)| epoch), now);
+            let last_asked = asked.map_or(0, |(epoch, _)| epoch);
+            let next = self.ask_next(procedure, keys, last_asked, now).map_or(last_asked, |(epoch, _)| epoch);
             self.dispatch.asked_for_relief.insert(procedure, (next, now));
         }
     }
 
-    /// Asks the next of the calls' callers to volunteer, if any is alive. Returns the last that has been asked.
+    /// Asks the next of the calls' callers to volunteer, if any is alive. Returns its call.
     fn ask_next(
         &mut self,
         procedure: ProcedureId,
         keys: impl Iterator<Item = Key>,
         last_asked: Epoch,
         now: Now,
-    ) -> Epoch {
+    ) -> Option<Key> {
         let Callers(callers) = &self.callers;
         // A caller that has missed a poll is probably dead. It may be the executor that is to be replaced.
         let is_heard = |epoch| callers[&epoch].heard.is_some_and(|(_, at)| now < at + POLL_INTERVAL * 2);
@@ -196,6 +201,6 @@ impl Calls {
         if let Some(waiting) = next.and_then(|key| self.callers.get(key)) {
             self.effects.replies.push((waiting.peer, ToCaller::Volunteer(waiting.call.id)));
         }
-        next.map_or(last_asked, |(epoch, _)| epoch)
+        next
     }
 }

@@ -1,6 +1,8 @@
 //! Finding a function that only some processes have, such as a sanitizer's. `dlsym` would call the program's `malloc`.
 
 /// Its address, or null. The loader settles this before any of the library's code runs, and for good.
+#[doc(hidden)]
+#[macro_export]
 macro_rules! weak {
     ($name:literal) => {{
         let function: *const std::ffi::c_void;
@@ -21,4 +23,3 @@ macro_rules! weak {
         function
     }};
 }
-pub(crate) use weak;
