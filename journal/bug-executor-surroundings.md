@@ -13,6 +13,7 @@ An executor compares the locale and the zone before and after each run, and ends
 The machine's default zone counts too, and whether its processor has FMA, by which the C library picks its `sin` and `exp`. Clang's pass declines before a thread-local's initialiser.
 
 No executor can match a stack with no limit, or know a fiber's. It has 1 GiB for those, or about a 64th of `ulimit -v`.
+With the smaller one, a call of 80 MiB from an unlimited stack killed two programs (`deep-call-under-limit`, found by a model testing the clients). Such a thread now runs its calls itself, at the speed of sections. The case of that name tests it.
 At first it read `TZ` itself, and crashed beside `setenv`. [It now reads it safely](bug-executor-misses-zone.md).
 
 **Tests.** `a_call_runs_in_its_callers_locale_and_time_zone_and_with_as_much_stack`, `an_executors_stack_has_a_cap_and_a_call_that_has_more_stays_in_its_thread`, `no_executor_initialises_a_thread_local_for_a_block`, and the case `setenv-crashes-executor`.

@@ -13,6 +13,8 @@ Records now carry a rank. The oldest load waits, and any other gives its memory 
 A rival that computes cannot be told from one that was left open. Waiting for ever would hang a load that can never fit, and one wait would fail the rivals of a slow winner.
 So a load gives up after five waits in which larger rivals have neither reserved nor saved anything, or after one if they are smaller.
 
+A load whose publication found a home full started afresh at once, and three such starts could pass before its rivals had let go. It now frees its memory and waits for them first.
+
 Reading the code showed one more leak: a record whose opening was in doubt could land after its sweep, and stayed until its process ended. The sweeper now knows the process's live loads, and takes its other records for over.
 
 **Tests.** Those in `crates/holdfast/tests/sections/room.rs`, and `a_record_that_opens_after_its_load_was_dropped_is_swept`.

@@ -9,10 +9,11 @@
 **Fix.** After such a loss, a retry begins by fetching all that earlier tries wanted, up to 64 MiB. So each try gets at least one read farther, and holds nobody up.
 A snapshot expires as before.
 
-**Tried, and undone.** After three such losses the section read as a writing one does, with claims. But faults cost readers their versions too. In a recorded run with readers of 28 s, writers then waited for 28 s.
+A body that wants other pages at each try gains nothing by that (`roaming-reader-starves`). So after three such losses the section reads as a writing one does, with claims, though it still cannot write.
+At first every loss counted. But faults cost readers their versions too, and in a recorded run with readers of 28 s, writers then waited for 28 s. Now a loss counts only if the program saw no election and no move during that try.
 
-**What is left.** A body that wants other pages at each try can still lose for ever (`roaming-reader-starves`).
+**What is left.** A read-only key may not hold writers up, so its roaming reader can still lose for ever. With bounded memory, no versions and no claims, nothing can keep the state that it needs.
 
-**Tests.** `a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key`; `so_does_one_that_reads_elsewhere_each_time`, which is expected to fail.
+**Tests.** `a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key`, `with_a_key_that_may_write_that_one_ends_and_still_cannot_write`; and `so_does_one_that_reads_elsewhere_each_time`, which is expected to fail.
 
-**Cost.** A retry may fetch pages that it no longer needs.
+**Cost.** A retry may fetch pages that it no longer needs. A reader that claims holds up the writers of its lines for as long as its body takes.

@@ -46,6 +46,8 @@ pub struct Shared {
     full_of_records: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
+    /// How often a home has been found in a new term.
+    elections: AtomicU64,
     root_heard_at: Mutex<Now>,
     /// A moment within the process's last pause.
     asleep_at: Mutex<Now>,
@@ -127,6 +129,7 @@ impl Shared {
             finds_closed: AtomicBool::new(false),
             full_of_records: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
+            elections: AtomicU64::new(0),
             root_heard_at: Mutex::new(Now::ZERO),
             asleep_at: Mutex::new(Now::ZERO),
             claim_interval_us: AtomicU64::new(0),
@@ -295,6 +298,14 @@ impl Shared {
     /// Whether the home has a leader that has not fallen silent, as far as this compute node has noticed.
     pub fn is_reachable(&self, home: HomeId) -> bool {
         self.reachable[home as usize].load(Relaxed)
+    }
+
+    pub(super) fn elections(&self) -> u64 {
+        self.elections.load(Relaxed)
+    }
+
+    pub(super) fn count_election(&self) {
+        self.elections.fetch_add(1, Relaxed);
     }
 
     pub(super) fn set_reachable(&self, home: HomeId, reachable: bool) {

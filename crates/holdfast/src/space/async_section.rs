@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use holdfast_client::executor::Workspace;
 use holdfast_client::{Failure, Footprint, Mode, Try};
+use holdfast_wire::view::restores::Purpose;
 use smallvec::SmallVec;
 
 use super::calls::{in_place_of_unknown, refuse_in_procedure};
@@ -238,6 +239,7 @@ impl AsyncSection {
     pub async fn commit(&mut self) -> Result<()> {
         self.refuse_if_lent("commit")?;
         self.check_age()?;
+        self.share_later_moment().await?;
         if self.checks.is_some() {
             Box::pin(self.check_older_blocks()).await?;
         }
@@ -269,6 +271,10 @@ impl AsyncSection {
         self.error = None;
         self.long_reads.clear();
         self.tries = self.tries.saturating_add(1);
+        if self.space.0.options.purpose == Purpose::Program && !matches!(self.as_of, Some(AsOf::Snapshot(_)))
+        {
+            self.attempt.allow_reader_to_claim();
+        }
         self.attempt.retry().await.map_err(|failure| self.explain(failure))?;
         if self.load.is_some() { self.restart_load().await } else { self.choose_moment().await }
     }
@@ -365,7 +371,11 @@ impl AsyncSection {
             verdict => self.confirm_verdict().await.and(if body_succeeded { verdict } else { Ok(()) }),
         };
         match ended {
-            Err(error) if error.is_retryable() && self.busy_line().is_none() => {
+            Err(error)
+                if error.is_retryable()
+                    && self.busy_line().is_none()
+                    && !self.attempt.port().is_overdue() =>
+            {
                 self.retry().await.map(|()| false)
             }
             ended => ended.map(|()| true),
@@ -375,6 +385,7 @@ impl AsyncSection {
     /// A body's own error, a bad address or a full heap may all come of having read an old state.
     async fn confirm_verdict(&mut self) -> Result<()> {
         self.check_age()?;
+        self.share_later_moment().await?;
         if let Err(failure) = self.attempt.confirm_current().await {
             self.error = None;
             return Err(self.explain(failure));

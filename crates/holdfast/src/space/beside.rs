@@ -4,11 +4,12 @@
 //! ahead of its [siblings](super::siblings).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_client::Mode;
 use holdfast_wire::ids::Age;
 
-use crate::lane::{Lane, LanePort};
+use crate::lane::{Deadline, Lane, LanePort};
 use crate::{AsyncSection, Space};
 
 /// Begins such sections.
@@ -19,11 +20,19 @@ pub(crate) struct Sections {
     pub lane: Arc<Lane>,
     /// Of the section that waits for them. None if the program has not caused them.
     waiter: Option<Age>,
+    deadline: Option<Deadline>,
 }
 
 impl Sections {
     pub fn in_background(space: Space) -> Sections {
-        Sections { lane: space.0.first_lane.clone(), space, waiter: None }
+        Sections { lane: space.0.first_lane.clone(), space, waiter: None, deadline: None }
+    }
+
+    /// Sections that have only so long together. One that loses after that is not retried.
+    pub fn within(&self, time: Duration) -> Sections {
+        let least_wait = self.space.0.layout.timing.timers().outage;
+        let at = self.lane.now().saturating_add(time.max(least_wait));
+        Sections { deadline: Some(Deadline { at, least_wait }), ..self.clone() }
     }
 
     pub fn begin(&self) -> AsyncSection {
@@ -31,7 +40,9 @@ impl Sections {
     }
 
     pub fn begin_in(&self, mode: Mode) -> AsyncSection {
-        let mut section = AsyncSection::new(self.space.clone(), LanePort::new(&self.lane), mode);
+        let mut port = LanePort::new(&self.lane);
+        port.deadline = self.deadline;
+        let mut section = AsyncSection::new(self.space.clone(), port, mode);
         section.is_librarys = true;
         match self.waiter {
             Some(age) => section.attempt.go_just_ahead_of(age),
@@ -44,6 +55,6 @@ impl Sections {
 impl AsyncSection {
     pub(crate) fn others(&self) -> Sections {
         let lane = self.space().0.lane_of(self.attempt.port().shared());
-        Sections { space: self.space().clone(), lane, waiter: Some(self.attempt.age()) }
+        Sections { space: self.space().clone(), lane, waiter: Some(self.attempt.age()), deadline: None }
     }
 }

@@ -10,7 +10,7 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex, Weak};
 
-use holdfast_client::{Claimant, Port};
+use holdfast_client::{Claimant, Mode, Port};
 
 use crate::AsyncSection;
 use crate::lane::{Lane, LanePort};
@@ -56,7 +56,7 @@ impl Siblings {
 
     pub fn begin_try(&mut self, section: &mut AsyncSection) {
         self.retry = None;
-        if section.is_read_only() {
+        if section.attempt.mode() == Mode::ReadOnly {
             return;
         }
         let mut claimants = Vec::new();
@@ -70,7 +70,7 @@ impl Siblings {
 
     /// Call before anything that may wait at a home.
     pub fn make_way(&mut self, section: &AsyncSection) {
-        if section.is_read_only() {
+        if section.attempt.mode() == Mode::ReadOnly {
             return;
         }
         let mut listed = None;

@@ -166,6 +166,7 @@ impl AsyncSection {
     pub(super) async fn choose_moment(&mut self) -> Result<()> {
         match self.as_of {
             None => Ok(()),
+            Some(AsOf::Recent) if self.attempt.mode() == Mode::Writing => Ok(()),
             Some(AsOf::Recent) => {
                 self.take_moment().await.map(|moment| self.space().0.recent.advance(moment))
             }
@@ -175,6 +176,16 @@ impl AsyncSection {
                 self.check_age()
             }
         }
+    }
+
+    /// Call when the body has ended. If a recent section has turned to claims, it has read the present, and no later one may see less.
+    pub(super) async fn share_later_moment(&mut self) -> Result<()> {
+        if matches!(self.as_of, Some(AsOf::Recent)) && self.attempt.mode() == Mode::Writing {
+            let space = self.space().clone();
+            let advance = async move { space.begin_as_of(Some(AsOf::Recent))?.choose_moment().await };
+            Box::pin(advance).await.map_err(|error| self.fail(error))?;
+        }
+        Ok(())
     }
 
     #[inline]

@@ -135,6 +135,45 @@ fn blocks_of_a_few_runs_go_round_a_lost_home() {
     }
 }
 
+/// The lost home has neither the list of loads nor the word that leads to the blocks.
+#[test]
+fn a_small_load_goes_round_a_lost_home() {
+    for is_hung in [false, true] {
+        let mut cluster = Cluster::start_with(4, 4, |layout| layout.replicas = 1);
+        let space = attach(&cluster);
+        space.set_timeout(Duration::from_secs(60));
+        let head = space.run(|section| section.alloc(8, at(0))).unwrap();
+        let leader = cluster.leader_of(if space.home_of(head) == Some(1) { 2 } else { 1 });
+        if is_hung {
+            cluster.pause(leader)
+        } else {
+            cluster.kill(leader)
+        }
+        let build = |section: &mut Section| {
+            let last = (0..20).try_fold(0, |previous, _| {
+                let block = section.alloc(10_000, Addr::NULL)?;
+                put(section, block, previous).map(|()| block.0 as i64)
+            })?;
+            put(section, head, last)
+        };
+        space.load(build).unwrap();
+        let next = |&block: &Addr| Some(Addr(current(&space, block) as u64)).filter(|it| !it.is_null());
+        assert_eq!(std::iter::successors(Some(head), next).count(), 21);
+    }
+}
+
+/// It sweeps, opens a record and reserves an arena.
+#[test]
+fn a_loads_first_allocation_has_one_timeout() {
+    let cluster = Cluster::start_with(1, 2, |layout| layout.timing.fence_ms = 60_000);
+    let space = attach(&cluster);
+    let mut load = space.begin_load().unwrap();
+    cluster.pause(0);
+    let began = Instant::now();
+    assert!(matches!(load.alloc(64, Addr::NULL), Err(Error::Unavailable(_))));
+    assert!(began.elapsed() < 2 * space.timeout());
+}
+
 #[test]
 fn a_large_block_is_allocated_while_a_home_is_lost() {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);

@@ -7,8 +7,9 @@ use crate::*;
 const MIB: u64 = 1 << 20;
 const TABLE_MIBS: u64 = 48;
 
+/// The tests count tries. With one node there is no election, and no program that waits for a core is fenced.
 fn start_with_little_room_for_versions() -> (Cluster, Space) {
-    let mut cluster = Cluster::create(1, 1, |_| ());
+    let mut cluster = Cluster::create(1, 1, |layout| layout.timing.fence_ms = 60_000);
     cluster.set_node_args(&["--memory-budget", "64MiB"]);
     cluster.start_all();
     cluster.wait_healthy();
@@ -53,17 +54,26 @@ fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
 
 #[test]
 fn so_does_one_that_reads_elsewhere_each_time() {
-    let (_cluster, space) = start_with_little_room_for_versions();
-    let body = |section: &mut Section| {
-        assert!(section.tries() < 5, "it keeps losing");
-        get(section, at(TABLE_MIBS * MIB))?;
-        rewrite(&space, 1 + section.tries() as u8);
-        thread::sleep(Duration::from_millis(300));
-        get(section, at(u64::from(section.tries()) * STRIPE))
-    };
+    let (cluster, writer) = start_with_little_room_for_versions();
+    let reader = attach_read_only(&cluster);
     holdfast_known::known_race("roaming-reader-starves", "it keeps losing", || {
-        _ = space.run_read_only(body).unwrap()
+        _ = reader.run_read_only(|section| roam(section, &writer)).unwrap()
     });
+}
+
+#[test]
+fn with_a_key_that_may_write_that_one_ends_and_still_cannot_write() {
+    let (_cluster, space) = start_with_little_room_for_versions();
+    let body = |section: &mut Section| roam(section, &space).and_then(|_| put(section, at(0), 1));
+    assert_eq!(space.run_read_only(body), Err(Error::Invalid("a read-only section cannot write".into())));
+}
+
+fn roam(section: &mut Section, writer: &Space) -> Result<i64> {
+    assert!(section.tries() < 5, "it keeps losing");
+    get(section, at(TABLE_MIBS * MIB))?;
+    rewrite(writer, 1 + section.tries() as u8);
+    thread::sleep(Duration::from_millis(300));
+    get(section, at(u64::from(section.tries()) * STRIPE))
 }
 
 #[test]

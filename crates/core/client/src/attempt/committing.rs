@@ -70,7 +70,7 @@ impl<P: Port> Try<P> {
 
     /// Then its witness must decide, even if it has no writes: an update that changes no byte makes none.
     fn may_be_asked_about(&self) -> bool {
-        self.this.is_named && self.mode() != Mode::ReadOnly
+        self.this.is_named && !self.is_read_only
     }
 
     fn note_committed(&mut self) {

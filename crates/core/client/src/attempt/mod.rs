@@ -93,6 +93,9 @@ pub struct Try<P: Port> {
     born: Time,
     /// Reads and prefetches are steps of one of the program's calls, and share its deadline.
     joins_calls: bool,
+    /// The section may not write, whichever way it reads.
+    is_read_only: bool,
+    reader_may_claim: bool,
     /// In the process's totals.
     is_counted: bool,
     /// A home that the section's last try touched: a witness that this one will probably need anyway.
@@ -138,6 +141,8 @@ struct Progress {
     misrouted: bool,
     /// Or that the versions which it needs are gone.
     lacks_versions: bool,
+    /// Those that the process had seen when the try began.
+    elections: u64,
     /// It failed because a change that it waited for came, which is no loss.
     woken: bool,
     /// The record under which a wait is getting a stamp. It is still open if the wait's future was dropped.
@@ -207,6 +212,7 @@ impl Progress {
             ran_through: false,
             misrouted: false,
             lacks_versions: false,
+            elections: shared.elections(),
             woken: false,
             look: None,
             lost_homes: Vec::new(),
@@ -240,6 +246,8 @@ impl<P: Port> Try<P> {
             began,
             born: this.caller.age.born,
             joins_calls: false,
+            is_read_only: mode == Mode::ReadOnly,
+            reader_may_claim: false,
             is_counted: true,
             this,
             timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),
@@ -256,7 +264,12 @@ impl<P: Port> Try<P> {
         &self.port
     }
 
-    /// The same for all of a section's tries.
+    /// Whether the section began as [`Mode::ReadOnly`].
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
+    /// How this try reads. A read-only section that keeps losing may come to read as a writing one.
     pub fn mode(&self) -> Mode {
         if self.this.caller.role == Role::Reader { Mode::ReadOnly } else { Mode::Writing }
     }
@@ -496,7 +509,7 @@ impl<P: Port> Try<P> {
 
     fn check_write(&mut self, offset: u64, len: u64) -> Result<(), Failure> {
         self.check_range(offset, len)?;
-        if self.mode() == Mode::ReadOnly {
+        if self.is_read_only {
             Err(self.fail(Failure::READ_ONLY))
         } else if self.this.writes.held_bytes() > MAX_BUFFER_BYTES
             && self.this.writes.written_bytes() > PROMISED_WRITE_BYTES
@@ -607,7 +620,8 @@ impl<P: Port> Try<P> {
         let expects_outage = just_lost.is_some();
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
-        self.this = Progress::new(&self.shared, self.mode(), age, self.port.now(), self.this.take_scratch());
+        self.this =
+            Progress::new(&self.shared, self.next_mode(), age, self.port.now(), self.this.take_scratch());
         self.this.caller.was_beaten = was_beaten;
         self.this.expects_outage = expects_outage;
         if age.is_none() {

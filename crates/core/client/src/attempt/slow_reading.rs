@@ -1,7 +1,7 @@
 //! How a read-only section ends although the homes keep dropping the old versions that it needs.
 //!
-//! Its retry begins by fetching all that its earlier tries wanted, while its stamp is young. It never turns to claims, which
-//! would hold writers up for as long as its body takes.
+//! Its retry begins by fetching all that its earlier tries wanted, while its stamp is young. If it still loses, because it wants
+//! other pages each time, it reads as a writing section does, with claims. A read-only key may not hold writers up, and cannot do that.
 
 use std::collections::BTreeMap;
 
@@ -11,10 +11,13 @@ use super::{Mode, Try};
 use crate::port::Port;
 
 const MAX_WANTED_PAGES: usize = 16 << 10;
+const LOSSES_BEFORE_CLAIMS: u32 = 3;
 
 #[derive(Default)]
 pub struct LostSnapshots {
     count: u32,
+    /// Those with no election or move to blame. They would go on for ever, whereas faults end.
+    calm_count: u32,
     wanted: BTreeMap<PageNo, LineMask>,
 }
 
@@ -29,6 +32,11 @@ impl LostSnapshots {
 }
 
 impl<P: Port> Try<P> {
+    /// Lets a read-only section turn to claims if it keeps losing. Its tries then have no [`Moment`](super::Moment).
+    pub fn allow_reader_to_claim(&mut self) {
+        self.reader_may_claim = true;
+    }
+
     /// Whether an earlier try of the section has lost for want of old versions. This one then keeps all that it fetches.
     pub fn has_lost_snapshot(&self) -> bool {
         self.history.lost_snapshots.count > 0
@@ -43,15 +51,25 @@ impl<P: Port> Try<P> {
     pub(super) fn plan_next_reading(&mut self) {
         // A failover costs quick tries their versions too, and those get through by themselves.
         let was_slow = self.port.now() >= self.this.began + self.shared.timers.failover;
-        let is_reader = self.mode() == Mode::ReadOnly;
+        let was_calm = self.shared.elections() == self.this.elections
+            && self.shared.slot_map().map_version == self.this.slot_map.map_version;
         let lost = &mut self.history.lost_snapshots;
-        lost.count += u32::from(is_reader && self.this.lacks_versions && was_slow);
-        if lost.count > 0 {
+        if self.is_read_only && self.this.lacks_versions && was_slow {
+            lost.count += 1;
+            lost.calm_count += u32::from(was_calm);
+        }
+        if lost.count > 0 && self.next_mode() == Mode::ReadOnly {
+            let lost = &mut self.history.lost_snapshots;
             lost.want(
                 self.this.reads.read().chain(self.this.pinned.keys().map(|&page| Extent::whole(page).into())),
             );
             let wanted = lost.wanted.iter().map(|(&page, &mask)| Lines { page, mask }).collect();
             self.history.fetch_first(wanted);
         }
+    }
+
+    pub(super) fn next_mode(&self) -> Mode {
+        let claims = self.reader_may_claim && self.history.lost_snapshots.calm_count >= LOSSES_BEFORE_CLAIMS;
+        if self.is_read_only && !claims { Mode::ReadOnly } else { Mode::Writing }
     }
 }

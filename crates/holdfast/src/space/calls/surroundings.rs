@@ -47,7 +47,8 @@ impl Surroundings {
         let stack = ThreadStack::get();
         let limit = stack.map_or_else(limit_bytes, |it| it.limit_then);
         let stack_bytes = stack.filter(|it| it.is_in_use()).map_or(most_stack_bytes(), |it| it.bytes);
-        let can_match = !has_own_locale() && (stack_bytes <= most_stack_bytes() || limit == usize::MAX);
+        let stands_for_unlimited = limit == usize::MAX && most_stack_bytes() == MOST_STACK_BYTES;
+        let can_match = !has_own_locale() && (stack_bytes <= most_stack_bytes() || stands_for_unlimited);
         can_match.then(|| Surroundings::with_stack(stack_bytes.max(limit)))
     }
 

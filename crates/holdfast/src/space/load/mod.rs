@@ -19,6 +19,8 @@ pub(crate) mod sweeper;
 mod tests;
 mod upload;
 
+use std::time::Duration;
+
 use futures_util::future::BoxFuture;
 use holdfast_client::Port;
 
@@ -224,13 +226,22 @@ impl AsyncSection {
         self.attempt.catch_up().await.map_err(|failure| self.explain(failure))
     }
 
-    async fn record(&mut self) -> Result<Record> {
+    /// Those of one step, which has one timeout.
+    fn others_of_step(&self) -> Sections {
+        self.others().within(self.space().timeout())
+    }
+
+    /// Another's remains may lie at a home that is down, and that this load does not need.
+    async fn sweep_briefly(&mut self) {
+        let others = self.others().within(Duration::ZERO);
+        let _ = sweeper::sweep(&others).await;
+    }
+
+    async fn record(&mut self, others: &Sections) -> Result<Record> {
         if let Some(record) = self.loading().record {
             return Ok(record);
         }
-        let others = self.others();
-        // Another's remains may lie at a home that is down, and that this load does not need.
-        let _ = sweeper::sweep(&others).await;
+        self.sweep_briefly().await;
         let (id, born, epoch) = (unshared(), self.attempt.age().born, self.attempt.epoch());
         let thread = self.attempt.port().thread();
         let load = self.loading();
@@ -239,7 +250,7 @@ impl AsyncSection {
         }
         others.space.0.sweeper.hold(id, load.is_blocking.then_some(thread));
         load.ticket = Some(Ticket { id, space: others.space.clone() });
-        let record = Record::open(&others, id, epoch, load.rank).await?;
+        let record = Record::open(others, id, epoch, load.rank).await?;
         Ok(*self.loading().record.insert(record))
     }
 }
@@ -255,18 +266,19 @@ impl AsyncSection {
         })
     }
 
-    async fn reserve_arena(&mut self, len: u64) -> Result<Option<Bytes>> {
-        let mut record = self.record().await?;
+    async fn reserve_arena(&mut self, others: &Sections, len: u64) -> Result<Option<Bytes>> {
+        let mut record = self.record(others).await?;
         let sizes = self.loading().heap.next_arena_bytes(len);
-        let data = record.reserve(&self.others(), sizes).await?;
+        let data = record.reserve(others, sizes).await?;
         self.loading().record = Some(record);
         Ok(data)
     }
 
     async fn add_arena(&mut self, len: u64) -> Result<()> {
         let mut shortage = Shortage::default();
+        let others = self.others_of_step();
         let data = loop {
-            match self.reserve_arena(len).await {
+            match self.reserve_arena(&others, len).await {
                 Ok(None) | Err(Error::NoSpace(_)) if self.make_room(&mut shortage).await? => {}
                 reserved => break reserved?,
             }
@@ -293,7 +305,7 @@ impl AsyncSection {
         self.check()?;
         let Some(mut record) = self.loading().record else { return Ok(()) };
         self.catch_up().await?;
-        let others = self.others();
+        let others = self.others_of_step();
         let mut shortage = Shortage::default();
         while let Err(error) = record.take_turn(&others).await {
             if !matches!(error, Error::NoSpace(_)) || !self.make_room(&mut shortage).await? {
@@ -305,7 +317,7 @@ impl AsyncSection {
         let mut unsaved = &pieces[..];
         loop {
             let unsaved_before = unsaved.len();
-            let saved = upload::save(&others, &record, &mut unsaved).await;
+            let saved = upload::save(&self.others(), &record, &mut unsaved).await;
             if unsaved.len() < unsaved_before {
                 shortage = Shortage::default();
             }
@@ -323,7 +335,7 @@ impl AsyncSection {
     pub(crate) fn end_load(&mut self) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             if self.loading().record.take().is_some() {
-                let _ = sweeper::sweep(&self.others()).await;
+                self.sweep_briefly().await;
             }
         })
     }
@@ -340,9 +352,9 @@ impl AsyncSection {
             if load.record.take().is_none() {
                 return Ok(());
             }
-            match self.record().await {
+            match self.record(&self.others_of_step()).await {
                 // This try may find that it has nothing to build.
-                Ok(_) | Err(Error::NoSpace(_)) => Ok(()),
+                Ok(_) | Err(Error::NoSpace(_) | Error::Conflict(_) | Error::Fenced) => Ok(()),
                 Err(error) => Err(self.fail_load(error)),
             }
         })

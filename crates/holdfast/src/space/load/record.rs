@@ -158,7 +158,10 @@ impl Record {
         let owner = Owner { turn: new_turn(), arenas: self.owner.arenas + 1, ..self.owner };
         let reserve = async move |section: &mut AsyncSection| {
             record.validate(section).await?;
-            let Some(arena) = take_largest(section, &sizes).await? else {
+            // A short arena may fit between the runs of a lost home. Half of the list is kept for those that grow.
+            let is_short = record.owner.arenas < MAX_ARENAS / 2 && !do_all_homes_answer(section).await;
+            let most = if is_short { sizes.start() } else { sizes.end() };
+            let Some(arena) = take_largest(section, &(*sizes.start()..=*most)).await? else {
                 return Ok::<_, Error>(None);
             };
             write_words(section, record.stored_arena(record.owner.arenas), &[arena.start, arena.end])?;
@@ -212,6 +215,11 @@ impl Record {
         }
         release(section, self.block()).await.map(drop)
     }
+}
+
+async fn do_all_homes_answer(section: &mut AsyncSection) -> bool {
+    let runs = (0..u64::from(section.space().home_count())).map(|run| run * RUN_BYTES);
+    section.peek(&Vec::from_iter(runs.map(|start| start..start + 1))).await.is_some()
 }
 
 async fn take_largest(section: &mut AsyncSection, sizes: &RangeInclusive<u64>) -> Result<Option<Bytes>> {

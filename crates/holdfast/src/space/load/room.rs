@@ -99,29 +99,38 @@ impl AsyncSection {
             Vec::from_iter(rivals.into_iter().filter(|rival| self.shortages.rivals.contains(&rival.id)));
         // They may have let go only just now.
         if known.is_empty() && shortage.has_met_rivals && self.shortages.take_fresh_start() {
+            self.step_back(&[], deadline).await?;
             return Err(Error::Conflict(None));
         }
         self.give_way(&known, deadline).await
     }
 
     async fn give_way(&mut self, rivals: &[Rival], deadline: Instant) -> Result<bool> {
-        let others = self.others();
         let load = self.loading();
         let are_larger = rivals.iter().map(|rival| rival.bytes).sum::<u64>() >= load.reserved_bytes;
-        let (rank, last_seen) = (load.rank, std::mem::replace(&mut load.last_rivals, rivals.to_vec()));
+        let last_seen = std::mem::replace(&mut load.last_rivals, rivals.to_vec());
         self.shortages.vain_waits = if last_seen == rivals { self.shortages.vain_waits + 1 } else { 0 };
         if rivals.is_empty()
             || self.shortages.vain_waits >= if are_larger { WAITS_FOR_LARGER_RIVALS } else { 1 }
         {
             return Ok(false);
         }
+        self.step_back(rivals, deadline).await?;
+        Err(Error::Conflict(None))
+    }
+
+    /// Frees the load's memory, and waits until these rivals are gone.
+    async fn step_back(&mut self, rivals: &[Rival], deadline: Instant) -> Result<()> {
+        let others = self.others();
+        let rank = self.loading().rank;
         self.loading().ticket = None;
         sweeper::sweep(&others).await?;
         let is_awaited = |found: &Rival| rivals.iter().any(|rival| rival.rank == found.rank);
         while Instant::now() < deadline && record::rivals(&others, rank).await?.iter().any(is_awaited) {
             self.pause().await?;
         }
-        Err(Error::Conflict(None))
+        // The homes take a moment to drop what was freed.
+        self.pause().await
     }
 
     /// Call before any other try is told that there is no room. Returns whether a load may have held it, and has let it go.
@@ -174,9 +183,12 @@ impl AsyncSection {
             let may_have_room = match self.load.as_ref().map(|load| load.rank) {
                 // Rivals may have taken the last of the room after its chunks were saved.
                 Some(rank) => {
-                    let has_rivals =
-                        record::rivals(&self.others(), rank).await.is_ok_and(|it| !it.is_empty());
-                    (has_rivals || !self.shortages.rivals.is_empty()) && self.shortages.take_fresh_start()
+                    let rivals = record::rivals(&self.others(), rank).await.unwrap_or_default();
+                    let has_met_rivals = !rivals.is_empty() || !self.shortages.rivals.is_empty();
+                    let deadline = self.wait_for_room_ends(LONGEST_WAIT);
+                    has_met_rivals
+                        && self.shortages.take_fresh_start()
+                        && self.step_back(&rivals, deadline).await.is_ok()
                 }
                 // Loads that keep failing would always seem to be making room.
                 None => {

@@ -1,6 +1,7 @@
 //! Saving a load's arenas in chunks, each a section, with as many under way as the link has been seen to carry.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
@@ -9,12 +10,11 @@ use holdfast_client::Window;
 
 use super::Sections;
 use super::record::Record;
+use crate::lock::lock;
 use crate::{AsyncSection, Error, PAGE_BYTES, Result};
 
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 const MAX_BYTES_UNDER_WAY: usize = 8 << 20;
-/// How often a chunk may run out of time.
-const RUNS_PER_CHUNK: usize = 2;
 
 type Pieces<'a> = &'a [(u64, &'a [u8])];
 
@@ -23,6 +23,7 @@ pub(super) async fn save(sections: &Sections, record: &Record, unsaved: &mut Pie
     let pieces = *unsaved;
     let mut unsent = pieces;
     let mut window = Window::new(MAX_BYTES_UNDER_WAY, &sections.space.0.layout.timing);
+    let last_saved_at = Mutex::new(Instant::now());
     let mut under_way = FuturesUnordered::new();
     let mut starts_under_way = BTreeSet::new();
     let mut bytes_under_way = 0;
@@ -35,11 +36,13 @@ pub(super) async fn save(sections: &Sections, record: &Record, unsaved: &mut Pie
             bytes_under_way += bytes_in(chunk);
             starts_under_way.insert(start);
             under_way.push(
-                save_and_time(sections, record, chunk, bytes_under_way).map_ok(move |saved| (start, saved)),
+                save_and_time(sections, record, chunk, bytes_under_way, &last_saved_at)
+                    .map_ok(move |saved| (start, saved)),
             );
         }
         *unsaved = &pieces[starts_under_way.first().copied().unwrap_or(pieces.len())..];
         let Some((start, saved)) = under_way.next().await.transpose()? else { return Ok(()) };
+        *lock(&last_saved_at) = Instant::now();
         starts_under_way.remove(&start);
         bytes_under_way -= saved.own_bytes;
         window.note_step(saved.all_bytes, saved.took, sections.space.timeout());
@@ -63,13 +66,14 @@ async fn save_and_time(
     record: &Record,
     chunk: Pieces<'_>,
     all_bytes: usize,
+    last_saved_at: &Mutex<Instant>,
 ) -> Result<Saved> {
     let began = Instant::now();
     let mut result = save_chunk(sections, record, chunk).await;
-    for _ in 1..RUNS_PER_CHUNK {
-        if matches!(result, Err(Error::Unknown | Error::Unavailable(_))) {
-            result = save_chunk(sections, record, chunk).await;
-        }
+    // The timeout is for getting on at all.
+    let time_left = sections.space.timeout().saturating_sub(lock(last_saved_at).elapsed());
+    if matches!(result, Err(Error::Unknown | Error::Unavailable(_))) && !time_left.is_zero() {
+        result = save_chunk(&sections.within(time_left), record, chunk).await;
     }
     result.map(|()| Saved { own_bytes: bytes_in(chunk), all_bytes, took: began.elapsed() })
 }
