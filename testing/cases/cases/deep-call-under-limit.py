@@ -7,7 +7,8 @@ def main(turn):
     program = build_c("deep-call-under-limit.c")
     cluster = Cluster(3, homes=3).found()
     limits = f"ulimit -s unlimited && ulimit -v {4 << 20 if FAULT else 'unlimited'}"
-    start = lambda kib, seconds: subprocess.Popen(f"{limits} && exec {program} {cluster.file} {kib} {seconds}", shell=True)
+    def start(kib, seconds):
+        return subprocess.Popen(f"{limits} && exec {program} {cluster.file} {kib} {seconds}", shell=True)
     shallow = start(0, 12)
     time.sleep(3)
     deep = start(80_000, 8)
