@@ -1,5 +1,5 @@
 """As fiber-refuses-scheduler, but the fiber's stack is a local array of `main`."""
-from fibers import run_beside_fiber
+from cases.fibers import run_beside_fiber
 
 KNOWN = ("fiber-within-stack", "outside any body was refused")
 
