@@ -322,6 +322,27 @@ fn a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty() {
     }
 }
 
+/// Its handle has no address of the queue's start, by which to ask whether that is live.
+#[test]
+fn the_user_of_a_new_shard_loses_to_no_allocation() {
+    let (_cluster, space) = start();
+    let shard = run(&space, |section| ShardedQueue::<u64>::create(section, 4096)).shard(4000).unwrap();
+    let peek = |section: &mut Section| {
+        assert!(section.tries() < 20, "it keeps losing");
+        shard.peek(section)
+    };
+    for _ in 0..2 {
+        space.load(|section| peek(section).and_then(|_| section.create(&7_u64))).unwrap();
+    }
+    let commits = |_| {
+        let mut section = space.begin().unwrap();
+        let peeked = peek(&mut section);
+        run(&space, |section| section.alloc(1 << 20, Addr::NULL));
+        peeked.and_then(|_| shard.push(&mut section, 1, &1)).and_then(|()| section.commit()).is_ok()
+    };
+    assert!((0..5).any(commits));
+}
+
 #[test]
 fn a_destroyed_array_is_refused() {
     type Misuse = fn(&Array<u64>, &mut Section) -> Result<()>;

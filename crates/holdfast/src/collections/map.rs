@@ -42,7 +42,7 @@ pub async fn create(
         _ => Handle::new(Kind::Map, MIN_FIRST_BUCKETS, key_bytes, value_bytes)?,
     };
     map.expect(Kind::Map)?;
-    if section.attempt.written_level() >= Level::SECOND {
+    if section.attempt.required_level() >= Level::SECOND {
         map = map.shrinking();
     }
     // At half full, about one bucket in fifty has overflowed.

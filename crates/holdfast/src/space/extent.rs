@@ -3,7 +3,10 @@
 use super::OneCall;
 use crate::heap::memory::{Bytes, Memory};
 use crate::heap::survey;
+use crate::lock::lock;
 use crate::{Addr, Allocation, AsyncSection, Result};
+
+const REMEMBERED_BLOCKS: usize = 64;
 
 impl AsyncSection {
     /// Like [`AsyncSection::allocation_at`], for a binding that must know where an object ends. It reads one line if the object
@@ -22,15 +25,38 @@ impl AsyncSection {
         if let Some(block) = survey::block_from(books, *section, offset).await? {
             return Ok(Some(block.into()));
         }
-        // The way back to the start leads over marks. A load would lose to its own arenas, which change their neighbours.
-        if section.load.is_some()
-            && let Some(likely) = survey::block_at(books, &mut Peeking(section), offset).await?
-            && let Some(block) = survey::block_from(books, *section, likely.start).await?
-            && block.contains(&offset)
-        {
-            return Ok(Some(block.into()));
+        // A load would lose to its own arenas.
+        if section.load.is_some() {
+            return Ok(section.block_around(offset).await?.map(Allocation::from));
         }
         Ok(survey::block_at(books, *section, offset).await?.map(Allocation::from))
+    }
+
+    /// The block that holds the byte at `offset`. The way back to its start leads over marks, whose lines other large blocks
+    /// change. So the try only peeks at those, and reads the line of the start that they show.
+    pub(super) async fn block_around(&mut self, offset: u64) -> Result<Option<Bytes>> {
+        let books = self.books();
+        let remembered = lock(&self.space().0.heap.found).iter().rfind(|it| it.contains(&offset)).cloned();
+        let likely = match &remembered {
+            None if self.in_executor.is_none() => survey::block_at(books, &mut Peeking(self), offset).await?,
+            _ => remembered.clone(),
+        };
+        let mut block = None;
+        if let Some(likely) = likely {
+            block = survey::block_from(books, self, likely.start).await?.filter(|it| it.contains(&offset));
+        }
+        if block.is_none() {
+            block = survey::block_at(books, self, offset).await?;
+        }
+        if block != remembered {
+            let mut found = lock(&self.space().0.heap.found);
+            found.retain(|it| !it.contains(&offset));
+            found.extend(block.clone());
+            if found.len() > REMEMBERED_BLOCKS {
+                found.remove(0);
+            }
+        }
+        Ok(block)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The heap and the roots as methods of sections: addresses in, offsets out, and errors in words.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
@@ -21,6 +21,8 @@ pub(crate) struct SpaceState {
     /// Set once the process has freed a block.
     books_if_freeing: OnceLock<Books>,
     agreements: Agreements,
+    /// Hints: the last blocks that were found from an address within them.
+    pub(super) found: Mutex<Vec<Bytes>>,
     /// Kept only in the checking mode.
     pub(super) runs: HeapRuns,
 }
@@ -226,7 +228,7 @@ impl AsyncSection {
         }
         let Some(header) = survey::header_of(self.books(), offset) else { return Ok(false) };
         let has_entry = !Memory::read(self, &[header]).await?.starts_with(&[0, 0]);
-        Ok(has_entry || survey::block_at(self.books(), self, offset).await?.is_some())
+        Ok(has_entry || self.block_around(offset).await?.is_some())
     }
 
     /// Whether the block at `addr` is known to be free. It asks once in a try, and does not wait for a home that is lost,

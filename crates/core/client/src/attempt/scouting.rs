@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_wire::levels::{LEVELS, Level};
+use holdfast_wire::levels::Level;
 use holdfast_wire::message::{Read, When};
 use holdfast_wire::space::{Extent, PAGE_BYTES};
 
@@ -21,9 +21,9 @@ impl<P: Port> Try<P> {
         self.shared.is_reachable(self.this.slot_map.home_of(offset / PAGE_BYTES as u64))
     }
 
-    /// What a program stores must be readable by every release that speaks this level.
-    pub fn written_level(&self) -> Level {
-        LEVELS.written(self.shared.level())
+    /// The cluster refuses every release that does not speak this level, and always will.
+    pub fn required_level(&self) -> Level {
+        self.shared.level().required
     }
 
     /// Like [`Try::prefetch`], but false if a home is not answering.
