@@ -39,15 +39,15 @@ impl Window {
         }
     }
 
+    /// A new one that starts with so few bytes, and may come back to them.
+    pub fn down_to(self, least_bytes: usize) -> Window {
+        Window { bytes: least_bytes, least_bytes, ..self }
+    }
+
     /// A new one, for a transfer through the gateways of a cluster of so many nodes.
     pub fn through_cells(self, nodes: usize) -> Window {
         let least_bytes = self.most_bytes.min(nodes * LEAST_BYTES_PER_NODE_IN_CELLS);
-        Window {
-            bytes: least_bytes,
-            least_bytes,
-            most_queueing: self.most_queueing / TIMES_SHORTER_IN_CELLS,
-            ..self
-        }
+        Window { most_queueing: self.most_queueing / TIMES_SHORTER_IN_CELLS, ..self }.down_to(least_bytes)
     }
 
     /// Its present size.

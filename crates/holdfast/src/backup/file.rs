@@ -156,6 +156,22 @@ impl Pages {
         Pages { pass, record }
     }
 
+    /// Takes pages from its start until they have so many bytes. None if it has none left.
+    pub fn take(&mut self, enough_bytes: usize) -> Option<Pages> {
+        let (mut end, mut taken_bytes) = (HEAD_BYTES, 0);
+        for (_, bytes) in self.iter() {
+            if taken_bytes >= enough_bytes {
+                break;
+            }
+            taken_bytes += bytes.len();
+            end += PAGE_HEAD_BYTES + bytes.len();
+        }
+        let rest = [&self.record[..HEAD_BYTES], &self.record[end..]].concat();
+        let mut record = std::mem::replace(&mut self.record, rest);
+        record.truncate(end);
+        (end > HEAD_BYTES).then_some(Pages { pass: self.pass, record })
+    }
+
     /// Ends early if the record is malformed.
     pub fn iter(&self) -> impl Iterator<Item = (Lines, &[u8])> {
         let mut rest = &self.record[HEAD_BYTES..];

@@ -170,7 +170,7 @@ impl Restore {
             Ok(())
         };
         writers::run(space.timeout(), &space.0.layout.timing, put, |writers| {
-            let mut send = |pages: Pages| {
+            let mut send = |mut pages: Pages| {
                 let next = Stage { pass: pages.pass.into(), ..stage };
                 if next != stage {
                     // A later pass overwrites an earlier one, so it must not overtake it.
@@ -178,8 +178,12 @@ impl Restore {
                     stage.run(space, |section| next.write(section))?;
                     stage = next;
                 }
-                let bytes = pages.iter().filter(|it| is_wanted(pages.pass, it.0)).map(|it| it.1.len()).sum();
-                writers.send((stage, pages), bytes)
+                while let Some(some) = pages.take(writers.job_bytes()) {
+                    let bytes =
+                        some.iter().filter(|it| is_wanted(some.pass, it.0)).map(|it| it.1.len()).sum();
+                    writers.send((stage, some), bytes)?;
+                }
+                Ok(())
             };
             let sections_of = |books: Sheets| {
                 let pages = Vec::from_iter(books);
@@ -247,9 +251,9 @@ mod tests {
         assert_eq!(byte, [2]);
     }
 
-    /// The report of progress stands for a narrow link: it keeps each section under way for a quarter of the timeout.
+    /// The report of progress stands for a narrow link: it takes a quarter of the timeout for each MiB.
     #[test]
-    fn slow_sections_are_sent_one_at_a_time() {
+    fn a_narrow_link_never_gets_a_whole_mebibyte_at_once() {
         let cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
         let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
@@ -258,14 +262,17 @@ mod tests {
         writer.end(&Roots::new()).unwrap();
         let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
-        let (under_way, most) = (AtomicU64::new(0), AtomicU64::new(0));
-        let crawl = |_, _| {
-            most.fetch_max(under_way.fetch_add(1, Relaxed) + 1, Relaxed);
-            thread::sleep(turn.space.timeout() / 4);
-            under_way.fetch_sub(1, Relaxed);
+        let (reported, under_way, most) = (AtomicU64::new(0), AtomicU64::new(0), AtomicU64::new(0));
+        let link = std::sync::Mutex::new(());
+        let crawl = |done: u64, _| {
+            let bytes = done.saturating_sub(reported.fetch_max(done, Relaxed));
+            most.fetch_max(under_way.fetch_add(bytes, Relaxed) + bytes, Relaxed);
+            let _turn = link.lock();
+            thread::sleep((turn.space.timeout() / 4).mul_f64(bytes as f64 / f64::from(1 << 20)));
+            under_way.fetch_sub(bytes, Relaxed);
         };
         restore.write(&turn, &crawl).unwrap();
-        assert_eq!(most.into_inner(), 1);
+        assert!(most.into_inner() < 1 << 20);
     }
 
     #[test]

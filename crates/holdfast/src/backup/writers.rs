@@ -10,10 +10,13 @@ use holdfast_client::Window;
 use super::BackupError;
 use crate::lock::lock;
 
-/// The most sections under way at once, each of about a MiB.
+/// The most sections under way at once, each of up to a MiB.
 const WRITERS: usize = 48;
 /// With one more section, which waits for a writer.
 const MOST_BYTES_UNDER_WAY: usize = (WRITERS + 1) << 20;
+/// A leader sends each section on to its followers, and its heartbeats wait behind that.
+const LEAST_BYTES_UNDER_WAY: usize = 16 << 10;
+const QUICKEST_PER_TIMEOUT: u32 = 10;
 
 type Outcome = Result<(), BackupError>;
 
@@ -29,6 +32,7 @@ pub struct Writers<J> {
     results: Receiver<(Outcome, Load, Duration)>,
     window: Window,
     timeout: Duration,
+    quickest: Duration,
     under_way: usize,
     bytes_under_way: usize,
 }
@@ -43,8 +47,9 @@ pub fn run<J: Send>(
     let ((jobs, unwritten), (written, results)) = (channel::<(J, Load)>(), channel());
     let unwritten = Mutex::new(unwritten);
     thread::scope(|scope| {
-        let window = Window::new(MOST_BYTES_UNDER_WAY, timing);
-        let mut writers = Writers { jobs, results, window, timeout, under_way: 0, bytes_under_way: 0 };
+        let window = Window::new(MOST_BYTES_UNDER_WAY, timing).down_to(LEAST_BYTES_UNDER_WAY);
+        let mut writers =
+            Writers { jobs, results, window, timeout, quickest: timeout, under_way: 0, bytes_under_way: 0 };
         for _ in 0..WRITERS {
             thread::Builder::new().spawn_scoped(scope, || {
                 std::iter::from_fn(|| lock(&unwritten).recv().ok()).try_for_each(|(job, load)| {
@@ -59,6 +64,11 @@ pub fn run<J: Send>(
 }
 
 impl<J> Writers<J> {
+    /// How much the next job should write at most.
+    pub fn job_bytes(&self) -> usize {
+        self.window.bytes()
+    }
+
     /// Waits for room, and starts a job that writes so many bytes.
     pub fn send(&mut self, job: J, own_bytes: usize) -> Outcome {
         while self.under_way > WRITERS
@@ -82,7 +92,9 @@ impl<J> Writers<J> {
         let (outcome, load, took) = self.results.recv().expect("the writers stay to the end");
         self.under_way -= 1;
         self.bytes_under_way -= load.own_bytes;
-        self.window.note_step(load.all_bytes, took, self.timeout);
+        // If even the smallest sections are slow, the way is long, and less under way would not help.
+        self.quickest = self.quickest.min(took);
+        self.window.note_step(load.all_bytes, took, self.timeout.max(self.quickest * QUICKEST_PER_TIMEOUT));
         outcome
     }
 }
