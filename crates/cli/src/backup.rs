@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, bail, ensure};
 use bytesize::ByteSize;
 use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
-use holdfast_admin::{Operator, Survey};
-use holdfast_wire::View;
+use holdfast_admin::{Answer, Operator, Status, Survey, Surveyor};
 use holdfast_wire::view::orders::Step;
+use holdfast_wire::{NodeId, View};
 use rustix::fs::{Advice, FlockOperation, fadvise, flock};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
@@ -26,6 +26,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const LEAVING_TIME: Duration = Duration::from_millis(4_250);
 /// Another backup holds its lock only for a rename.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The last attempt begins before this, and ends within a minute.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(50);
 const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";
 const SALVAGED: &str =
     "SALVAGED: it may lack commits, hold parts of sections, and hold tries that had failed";
@@ -95,7 +97,7 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
             "{out} exists, and a salvage replaces no file. Give --out another name"
         );
     }
-    let space = backup::attach(&args.cluster.path)?;
+    let space = attach(&args.cluster)?;
     let began = Instant::now();
     let folder = destination::folder_of(&path);
     let cannot_write = || format!("cannot write {out}");
@@ -108,6 +110,28 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     draft.as_file().sync_all().with_context(cannot_write)?;
     publish(draft, &path, folder, replaced).with_context(cannot_write)?;
     crate::print(&format!("Wrote {out} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
+}
+
+/// Like any later step, this outlasts a stall. It gives up early only if the nodes say why it cannot succeed.
+fn attach(cluster: &ClusterOption) -> anyhow::Result<holdfast::Space> {
+    let began = Instant::now();
+    let may_be_a_stall = || -> anyhow::Result<bool> {
+        let file = cluster.load()?;
+        let survey = Surveyor::new(&file)?.survey();
+        let status = Status::new(&file.layout, &survey);
+        let is_silent = |node: &NodeId| matches!(survey.answers[*node as usize], Answer::Silent);
+        Ok(!status.restoring && (status.root.leader.is_some() || status.root.replicas.iter().any(is_silent)))
+    };
+    loop {
+        match backup::attach(&cluster.path) {
+            Err(holdfast::Error::Unavailable(why))
+                if began.elapsed() < ATTACH_TIMEOUT && may_be_a_stall().unwrap_or(false) =>
+            {
+                holdfast_cli::say!("Trying again: {why}");
+            }
+            attached => return Ok(attached?),
+        }
+    }
 }
 
 /// Tells one file under this name from another. The inode's number alone may be used again.

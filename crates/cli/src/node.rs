@@ -13,7 +13,6 @@ use holdfast_cli::signals::{STOPS, stop_flag};
 use holdfast_node::Ending;
 use holdfast_wire::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
-use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::floors::Floors;
 use crate::last_resort;
@@ -95,14 +94,14 @@ pub struct Args {
     /// From `holdfast run`: also start a node again that somebody else has stopped
     #[arg(long, hide = true)]
     keep_running: bool,
-    /// From `holdfast run` in a job: outlast the SIGTERM by which Slurm warns all steps, since the space is yet to be saved
+    /// From `holdfast run` in a job: outlast the signals by which Slurm warns all steps, since the space is yet to be saved
     #[arg(long, hide = true)]
     ignore_term: bool,
 }
 
 impl Args {
     fn stop_signals(&self) -> &'static [i32] {
-        if self.ignore_term { &[SIGINT] } else { &STOPS }
+        if self.ignore_term { &[] } else { &STOPS }
     }
 }
 
@@ -113,7 +112,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "--memory-limit leaves no memory for data. It includes --memory-budget, so raise the limit or lower the budget"
     );
     if args.ignore_term {
-        stop_flag(&[SIGTERM])?;
+        holdfast_cli::signals::outlast_warnings_and_stops();
     }
     // Later the file may have been replaced, and it is the new one that a restart must run.
     let program = crate::options::own_path()?;

@@ -134,17 +134,16 @@ impl<'a> Cluster<'a> {
         let log = File::options().create(true).append(true).open(&path);
         let log = log.with_context(|| format!("cannot write {}", path.display()))?;
         let data = self.location.data(&self.dir);
-        let mut command = match self.location.disks {
-            Some(_) => self.marks.claim(self.site, machine, &data, own_path()?),
-            None => self.site.command(machine, &nodes_kind(machine), own_path()?),
+        let (mut command, folder) = match self.location.disks {
+            // By this path, they find their files after a rename too.
+            Some(_) => (
+                self.marks.claim(self.site, machine, &data, &self.folder(), own_path()?),
+                "/proc/self/cwd".into(),
+            ),
+            None => (self.site.command(machine, &nodes_kind(machine), own_path()?), self.folder()),
         };
-        command
-            .arg("node")
-            .arg("--cluster")
-            .arg(self.folder().join(keys::NODES_FILE))
-            .arg("--dir")
-            .arg(&data);
-        command.arg("--keep-running").arg("--floors").arg(self.folder().join(FLOORS_FILE));
+        command.arg("node").arg("--cluster").arg(folder.join(keys::NODES_FILE)).arg("--dir").arg(&data);
+        command.arg("--keep-running").arg("--floors").arg(folder.join(FLOORS_FILE));
         command.args(self.site.job.as_ref().map(|_| "--ignore-term"));
         // The markers are in the cluster's folder, and none is to outlast that in the user's home.
         command.env("XDG_STATE_HOME", "/dev/null");
@@ -197,7 +196,7 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
-    /// The nodes know their files by path, so they are started again under the folder's new name.
+    /// Nodes know their directories by path, so those in the folder are started again under its new name.
     fn follow_rename(&mut self) {
         if self.dir_handle.follow(&mut self.dir) && self.location.disks.is_none() {
             self.stop_nodes();

@@ -17,13 +17,14 @@ use rustix::io::{Errno, ioctl_fionbio, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
 
+use super::terminal::Reads;
 use crate::folder::TICK;
 
 const MOST_KEPT_MIB: usize = 64;
 const PIPE_BYTES: usize = 1 << 20;
 
 pub enum Input {
-    Terminal,
+    Terminal(Option<Reads>),
     /// A file or a device, and where it stood if it has a position.
     File(File, Option<u64>),
     /// A pipe or a socket, which can be read only once. A thread has it while a copy runs.
@@ -45,7 +46,7 @@ pub struct Feeder {
 impl Input {
     pub fn find() -> io::Result<Input> {
         if stdin().is_terminal() {
-            return Ok(Input::Terminal);
+            return Ok(Input::Terminal(None));
         }
         let mut source = File::from(stdin().as_fd().try_clone_to_owned()?);
         let kind = source.metadata()?.file_type();
@@ -59,10 +60,11 @@ impl Input {
     pub fn give_to(&mut self, command: &mut Command, is_local: bool) -> io::Result<()> {
         match self {
             // Only our group may read the terminal.
-            Input::Terminal if is_local => {
+            Input::Terminal(reads) if is_local => {
+                *reads = Reads::watch();
                 command.stdin(Stdio::inherit()).process_group(rustix::process::getpgrp().as_raw_pid());
             }
-            Input::Terminal => {}
+            Input::Terminal(_) => {}
             Input::File(file, _) => _ = command.stdin(file.try_clone()?),
             Input::Stream(stream, feeder) => {
                 let (reader, pipe) = io::pipe()?;
@@ -103,7 +105,10 @@ impl Input {
     /// Fails if the next copy cannot have all that the last one was given.
     pub fn rewind(&mut self) -> anyhow::Result<()> {
         match self {
-            Input::Terminal => {}
+            Input::Terminal(reads) => ensure!(
+                !reads.as_ref().is_some_and(Reads::are_seen),
+                "what it has read from the terminal cannot be read again. Give it a file instead"
+            ),
             Input::File(file, start) => {
                 // With a position of its own, which no surviving child of the last copy can move.
                 if let Ok(again) = File::open("/proc/self/fd/0") {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 
 use anyhow::Context;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::site::{Site, Task};
 use super::witness::{Report, report_path};
@@ -15,7 +16,7 @@ use crate::options::own_path;
 pub const KIND: &str = "program";
 /// After its step has gone, `srun` has this many looks to pass on the last output.
 const LOOKS_WITHOUT_STEP: u32 = 4;
-/// Slurm may go on listing a step of a machine that has rebooted.
+/// Slurm may go on listing a step of a machine that has rebooted, or one whose own daemon was killed.
 const LOOKS_WITHOUT_BEAT: u32 = 24;
 
 pub struct Launch {
@@ -40,6 +41,13 @@ pub struct End {
 fn kind(key: &str) -> String {
     let numbers = key.trim_start_matches(super::keys::COPY_PREFIX).split('-').take(2);
     format!("{KIND}-{}", Vec::from_iter(numbers).join("-"))
+}
+
+/// If not, `srun` has reason to outlast its copy.
+fn takes_output() -> bool {
+    let (out, errors) = (std::io::stdout(), std::io::stderr());
+    let mut both = [PollFd::new(&out, PollFlags::OUT), PollFd::new(&errors, PollFlags::OUT)];
+    poll(&mut both, Some(&Timespec::default())) == Ok(both.len())
 }
 
 impl Launch {
@@ -87,7 +95,7 @@ impl Launch {
             0
         } else if has_started && !is_listed {
             self.idle_looks.max(LOOKS_WITHOUT_BEAT - LOOKS_WITHOUT_STEP) + 1
-        } else if is_listed && is_reachable && report.exit().is_none() {
+        } else if is_listed && if report.exit().is_some() { takes_output() } else { is_reachable } {
             self.idle_looks + 1
         } else {
             0
@@ -104,5 +112,31 @@ impl Launch {
         let Some(earlier) = self.report else { return Some(End { exit, was_stopped: false }) };
         let report = Report::read(&self.report_path(folder)).unwrap_or(earlier);
         Some(End { exit: report.exit(), was_stopped: report.was_stopped })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_whose_exit_was_recorded_ends_although_its_step_never_does() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), "0-0.toml");
+        let task = Task::spawn(Command::new("sleep").arg("1000")).unwrap();
+        let mut launch = Launch {
+            task,
+            key: key.into(),
+            report: Some(Report::default()),
+            idle_looks: 0,
+            was_listed: false,
+        };
+        std::fs::write(launch.report_path(folder.path()), r#"{"beats":1,"was_stopped":false,"status":0}"#)
+            .unwrap();
+        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+        while launch.end(folder.path()).is_none() {
+            assert!(std::time::Instant::now() < deadline);
+            launch.look(folder.path(), &[kind(key)], true);
+        }
+        assert!(launch.end(folder.path()).unwrap().exit.unwrap().success());
     }
 }

@@ -13,6 +13,7 @@ mod record;
 mod site;
 mod slurm;
 mod start;
+mod terminal;
 pub mod witness;
 
 use std::ffi::OsString;

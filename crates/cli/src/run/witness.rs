@@ -14,7 +14,7 @@ use std::{io, thread};
 
 use anyhow::Context;
 use holdfast_admin::local::tie_to_starter;
-use libc::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
+use libc::{SIGHUP, SIGINT, SIGTERM};
 use rustix::process::{Pid, getppid};
 use serde::{Deserialize, Serialize};
 use signal_hook::iterator::SignalsInfo;
@@ -30,8 +30,6 @@ const REPORT_BYTES: usize = 128;
 const BEAT_INTERVAL: Duration = Duration::from_secs(10);
 /// With these, Slurm tells a step to stop.
 const STOPS: [i32; 3] = [SIGTERM, SIGINT, SIGHUP];
-/// Slurm signals every process of a step, so the witness need only outlive what is meant for the copy.
-const OUTLIVED: [i32; 5] = [SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -79,7 +77,7 @@ impl Report {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let unwritable = || format!("cannot write {}", args.report.display());
     let file = File::options().write(true).open(&args.report).with_context(unwritable)?;
-    let caught = STOPS.into_iter().chain(OUTLIVED).chain(libc::SIGRTMIN()..=libc::SIGRTMAX());
+    let caught = STOPS.into_iter().chain(holdfast_cli::signals::warnings());
     let mut signals = SignalsInfo::<WithRawSiginfo>::new(caught)?;
     let mut command = Command::new(&args.program[0]);
     tie_to_starter(command.args(&args.program[1..]));

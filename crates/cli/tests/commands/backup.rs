@@ -367,3 +367,59 @@ fn a_load_that_a_backup_caught_half_saved_is_freed_after_the_restore() {
         || restored.begin().unwrap().alloc_at(Addr(SPACE_BASE), restored.len_bytes() as usize).is_ok();
     target.wait_for("an empty space", |status| status.used_bytes < 1 << 20 && is_all_free());
 }
+
+#[test]
+fn a_backup_outlasts_a_stall_of_the_root_at_its_start() {
+    let cluster = Cluster::start(1, 1);
+    cluster.pause(0);
+    let backup =
+        Stepped::until_it_says(cluster.folder(), "backup --cluster cluster.toml --out late", "Trying again");
+    cluster.resume(0);
+    assert!(backup.wake());
+}
+
+fn small_cluster(options: &[&str]) -> Cluster {
+    let mut cluster = Cluster::create(1, 1, |_| {});
+    cluster.set_node_args(options);
+    cluster.start_all();
+    cluster.wait_healthy();
+    cluster
+}
+
+#[test]
+fn the_backup_of_a_full_cluster_fits_another_of_its_size() {
+    let [full, other] =
+        [(); 2].map(|()| small_cluster(&["--memory-limit", "80MiB", "--memory-budget", "8MiB"]));
+    let (space, mut next) = (attach(full.folder()), SPACE_BASE);
+    space.set_timeout(TIMEOUT);
+    for len in [1 << 20, 1 << 16, 1 << 12] {
+        while space.run(|section| section.write(Addr(next), &vec![1; len])).is_ok() {
+            next += len as u64;
+        }
+    }
+    succeeds(full.folder(), "backup --cluster cluster.toml --out full");
+    holdfast_known::known_race("full-backup-does-not-fit", "memory or disk is full", || {
+        succeeds(other.folder(), &restore_words(&full.folder().join("full")));
+    });
+}
+
+/// Whenever the backup has copied a part, a program rewrites everything.
+#[test]
+fn a_backup_ends_beside_a_program_that_is_faster() {
+    let cluster = small_cluster(&["--memory-budget", "2MiB"]);
+    let space = attach(cluster.folder());
+    space.set_timeout(TIMEOUT);
+    let rewrite = || {
+        let bytes = rand::random::<u64>().to_le_bytes().repeat(1 << 17);
+        (0..20).for_each(|mib| space.run(|it| it.write(Addr(SPACE_BASE + (mib << 20)), &bytes)).unwrap());
+    };
+    rewrite();
+    holdfast_known::known_race("backup-outrun", "Outrun", || {
+        holdfast::backup::take(&space, io::sink(), &|done, all| {
+            if done < all {
+                rewrite()
+            }
+        })
+        .unwrap();
+    });
+}

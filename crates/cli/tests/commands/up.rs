@@ -133,15 +133,33 @@ fn a_folder_that_is_renamed_while_it_is_up_is_still_told_from_its_copies() {
     assert_eq!(count(&attach(&folder.join("whole")), 0), 2);
 }
 
+/// The parent of a new cluster's only node.
+fn start_machine(folder: &Path, options: &str) -> Background {
+    let address = holdfast_admin::local::free_addresses(1).unwrap().remove(0).address;
+    succeeds(folder, &format!("init --nodes {address} --replicas 1 --space 1GiB --out cluster.toml"));
+    let mut line = command(folder, &format!("node --cluster cluster.toml --dir data {options}"));
+    let parent = Background(line.env("XDG_STATE_HOME", "/dev/null").spawn().unwrap());
+    succeeds(folder, "status --cluster cluster.toml --wait 60");
+    parent
+}
+
+#[test]
+fn a_jobs_nodes_outlast_every_signal_that_is_meant_for_its_program() {
+    let folder = tempfile::tempdir().unwrap();
+    let machine = start_machine(folder.path(), "--ignore-term");
+    let parent = Pid::from_child(&machine.0);
+    let node = crate::children_of(parent)[0];
+    let signals = "USR1 USR2 ALRM XCPU QUIT HUP INT TERM 40";
+    crate::run::shell(folder.path(), &format!("for it in {signals}; do kill -$it {parent} {node}; done"));
+    count(&attach(folder.path()), 1);
+    assert!(is_running(&parent) && is_running(&node));
+}
+
 #[test]
 fn a_machines_only_node_is_started_again() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let address = holdfast_admin::local::free_addresses(1).unwrap().remove(0).address;
-    succeeds(folder, &format!("init --nodes {address} --replicas 1 --space 1GiB --out cluster.toml"));
-    let mut line = command(folder, "node --cluster cluster.toml --dir data");
-    let parent = Background(line.env("XDG_STATE_HOME", "/dev/null").spawn().unwrap());
-    succeeds(folder, "status --cluster cluster.toml --wait 60");
+    let parent = start_machine(folder, "");
     let nodes = || crate::children_of(Pid::from_child(&parent.0));
     let victim = nodes()[0];
     kill_process(victim, Signal::KILL).unwrap();

@@ -95,3 +95,13 @@ fn a_browser_draws_the_page() {
             .all(|it| page.contains(it))
     });
 }
+
+#[test]
+fn the_metrics_are_not_shown_without_a_key() {
+    let cluster = Cluster::start(1, 1);
+    let (_watch, url) = Background::start(cluster.folder(), WATCH, "http://");
+    let response = request(url.trim_end_matches('/'), "GET /metrics HTTP/1.1");
+    holdfast_known::known_issue("open-metrics", "they are shown", || {
+        assert!(!response.contains("holdfast_healthy"), "they are shown");
+    });
+}

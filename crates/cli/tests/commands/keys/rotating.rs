@@ -50,3 +50,14 @@ fn a_rotation_by_another_copy_of_the_operators_file_does_not_lock_the_operator_o
     granted.wait_healthy();
     assert_denied(granted.attach("rival"), "rotation");
 }
+
+/// As under `holdfast up`, where all nodes share the operator's file.
+#[test]
+fn a_removed_node_that_runs_on_follows_a_rotation() {
+    let cluster = holdfast_testbed::Cluster::start(4, 1);
+    crate::succeeds(cluster.folder(), "remove --cluster cluster.toml --id 3");
+    crate::succeeds(cluster.folder(), "rotate --cluster cluster.toml");
+    crate::eventually("no old key is in use", || {
+        crate::command(cluster.folder(), "rotate --finish --cluster cluster.toml").status().unwrap().success()
+    });
+}

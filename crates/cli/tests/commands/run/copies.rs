@@ -32,6 +32,13 @@ fn a_file_is_left_where_a_restarted_copy_has_stopped_reading() {
 }
 
 #[test]
+fn under_nohup_a_hang_up_stops_neither_the_run_nor_its_program() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = in_shell(folder.path(), "nohup RUN", "kill -HUP $PPID $$; sleep 1; echo done");
+    assert_eq!((output.status.code(), &output.stdout[..]), (Some(0), &b"done\n"[..]));
+}
+
+#[test]
 fn a_long_pipe_is_passed_on_whole_and_never_in_part_to_a_restarted_copy() {
     let folder = tempfile::tempdir().unwrap();
     let line = "head -c 100000000 /dev/zero | BYTES=90000000 RUN";

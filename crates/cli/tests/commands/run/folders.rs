@@ -96,3 +96,14 @@ fn an_unsaved_folder_goes_on_after_its_files_were_touched_and_linked_to() {
     shell(folder, "{ cp -al state linked; chmod -R go-rwx state; find state -exec touch -c {} +; } || true");
     assert_eq!(count_in_run(folder, "", 0), 1);
 }
+
+#[test]
+fn a_node_with_a_disk_elsewhere_is_started_again_after_a_rename() {
+    let (folder, mut run) = start_counting("--disks disks");
+    shell(folder.path(), "mv state renamed");
+    let victim = nodes_of(&run)[0];
+    kill_process(victim, Signal::KILL).unwrap();
+    eventually("it has gone", || !nodes_of(&run).contains(&victim));
+    succeeds(folder.path(), "status --cluster renamed/cluster.toml --wait 60");
+    assert!(run.0.wait().unwrap().success());
+}

@@ -60,6 +60,10 @@ fn kill(run: Background, folder: &Path) {
     eventually("the nodes are gone", || !answers());
 }
 
+fn nodes_of(run: &Background) -> Vec<Pid> {
+    children_of(Pid::from_child(&run.0)).into_iter().flat_map(children_of).collect()
+}
+
 fn cluster_of(folder: &Path) -> std::path::PathBuf {
     fs::canonicalize(folder.join("state/cluster.toml")).unwrap()
 }

@@ -129,7 +129,7 @@ fn down_has_a_status_of_its_own_and_fails_unless_the_space_is_saved() {
 fn a_node_that_somebody_else_has_stopped_is_started_again() {
     let folder = tempfile::tempdir().unwrap();
     let (run, _) = start(folder.path(), "");
-    let nodes = || Vec::from_iter(children_of(Pid::from_child(&run.0)).into_iter().flat_map(children_of));
+    let nodes = || nodes_of(&run);
     let before = nodes();
     kill_process(before[0], Signal::TERM).unwrap();
     eventually("it has a successor", || nodes().iter().any(|it| !before.contains(it)));

@@ -193,6 +193,10 @@ impl Endpoint {
         self.routes.iter().filter_map(|(&peer, route)| Some((peer, &self.connections[route.link?])))
     }
 
+    fn is_removed(&self, peer: Peer) -> bool {
+        matches!(peer, Peer::Node(node) if self.keyring.withdrawn.revocations.removed.contains(&node))
+    }
+
     fn linked_peers(&self) -> Vec<Peer> {
         self.links().map(|(peer, _)| peer).collect()
     }
@@ -257,6 +261,10 @@ impl Endpoint {
         for (peer, renews) in Vec::from_iter(self.links().map(|(peer, link)| (peer, link.is_outdated))) {
             match peer {
                 Peer::Compute(_) => self.tell(peer, KeyMessage::Reload { renews }),
+                // The operator's command leaves those out.
+                Peer::Node(_) if self.is_removed(peer) && !self.is_removed(self.me()) => {
+                    self.tell(peer, KeyMessage::Reload { renews })
+                }
                 Peer::Node(node) if renews => self.dial(node),
                 Peer::Node(_) => {}
             }
