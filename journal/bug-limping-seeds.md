@@ -25,4 +25,5 @@ The seeds that earlier checks had listed all pass at `bd537ca0`, since a seed's 
 
 While those six sections waited, no executor told its homes that it limps. So the cause is the one above, and each of its misses costs everybody's calls a slow round trip.
 We left the limit alone: a successor starts cold, and a loaded executor's stamps are that late too.
+We tried a second limit for executors alone, of three stamps in a row over 50 ms and four times the usual. Of 400 seeds from 887600000, 14 then failed in place of 17, which is not worth that risk.
 `calls::gathering::an_executor_that_is_a_little_late_holds_up_no_other_programs_call` stages it, and is expected to fail.

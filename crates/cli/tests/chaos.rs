@@ -108,10 +108,9 @@ fn the_promises_hold_while_a_leader_is_out_of_reach() {
 fn programs_go_round_a_closed_port() {
     let _alone = MACHINE.lock();
     let cluster = ["--nodes=3", "--homes=3", "--computes=3", "--threads=4", "--think-ms=2"];
-    holdfast_known::known_race("walled-program-slows-others", "the check found [BystanderBlocked]", || {
-        let report = succeed(chaos().args(cluster).arg("--faults=closed-to-one,closed-beside-dead"));
-        assert!(report.contains("PASSED"));
-    });
+    assert!(
+        succeed(chaos().args(cluster).arg("--faults=closed-to-one,closed-beside-dead")).contains("PASSED")
+    );
 }
 
 #[test]

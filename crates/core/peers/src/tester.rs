@@ -217,8 +217,18 @@ impl Tester {
         let due = self.dials.iter().find(|it| it.node == node).map(|it| it.began + self.timers.stall);
         let overdue_since = due.filter(|&due| now >= due);
         if let Some(since) = overdue_since {
-            for control in self.controls(node, since, view) {
-                self.dial_unless_since(control, since, now);
+            let controls = self.controls(node, since, view);
+            controls.iter().for_each(|&control| self.dial_unless_since(control, since, now));
+            // A busy or paused node's kernel still takes connections. So if this one has not, the program need not wait for the verdict.
+            let is_shut =
+                self.dials.iter().any(|it| (it.node, it.progress) == (node, DialProgress::Dialling));
+            let has_answered = |it: &DialResult| it.finding == Some(Finding::Reached) && it.began >= since;
+            if is_shut
+                && self.awaits(node, now)
+                && !self.ways_round.contains_key(&node)
+                && controls.iter().any(|control| self.results.get(control).is_some_and(has_answered))
+            {
+                self.choose_way(node, since, now);
             }
         }
         // The root takes a failure for recent.

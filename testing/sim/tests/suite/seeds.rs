@@ -83,6 +83,25 @@ fn calls_beside_sections_keep_the_bound_through_slow_cells() {
     known_issue("calls-through-slow-cells", "SlowSection", || assert!(failures.is_empty(), "{failures:#?}"));
 }
 
+/// The first load has no fault. The second has not worked off its calls 30 s after its storm.
+#[test]
+fn so_do_two_loads_whose_executors_share_their_lines() {
+    let failures = Vec::from_iter((0..12).flat_map(|variant| {
+        let calls = Options { calls: true, variant, ..Options::default() };
+        [
+            (887032068, Options { regime: Some(Regime::Calm), ..calls }),
+            (887505026, Options { cells: true, ..calls }),
+        ]
+        .into_iter()
+        .filter_map(|(seed, options)| run(seed, options).failure)
+    }));
+    let is_slow = |it: &String| it.contains("SlowSection") || it.contains("some thread never finished");
+    assert!(failures.iter().all(is_slow), "{failures:#?}");
+    known_issue("calls-through-slow-cells", "too slow", || {
+        assert!(failures.is_empty(), "too slow: {failures:#?}")
+    });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let mut hashes = Vec::new();

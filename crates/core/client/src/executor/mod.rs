@@ -352,7 +352,7 @@ impl Executor {
         }
         self.seal();
         let mut parts = Parts { workspace: &mut self.workspace, sessions: &mut self.sessions };
-        self.supply.answer_recalls(&self.queue, &mut parts);
+        self.supply.answer_recalls(&self.queue, |batch| self.batches[batch].log.is_hidden, &mut parts);
         let is_crawling = self.supply.replenish(&mut parts);
         self.supply.evict(&self.queue, &mut parts);
         self.wake_for_changed_lines();
@@ -482,7 +482,8 @@ impl Executor {
         if is_step && queued.steps.is_multiple_of(STEPS_PER_EXPLORATION) {
             self.sessions.order(self.workspace.home_of(last), Order::Explore(as_lines(last)));
         }
-        let missing = std::mem::take(&mut self.workspace.missing);
+        let mut missing = std::mem::take(&mut self.workspace.missing);
+        queued.add_lost_lines(&mut missing, &self.workspace.store);
         let (supply, mut parts) = self.supply();
         missing.iter().for_each(|&line| supply.urge(line, ticket, age, &mut parts));
         let demanded = missing.iter().try_for_each(|&line| supply.demand(line, age, &mut parts));

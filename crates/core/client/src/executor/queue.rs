@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::joining::PassedOver;
-use super::store::{BatchNo, Line, LineNo, Ticket};
+use super::store::{BatchNo, Line, LineNo, Store, Ticket};
 use super::workspace::Stop;
 use crate::SlowLog;
 use crate::slow_log::{Step, Timeline};
@@ -29,6 +29,8 @@ const MAX_CALLS_TO_DISPERSE: u32 = 32;
 const MAX_WAITS_TO_DISPERSE: u32 = 4;
 /// One that has itself missed more often than this is late because it is wide.
 const MISSES_OF_WIDE_CALL: u32 = 128;
+/// The lines that others fight over are mostly among a call's first.
+const MAX_LINES_REGATHERED: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Awaited {
@@ -53,6 +55,8 @@ pub struct Queued {
     pub steps: u32,
     /// How often it has missed any.
     misses: u32,
+    /// The first lines that it has missed.
+    gathered: Vec<LineNo>,
     /// For its own, and for those that other calls about its address have missed.
     waits_for_lines: u32,
     /// The most accesses that a run of it has made before it was stopped.
@@ -84,6 +88,15 @@ impl Queued {
             self.patience *= 1 + u32::from(was_stuck);
             self.got_on_at = now;
         }
+    }
+
+    /// Notes the lines that a run has missed, and adds those that earlier runs did and that older sections have taken since.
+    /// If it fetched each only on missing it again, it would lose the others meanwhile.
+    pub fn add_lost_lines(&mut self, missing: &mut Vec<LineNo>, store: &Store) {
+        self.gathered.retain(|line| !missing.contains(line));
+        let fitting = missing.len().min(MAX_LINES_REGATHERED - self.gathered.len());
+        missing.extend(self.gathered.iter().filter(|&&line| !store.has(line)));
+        self.gathered.extend(&missing[..fitting]);
     }
 
     /// Counts at most one in each `period`, and returns the count. A home refuses all batches while it hands over a slot or its lead,
@@ -222,6 +235,7 @@ impl Queue {
                 stops: 0,
                 steps: 0,
                 misses: 0,
+                gathered: Vec::new(),
                 waits_for_lines: 0,
                 farthest: 0,
                 last_stop: None,

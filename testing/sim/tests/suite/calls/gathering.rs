@@ -64,6 +64,21 @@ fn a_slow_call_and_a_younger_section_that_needs_all_its_lines_at_once_both_end()
     assert_eq!((world.finish(call), world.finish(section)), (Ok(Some(1)), Ok(())));
 }
 
+#[test]
+fn a_call_asks_at_once_for_all_the_lines_that_an_older_section_has_taken() {
+    let (mut world, executor, older) = stage_with(Setup { latency: LATENCY, ..Setup::new(5, 2, 3) });
+    let stops = start_executor(&mut world, executor).stops;
+    let (mut attempt, _) = open_and_get(&mut world, older, Mode::Writing, Y);
+    // Having met a later time, a process gives younger ages.
+    write(&mut world, executor, Y + Z, 1);
+    let call = send_walk(&mut world, executor);
+    assert!(world.run_until(SECOND, |_| stops.get() >= LINES - 4));
+    world
+        .perform(older, async move |_| attempt.read(Z, &mut [0; LINES as usize * LINE_BYTES]).await.unwrap());
+    assert_eq!(world.finish(call), Ok(Some(1)));
+    assert!(stops.get() < LINES * 3 / 2, "the call was stopped {} times", stops.get());
+}
+
 /// It is not late enough to count as limping, so it keeps everybody's calls.
 #[test]
 fn an_executor_that_is_a_little_late_holds_up_no_other_programs_call() {

@@ -17,6 +17,7 @@ pub mod sharing;
 mod side_by_side;
 mod steps;
 pub mod traps;
+mod walled;
 mod warming;
 
 use std::cell::Cell;
