@@ -11,4 +11,7 @@ A writing try that stays open for over ten minutes can also lose once on an empt
 
 **Why it is open.** [Keeping them at every replica](bug-reader-loses-at-hand-over.md) cured the other changes of leader. To outlast a restart they would have to be in every checkpoint and copy. That changes the format, and was not tried.
 
+**How much it explains.** Under a recorder's faults, a fifth of the long readers lost. To sort that by cause, 40 readers of 16 s ran beside a writer on three nodes, through one fault each, once.
+None lost to a kill, to a kill or a stop with a restart, or to two pauses of 4 s. Seven lost when a second node was killed 5 s after the first had restarted, which is this bug. A reader also loses if its own program is fenced.
+
 **Test.** `open::a_reader_outlasts_a_restart_of_all_replicas` and `open::sections_on_different_lines_do_not_conflict_across_a_restart_of_all_replicas`. They are expected to fail.

@@ -25,6 +25,7 @@ mod pages;
 mod plain;
 mod races;
 mod reach;
+mod reserve;
 mod section;
 mod snapshot;
 mod space;

@@ -8,6 +8,8 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_int;
 use std::sync::{Mutex, PoisonError};
 
+use crate::reserve;
+
 /// What the C library gives to any block that is at least so long.
 const LEAST_ALIGNMENT: usize = 16;
 
@@ -49,12 +51,17 @@ fn take_from_libc(layout: Layout, take: impl Fn(usize) -> *mut u8) -> *mut u8 {
     }
 }
 
+fn take_anywhere(layout: Layout, take: impl Fn(usize) -> *mut u8) -> *mut u8 {
+    let block = take_from_libc(layout, take);
+    if block.is_null() { reserve::take(layout) } else { block }
+}
+
 struct Heap;
 
 #[global_allocator]
 static HEAP: Heap = Heap;
 
-// SAFETY: every block comes from the same one of two allocators, with the size and alignment that were asked for.
+// SAFETY: every block goes back to the allocator that it came from, and has the size and alignment that were asked for.
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's terms are these allocators' too.
@@ -62,7 +69,7 @@ unsafe impl GlobalAlloc for Heap {
             if has_sanitizer() {
                 System.alloc(layout)
             } else {
-                take_from_libc(layout, |len| __libc_malloc(len))
+                take_anywhere(layout, |len| __libc_malloc(len))
             }
         }
     }
@@ -73,7 +80,7 @@ unsafe impl GlobalAlloc for Heap {
             if has_sanitizer() {
                 System.alloc_zeroed(layout)
             } else {
-                take_from_libc(layout, |len| __libc_calloc(1, len))
+                take_anywhere(layout, |len| __libc_calloc(1, len))
             }
         }
     }
@@ -83,6 +90,8 @@ unsafe impl GlobalAlloc for Heap {
         unsafe {
             if has_sanitizer() {
                 System.dealloc(block, layout)
+            } else if reserve::holds(block) {
+                reserve::give_back(block, layout)
             } else if layout.align() <= LEAST_ALIGNMENT {
                 __libc_free(block)
             } else {
@@ -97,8 +106,11 @@ unsafe impl GlobalAlloc for Heap {
             if has_sanitizer() {
                 return System.realloc(old, layout, len);
             }
-            if layout.align() <= LEAST_ALIGNMENT {
-                return __libc_realloc(old, len.max(layout.align()));
+            if layout.align() <= LEAST_ALIGNMENT && !reserve::holds(old) {
+                let block = __libc_realloc(old, len.max(layout.align()));
+                if !block.is_null() {
+                    return block;
+                }
             }
             let block = self.alloc(Layout::from_size_align_unchecked(len, layout.align()));
             if !block.is_null() {

@@ -91,9 +91,15 @@ fn adds_that_the_process_has_no_room_for_are_refused() {
 #[test]
 fn a_small_write_in_a_process_that_has_no_room_at_all_does_not_end_it() {
     let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "memory"), &["no_room_at_all"]);
+}
+
+#[test]
+fn nor_do_many_open_sections_there() {
+    let cluster = Cluster::start(1, 2);
     let binary = compile_c(&cluster, "memory");
     known_issue("program-oom-aborts", "memory allocation of", || {
-        run(&cluster, &binary, &["no_room_at_all"]);
+        run(&cluster, &binary, &["no_room_for_many_sections"]);
     });
 }
 

@@ -201,6 +201,20 @@ fn so_does_one_whose_declaration_leaves_a_variable_out() {
     });
 }
 
+#[test]
+fn no_forged_capture_reaches_an_executors_memory() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile(
+        &cluster,
+        "g++ -std=c++17 -O1 -no-pie -fno-pie",
+        &program("cpp/calls/forged.cpp"),
+        "holdfast",
+    );
+    known_race("unchecked-closures", "has_read_own_memory", || {
+        run(&cluster, &binary, &["a_pointer_to_a_variable"]);
+    });
+}
+
 fn run_surroundings(cases: &[&str]) {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "gcc -O1 -Wextra", &program("c/surroundings.c"), "holdfast");

@@ -72,16 +72,34 @@ static void no_room_for_many_adds(void) {
   hf_end(section);
 }
 
-/* A known issue. Any status will do. */
-static void no_room_at_all(void) {
-  const hf_addr block = fresh(MIB);
-  hf_section *const section = begin(0);
-  static char bytes[256 * KIB];
+static void take_all_room(void) {
   leave_room(0);
   for (size_t len = MIB; len; len /= 2)
     for (void *volatile taken; (taken = malloc(len));) {}
-  hf_write(section, block, bytes, sizeof bytes);
+}
+
+static char some_bytes[256 * KIB];
+
+/* Any status will do for the write. A small section still commits. */
+static void no_room_at_all(void) {
+  const hf_addr block = fresh(MIB);
+  hf_section *const section = begin(0);
+  take_all_room();
+  hf_write(section, block, some_bytes, sizeof some_bytes);
+  hf_end(section);
+  poke(block, 7);
+  CHECK(peek(block) == 7);
+}
+
+/* A known issue. Any status will do. */
+static void no_room_for_many_sections(void) {
+  const hf_addr block = fresh(MIB);
+  hf_section *sections[40];
+  for (size_t nth = 0; nth < COUNT(sections); ++nth) sections[nth] = begin(0);
+  take_all_room();
+  for (size_t nth = 0; nth < COUNT(sections); ++nth) hf_write(sections[nth], block, some_bytes, sizeof some_bytes);
+  for (int nth = 0; nth < 100000 && hf_begin(space, 0, &sections[0]) == HF_OK; ++nth) {}
 }
 
 MAIN(CASE(no_room_to_pack_a_commit), CASE(no_room_for_what_is_read), CASE(room_for_a_part_of_what_is_read),
-     CASE(no_room_to_send_a_commit), CASE(no_room_for_many_adds), CASE(no_room_at_all))
+     CASE(no_room_to_send_a_commit), CASE(no_room_for_many_adds), CASE(no_room_at_all), CASE(no_room_for_many_sections))
