@@ -8,6 +8,7 @@ Only the test of a full node failed there. The other causes come from reading, o
 | `mistakes::`, restores | the product | `restore` gave up if its first look did not show a healthy cluster. A change of leader was enough, or its own stall. | It waits for 10 s, as `restart` does. |
 | | the staging | A step was a millisecond of the clock, in which the command might get no core. Each look between steps made new connections. So a restore could be fenced before its pause. | A step lasts until it has had a millisecond of CPU, or sleeps. The looks keep their connections. |
 | | the staging | One restore was caught in a wait of 0.3 s, and another after 1,500 steps. | The kernel stops the command as it writes a line: its pipe's `F_SETSIG` is `SIGSTOP`. |
+| `calls::calls_allocate_and_free_*` | the test | A fifth of its calls run in their callers, one after another. With flushes of 6 to 10 ms it went on steadily, but passed the 120 s that were meant to catch a hang. | Each 2,000 calls have that long. |
 | `attaching::programs_are_refused_*` | the staging | Its 84 programs were attachments of one process. Test dials are sampled by process, so all made them. The profile was full of handshakes, and the last attach timed out before it was told why. | Each program is a process. A second test [keeps the old workload](checks.md#the-tests-that-changed-for-020-by-a-second-reader). |
 | `status::conflicts_advises_*` | the staging | Each burst of sections could end before the command had started. | The load lasts until the advice comes. |
 | `resize::*_its_note_*` | the staging | A second `restart`, meant to watch the first, could begin after that had ended, and order another. | It begins before the nodes can go on. |

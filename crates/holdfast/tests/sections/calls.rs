@@ -357,17 +357,17 @@ fn calls_allocate_and_free_without_leaking_or_sharing_a_block() {
     };
     let procedures = spaces.each_ref().map(|space| space.define_shared("step", (), step).unwrap());
     let (executed, turn) = (AtomicU64::new(0), AtomicU64::new(0));
-    crowd(
-        &procedures,
-        || executed.load(Ordering::Relaxed) > 10_000,
-        |step| {
-            let len = match turn.fetch_add(1, Ordering::Relaxed) {
-                turn if turn % 1000 == 999 => 200_000,
-                turn => [0, 0, 0, 16, 48, 64, 5000][turn as usize % 7],
-            };
-            executed.fetch_add(step.call(top, &len).unwrap(), Ordering::Relaxed);
-        },
-    );
+    let take_step = |step: &Procedure<u64, u64>| {
+        let len = match turn.fetch_add(1, Ordering::Relaxed) {
+            turn if turn % 1000 == 999 => 200_000,
+            turn => [0, 0, 0, 16, 48, 64, 5000][turn as usize % 7],
+        };
+        executed.fetch_add(step.call(top, &len).unwrap(), Ordering::Relaxed);
+    };
+    // A call that frees a whole page runs in its caller, so the time in all is that of some 10,000 flushes in a row.
+    for enough in (2_000..=10_000).step_by(2_000) {
+        crowd(&procedures, || executed.load(Ordering::Relaxed) > enough, take_step);
+    }
     let (mut linked, allocated) = spaces[0]
         .run_read_only(|section| {
             let mut linked = vec![top];
