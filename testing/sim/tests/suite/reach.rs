@@ -526,3 +526,28 @@ fn sixteen_mebibytes_go_through_another_node_and_come_back() {
     assert_eq!((is_same, terms(&world)), (Ok(true), before));
     assert!(leads_anything(&world, 1));
 }
+
+/// With cells, the root passes back and forth between it and another node until there is a verdict.
+#[test]
+fn the_roots_leader_is_soon_known_to_lose_its_large_packets() {
+    for nth in 1..5 {
+        let (mut world, programs) = cluster((9, 3), 3);
+        let homes = 0..u64::from(world.setup.layout.homes);
+        for (peer, home) in programs.into_iter().flat_map(|peer| homes.clone().map(move |home| (peer, home)))
+        {
+            world.spawn(peer, async move |program| {
+                loop {
+                    let rewriting = run(&program, Mode::Writing, async |it| {
+                        it.prefetch(&[(home * RUN_BYTES, PAGE_BYTES)]).await?;
+                        it.write(home * RUN_BYTES, &[program.true_time() as u8 | 1; PAGE_BYTES])
+                    });
+                    _ = rewriting.await;
+                    program.sleep(200 * MILLI).await;
+                }
+            });
+        }
+        world.run_for(nth * 137 * MILLI);
+        world.build_wall(Wall::LargePackets, |from, _| from == Peer::Node(0));
+        assert!(world.run_until(BOUND, |world| verdict_on(world, 0).is_some()), "moment {nth}");
+    }
+}

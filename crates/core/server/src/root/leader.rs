@@ -26,6 +26,7 @@ use super::reach::Reach;
 use super::supervisor::Supervisor;
 use super::{Command, State, levels};
 use crate::host::Host;
+use crate::placement::Presence;
 
 #[derive(Debug)]
 pub(super) struct Leader {
@@ -136,7 +137,12 @@ impl Leader {
             (_, RootRequest::Findings(findings)) => {
                 let was_reachable = self.reach.is_reachable(cx.me());
                 for (node, finding) in findings.nodes {
-                    self.reach.hear(findings.by, node, finding, self.supervisor.presence(node, cx), cx);
+                    // The suspect may be why no leader lasts for long enough to find it steady.
+                    let is_steady =
+                        self.reach.has_inherited(node) && self.supervisor.has_always_heard(node, cx);
+                    let presence =
+                        if is_steady { Presence::Steady } else { self.supervisor.presence(node, cx) };
+                    self.reach.hear(findings.by, node, finding, presence, cx);
                 }
                 // Its successor must inherit the verdict, and the reports that ask for a pulse may not get here.
                 if was_reachable && !self.reach.is_reachable(cx.me()) {

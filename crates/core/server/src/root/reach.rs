@@ -23,6 +23,8 @@ pub(super) struct Reach {
 #[derive(Debug, Default)]
 struct Case {
     complained_at: Now,
+    /// The last leader suspected it too, and so had heard it.
+    is_inherited: bool,
     nodes: Sample,
     programs: Sample,
 }
@@ -67,7 +69,7 @@ impl Reach {
     /// The last leader's verdicts stand, since one of them may be why it no longer leads.
     pub fn new(cx: &Host) -> Reach {
         let inherit = |&(node, verdict): &(NodeId, Option<Unreachable>)| {
-            let mut case = Case { complained_at: cx.clock.now, ..Case::default() };
+            let mut case = Case { complained_at: cx.clock.now, is_inherited: true, ..Case::default() };
             if let Some(Unreachable { obstacle, is_for_programs_only }) = verdict {
                 let sample = if is_for_programs_only { &mut case.programs } else { &mut case.nodes };
                 sample.verdict = Some((obstacle, cx.clock.now));
@@ -110,6 +112,10 @@ impl Reach {
             }
             case.verdict().is_some() || now < case.complained_at + cx.timers.probation
         });
+    }
+
+    pub fn has_inherited(&self, node: NodeId) -> bool {
+        self.cases.get(&node).is_some_and(|case| case.is_inherited)
     }
 
     pub fn is_reachable(&self, node: NodeId) -> bool {

@@ -157,6 +157,12 @@ impl Supervisor {
         }
     }
 
+    /// Whether it was among the first to report to this leader, and has gone on since.
+    pub fn has_always_heard(&self, node: NodeId, cx: &Host) -> bool {
+        let is_early = |it: &NodeReports| it.since < self.elected_at + cx.timers.stall;
+        self.nodes.get(&node).is_some_and(is_early) && !self.is_silent(node, cx)
+    }
+
     /// Call at each tick.
     pub fn count_downtime(&mut self, view: &View, cx: &Host) {
         let nodes = view.node_ids().map(|node| (node, self.work_of(node, view, cx))).collect();
