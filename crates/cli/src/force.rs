@@ -20,6 +20,7 @@ use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId, View};
 use crate::options::ClusterOption;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a silent node is waited for, before the operator is asked about it.
 const PATIENCE: Duration = Duration::from_secs(4);
 const EXAMPLES: &str = "\
@@ -99,8 +100,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut surveyor = Surveyor::new(&cluster)?;
     surveyor.asks_all_for_views = true;
     // Without a root no home can take a new leader, so only then can it be told which of them are really stuck.
-    if force_some(&args, &cluster, &mut surveyor)? == Some(GroupId::Root) {
-        force_some(&args, &cluster, &mut surveyor)?;
+    if force_some(&args, &cluster, &mut surveyor, Duration::ZERO)? == Some(GroupId::Root) {
+        // It may hold another election as it takes on more replicas.
+        force_some(&args, &cluster, &mut surveyor, ELECTION_TIMEOUT)?;
     }
     Ok(())
 }
@@ -139,22 +141,43 @@ fn survey_all(args: &Args, cluster: &ClusterFile, surveyor: &mut Surveyor) -> an
     Ok(survey)
 }
 
+/// The first look that `is_good`, or the last that there is `patience` for.
+fn look_until<T>(
+    patience: Duration,
+    is_good: impl Fn(&T) -> bool,
+    mut look: impl FnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let began = Instant::now();
+    loop {
+        let is_last = began.elapsed() >= patience;
+        let seen = look()?;
+        if is_last || is_good(&seen) {
+            return Ok(seen);
+        }
+        thread::sleep(LOOK_INTERVAL);
+    }
+}
+
 /// Forces on the root if it needs that, and otherwise the homes that do. Returns the first group that it forced on.
 fn force_some(
     args: &Args,
     cluster: &ClusterFile,
     surveyor: &mut Surveyor,
+    wait_for_root: Duration,
 ) -> anyhow::Result<Option<GroupId>> {
     let layout = &cluster.layout;
+    let has_root = |survey: &Survey| Status::new(layout, survey).root.leader.is_some();
+    let look =
+        |surveyor: &mut Surveyor| look_until(wait_for_root, has_root, || survey_all(args, cluster, surveyor));
     let named = args.homes.iter().map(|&home| GroupId::Home(home)).chain(args.root.then_some(GroupId::Root));
     let named: Vec<GroupId> = named.collect();
-    let mut survey = survey_all(args, cluster, surveyor)?;
+    let mut survey = look(surveyor)?;
     let mut stuck = leaderless(layout, &survey, |group| named.is_empty() || named.contains(&group));
     if !stuck.is_empty() {
         // A group that is without a leader for this long is not merely holding an election.
         thread::sleep(layout.timing.timers().probation);
         crate::repairs::await_rest(surveyor, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
-        survey = survey_all(args, cluster, surveyor)?;
+        survey = look(surveyor)?;
         stuck = leaderless(layout, &survey, |group| stuck.iter().any(|it| it.group == group));
     }
     let mut salvaged = Box::new(survey.view.clone());
@@ -193,7 +216,7 @@ fn force_some(
         if let Remains { group: GroupId::Root, best: Some((survivor, _)), .. } = &stuck[0] {
             surveyor.tell(survivor.node, &Message::ForceRoot(*survivor, salvaged.clone()));
         }
-        thread::sleep(Duration::from_millis(100));
+        thread::sleep(LOOK_INTERVAL);
         // The survivor may be the only node in reach, and may have died.
         let Ok(survey) = surveyor.reach() else { continue };
         let left = leaderless(layout, &survey, |_| true);
