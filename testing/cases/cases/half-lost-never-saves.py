@@ -1,13 +1,10 @@
 """A job on four machines loses one, becomes healthy again, and later loses a second. Every group still serves.
 At `holdfast down` the run must save, and a run elsewhere must have the last commit. It mostly waits, for the two minutes before a repair."""
+from cases.throwaway_slurm import in_slurm, read
 from lab import *
 
 LIMIT_S, SHARE = 900, 0.03
 WORDS = [nth * STRIPE for nth in range(32)]
-
-
-def read(name: str) -> str:
-    return Path(name).read_text().strip() if Path(name).exists() else ""
 
 
 def lose(machine: str) -> None:
@@ -19,7 +16,6 @@ def has_verdict(words: str) -> bool:
 
 
 def run_job() -> None:
-    """On the login machine of a throwaway Slurm."""
     script = "echo $HOLDFAST_CLUSTER >key-$HOLDFAST_RANK; exec sleep 1000"
     Path("job.sh").write_text(f"#!/bin/sh\nholdfast run --dir state --disks /mnt -- sh -c '{script}'\necho $? >exit\n")
     shell("sbatch --no-kill -t 600 -N 4 -w m1,m2,m3,m4 -o job.out job.sh")
@@ -37,12 +33,7 @@ def run_job() -> None:
 
 
 def main(turn: int) -> None:
-    shell("mount -t tmpfs tmpfs /dev/shm")  # the paths of Slurm's sockets must be short
-    environment = {**os.environ, "TMPDIR": "/dev/shm", "PYTHONPATH": str(CASES.parent), "PATH": f"{BUILT}:{os.environ['PATH']}"}
-    code = f"import runpy; runpy.run_path({__file__!r})['run_job']()"
-    staged = subprocess.run([PROJECT / "scripts/slurm-lab", sys.executable, "-B", "-c", code], env=environment)
-    say(read("job.out"))
-    need(staged.returncode == 0, "the job did not get to its end")
+    in_slurm(__file__, "run_job")
     promise(read("exit") == "76", f"every home took writes, yet the run saved nothing (exit {read('exit')})")
     line = [HOLDFAST, "run", "--dir", "state", "--", "sh", "-c", "echo $HOLDFAST_CLUSTER; exec sleep 1000"]
     later = subprocess.Popen(line, stdout=subprocess.PIPE, text=True)

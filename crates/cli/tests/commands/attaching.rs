@@ -39,6 +39,15 @@ fn the_first_addresses_may_have_passed_to_another_cluster() {
     assert_eq!(count(&attach(cluster.folder()), 1), 8);
 }
 
+#[test]
+fn a_file_whose_nodes_have_all_been_replaced_finds_the_cluster() {
+    let mut cluster = Cluster::start(3, 1);
+    succeeds(cluster.folder(), "grant program --cluster cluster.toml --out first.toml");
+    replace_every_node(&mut cluster, 0);
+    let attached = Space::attach(cluster.folder().join("first.toml"));
+    holdfast_known::known_issue("all-known-nodes-gone", "Unavailable", || _ = attached.unwrap());
+}
+
 fn attach_after_many_removals(cells: u32) {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.cells = cells);
     assert_eq!(count(&attach(cluster.folder()), 7), 7);

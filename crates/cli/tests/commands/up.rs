@@ -133,6 +133,22 @@ fn a_folder_that_is_renamed_while_it_is_up_is_still_told_from_its_copies() {
     assert_eq!(count(&attach(&folder.join("whole")), 0), 2);
 }
 
+#[test]
+fn a_copy_runs_beside_its_original() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let address = holdfast_admin::local::free_addresses(1).unwrap().remove(0).address;
+    let line = format!("up --dir original --nodes 1 --port {}", address.rsplit_once(':').unwrap().1);
+    let (_first, _) = Background::start(folder, &line, "Ctrl-C");
+    succeeds(folder, "down --dir original");
+    crate::run::shell(folder, "cp -a original copy");
+    let (_second, _) = Background::start(folder, &line, "Ctrl-C");
+    let _down = DownOnDrop(&folder.join("copy"));
+    holdfast_known::known_issue("up-keeps-its-ports", "already running from another folder", || {
+        succeeds(folder, "up --dir copy --detach");
+    });
+}
+
 /// The parent of a new cluster's only node.
 fn start_machine(folder: &Path, options: &str) -> Background {
     let address = holdfast_admin::local::free_addresses(1).unwrap().remove(0).address;

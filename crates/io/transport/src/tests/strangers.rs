@@ -125,3 +125,24 @@ fn a_strangers_first_message_is_not_answered_however_often_it_comes() {
         assert!(answers < REPEATS / 2, "{answers} of {REPEATS} repeats were answered");
     });
 }
+
+#[test]
+fn read_only_programs_leave_room_for_one_that_writes() {
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    node.endpoint.set_max_connections(48);
+    let mut dial = |file: &ClusterFile| {
+        let mut program = Process::compute(file);
+        program.endpoint.send(Peer::Node(0), &numbered(0, 1));
+        run([&mut node, &mut program], |[_, it]| {
+            it.endpoint.is_linked(Peer::Node(0)) || !it.heard.is_empty()
+        });
+        program
+    };
+    let read_only = cluster.grant(&[holdfast_wire::Role::ReadOnly]).unwrap();
+    let _readers = Vec::from_iter((0..32).map(|_| dial(&read_only)));
+    let writer = dial(&cluster);
+    holdfast_known::known_issue("reader-floods", "it is refused", || {
+        assert!(writer.endpoint.is_linked(Peer::Node(0)), "it is refused");
+    });
+}
